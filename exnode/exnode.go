@@ -1,0 +1,101 @@
+// Package exnode defines the vocabulary of depotfs: files, the extents that
+// they are divided into, the replicas that hold those extents on depots, the
+// keys that grant access to them, and the rule that says whether they are safe.
+//
+// An exNode is a [File] together with its [Extent] values. The two are kept
+// apart because a large file has hundreds of thousands of extents, which
+// programs stream instead of holding in memory.
+package exnode
+
+import (
+	"io/fs"
+	"time"
+)
+
+// Site names a failure domain. A node's site comes from its certificate.
+type Site string
+
+// Depot identifies a depot and says where to reach it.
+type Depot struct {
+	ID      DepotID
+	Site    Site
+	Address string // host:port
+}
+
+// Version is the catalog revision of the last change to an exNode.
+type Version uint64
+
+// ContentID names one immutable sequence of bytes. Overwriting a path gives
+// it a new ContentID; moving or repairing a file does not.
+type ContentID uint64
+
+// FileType is the kind of a catalog entry.
+type FileType string
+
+// The file types.
+const (
+	TypeFile      FileType = "file"
+	TypeDirectory FileType = "directory"
+	TypeSymlink   FileType = "symlink"
+)
+
+// Attributes are the properties of a file that its writer chooses.
+type Attributes struct {
+	Type       FileType
+	Mode       fs.FileMode // permission bits
+	ModTime    time.Time
+	LinkTarget string            // for TypeSymlink
+	Metadata   map[string]string // opaque to depotfs
+	// SourceFingerprint identifies the state of the local file that was
+	// uploaded, so that a later upload can skip it without reading it.
+	SourceFingerprint []byte
+}
+
+// Policy says how many replicas each extent of a file has, and where.
+type Policy struct {
+	MinReplicas    int // k, fixed at upload
+	TargetReplicas int // at least MinReplicas
+	PinnedSites    []Site
+	ExcludedSites  []Site
+	Retention      time.Duration // time until the file is removed; zero means never
+}
+
+// File is the part of an exNode that does not grow with the file's size.
+type File struct {
+	Path string
+	Attributes
+	Size        int64
+	Owner       string
+	Version     Version
+	Content     ContentID // zero unless Type is TypeFile
+	Policy      Policy
+	ExtentCount int64
+}
+
+// Extent is a byte range of a file and the replicas that hold it.
+type Extent struct {
+	Offset   int64
+	Length   int64
+	Digest   Digest
+	Replicas []Replica
+}
+
+// End returns the offset of the first byte after the extent.
+func (e Extent) End() int64 { return e.Offset + e.Length }
+
+// Replica is an allocation that holds one extent.
+type Replica struct {
+	Depot   Depot
+	ReadKey ReadKey
+	State   ReplicaState
+	// LeaseRemaining is a lower bound at the time the replica was described.
+	// It is zero when the lease is unknown.
+	LeaseRemaining time.Duration
+}
+
+// Limits on the length of an extent. The last extent of a file, or of a part
+// of a file, may be shorter than MinExtentSize.
+const (
+	MinExtentSize = 64
+	MaxExtentSize = 64 << 20
+)

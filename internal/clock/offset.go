@@ -1,0 +1,7 @@
+//go:build !faults
+
+package clock
+
+import "time"
+
+func readOffset() time.Duration { return 0 }

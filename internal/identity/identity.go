@@ -1,0 +1,81 @@
+// Package identity defines who a node or user is: a role, a name and a site,
+// signed by the cluster's certificate authority.
+package identity
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Role is what the holder of a certificate may do.
+type Role string
+
+// The roles.
+const (
+	RoleManager Role = "manager"
+	RoleDepot   Role = "depot"
+	RoleUser    Role = "user"
+	RoleAdmin   Role = "admin"
+)
+
+// AllRoles lists every role.
+var AllRoles = []Role{RoleManager, RoleDepot, RoleUser, RoleAdmin}
+
+// IsNode reports whether the role is that of a server process.
+func (r Role) IsNode() bool { return r == RoleManager || r == RoleDepot }
+
+// ServerName returns the DNS name that every node certificate of the role
+// carries. Clients verify it, so a depot cannot pose as a manager.
+func (r Role) ServerName() string { return string(r) + reservedDomain }
+
+const reservedDomain = ".depotfs.invalid"
+
+// Identity is the subject of a certificate.
+type Identity struct {
+	Role Role
+	Name string
+	Site exnode.Site
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+
+const maxNameLength = 64
+
+// ValidateName checks the name of a node, user or site.
+func ValidateName(name string) error {
+	if len(name) > maxNameLength || !namePattern.MatchString(name) {
+		return fmt.Errorf("invalid name %q: expected 1 to %d letters, digits or . _ @ -, starting with a letter or digit", name, maxNameLength)
+	}
+	return nil
+}
+
+// Validate checks the role, the name and the site.
+func (i Identity) Validate() error {
+	if !slices.Contains(AllRoles, i.Role) {
+		return fmt.Errorf("invalid role %q: expected one of %v", i.Role, AllRoles)
+	}
+	if err := ValidateName(string(i.Site)); err != nil {
+		return fmt.Errorf("site: %w", err)
+	}
+	return ValidateName(i.Name)
+}
+
+func (i Identity) String() string { return fmt.Sprintf("%s %s at %s", i.Role, i.Name, i.Site) }
+
+func (i Identity) encodeSubject() pkix.Name {
+	return pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}}
+}
+
+// FromCertificate returns the identity in a certificate. It does not verify the signature.
+func FromCertificate(certificate *x509.Certificate) (Identity, error) {
+	subject := certificate.Subject
+	if len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
+		return Identity{}, fmt.Errorf("certificate subject %q has no role or no site", subject)
+	}
+	return Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0])}, nil
+}

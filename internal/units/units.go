@@ -1,0 +1,83 @@
+// Package units parses and prints sizes and durations as people type them, in
+// flags and in configuration files.
+package units
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Size is a number of bytes, spelled 64MiB, 2GB or 1000. It is a flag value.
+type Size int64
+
+// Set parses text into the size.
+func (s *Size) Set(text string) error {
+	byteCount, err := humanize.ParseBytes(strings.TrimSpace(text))
+	// A comma is refused because it is a decimal mark to some and a thousands separator to others.
+	if err != nil || byteCount > math.MaxInt64 || strings.Contains(text, ",") {
+		return fmt.Errorf("invalid size %q: expected a value such as 64MiB, 2GB or 1000", text)
+	}
+	*s = Size(byteCount)
+	return nil
+}
+
+// String returns a rounded size for people to read.
+func (s Size) String() string { return humanize.IBytes(uint64(max(s, 0))) }
+
+// Type names the value in help text.
+func (*Size) Type() string { return "size" }
+
+// UnmarshalJSON accepts a string or a number.
+func (s *Size) UnmarshalJSON(data []byte) error {
+	var text string
+	if json.Unmarshal(data, &text) != nil {
+		text = string(data)
+	}
+	return s.Set(text)
+}
+
+// Duration is a non-negative time span, spelled 90s, 4h, 30d or 1d12h. It is a flag value.
+type Duration time.Duration
+
+const day = 24 * time.Hour
+
+// Set parses text into the duration.
+func (d *Duration) Set(text string) error {
+	parsed, ok := parseDuration(strings.ToLower(strings.TrimSpace(text)))
+	if !ok {
+		return fmt.Errorf("invalid duration %q: expected a value such as 90s, 4h or 30d, from 0 to 290 years", text)
+	}
+	*d = Duration(parsed)
+	return nil
+}
+
+func parseDuration(text string) (time.Duration, bool) {
+	dayText, restText, hasDays := strings.Cut(text, "d")
+	if !hasDays {
+		dayText, restText = "0", text
+	} else if restText == "" {
+		restText = "0"
+	}
+	dayCount, dayErr := strconv.ParseFloat(dayText, 64)
+	rest, restErr := time.ParseDuration(restText)
+	days := dayCount * float64(day)
+	isValid := dayErr == nil && restErr == nil && days >= 0 && rest >= 0 && days+float64(rest) < math.MaxInt64
+	return time.Duration(days) + rest, isValid
+}
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// Type names the value in help text.
+func (*Duration) Type() string { return "duration" }
+
+// MarshalText returns the exact duration.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText parses text into the duration.
+func (d *Duration) UnmarshalText(text []byte) error { return d.Set(string(text)) }
