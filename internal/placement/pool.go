@@ -1,0 +1,110 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Pool holds the candidates by site, corrected by the caller's own transfers
+// since the directory was read. It is not safe for concurrent use.
+type Pool struct {
+	random       *rand.Rand
+	sites        []*sitePool
+	depots       map[exnode.DepotID]*pooledDepot
+	ownTransfers map[exnode.DepotID]int // outlives Update
+	longLease    time.Duration          // the median MaxLease
+}
+
+type sitePool struct {
+	usage
+	name   exnode.Site
+	depots []*pooledDepot
+}
+
+type pooledDepot struct {
+	usage
+	candidate Candidate
+	site      *sitePool
+}
+
+// usage is the space and load of a depot, or their sum over a site.
+type usage struct {
+	capacityBytes int64
+	freeBytes     int64
+	transfers     int
+}
+
+func (u *usage) add(other usage) {
+	u.capacityBytes += other.capacityBytes
+	u.freeBytes += other.freeBytes
+	u.transfers += other.transfers
+}
+
+// computeCost grows with load, and without bound as the space runs out.
+func (u *usage) computeCost() float64 {
+	return float64(1+u.transfers) * float64(max(u.capacityBytes, 1)) / float64(max(u.freeBytes, 1))
+}
+
+// NewPool returns a pool of the given candidates, which draws from random.
+func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
+	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}}
+	pool.Update(candidates)
+	return pool
+}
+
+// Update replaces the candidates by those of a newer directory.
+func (p *Pool) Update(candidates []Candidate) {
+	p.sites, p.depots = nil, make(map[exnode.DepotID]*pooledDepot, len(candidates))
+	sitesByName := map[exnode.Site]*sitePool{}
+	leases := make([]time.Duration, 0, len(candidates))
+	for _, candidate := range candidates {
+		site := sitesByName[candidate.Site]
+		if site == nil {
+			site = &sitePool{name: candidate.Site}
+			sitesByName[candidate.Site], p.sites = site, append(p.sites, site)
+		}
+		depot := &pooledDepot{candidate: candidate, site: site}
+		site.depots, p.depots[candidate.ID] = append(site.depots, depot), depot
+		p.addUsage(candidate.ID, usage{
+			capacityBytes: candidate.CapacityBytes,
+			freeBytes:     candidate.FreeBytes,
+			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
+		})
+		leases = append(leases, candidate.MaxLease)
+	}
+	if len(leases) > 0 {
+		slices.Sort(leases)
+		p.longLease = leases[len(leases)/2]
+	}
+}
+
+// HasSpace reports whether depot is a candidate with length bytes free.
+func (p *Pool) HasSpace(depot exnode.DepotID, length int64) bool {
+	pooled := p.depots[depot]
+	return pooled != nil && pooled.freeBytes >= length
+}
+
+// StartTransfer charges depot with length bytes, until the next Update, and
+// with one transfer, until FinishTransfer.
+func (p *Pool) StartTransfer(depot exnode.DepotID, length int64) {
+	p.ownTransfers[depot]++
+	p.addUsage(depot, usage{freeBytes: -length, transfers: 1})
+}
+
+// FinishTransfer ends a transfer, and returns to depot the unusedBytes that it did not store.
+func (p *Pool) FinishTransfer(depot exnode.DepotID, unusedBytes int64) {
+	if p.ownTransfers[depot]--; p.ownTransfers[depot] <= 0 {
+		delete(p.ownTransfers, depot)
+	}
+	p.addUsage(depot, usage{freeBytes: unusedBytes, transfers: -1})
+}
+
+func (p *Pool) addUsage(depot exnode.DepotID, change usage) {
+	if pooled := p.depots[depot]; pooled != nil {
+		pooled.add(change)
+		pooled.site.add(change)
+	}
+}
