@@ -1,0 +1,45 @@
+// Package client saves files in a depotfs cluster and reads them back, verified.
+//
+// Remote paths are absolute and use "/" as their separator. Errors can be
+// classified with [errors.Is] and the Err variables of this package, and with
+// [errors.As] and [MissingExtentsError].
+package client
+
+import (
+	"cmp"
+
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Client is a connection to one cluster. It is safe for concurrent use, and
+// keeps connections warm, so a program should share one.
+type Client struct {
+	config   Config // with defaults filled in
+	dialer   transport.Dialer
+	managers *managerclient.Client
+	files    pbconnect.FileServiceClient
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	credentials, err := identity.LoadCredentials(config.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+
+	c := &Client{config: config, dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
+	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
+	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
+	return c, nil
+}
+
+// Close releases the client's connections.
+func (c *Client) Close() error {
+	c.managers.Close()
+	return nil
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/jsonfile"
+	"github.com/suvela/depotfs/internal/managerclient"
+)
+
+const (
+	// ConfigVersion is the version of the configuration file format.
+	ConfigVersion = 1
+	// DefaultTimeout is the Timeout of a Config that sets none.
+	DefaultTimeout = time.Minute
+)
+
+// Manager says where to reach one manager.
+type Manager = managerclient.Manager
+
+// Config selects a cluster and an identity in it.
+type Config struct {
+	Version  int       `json:"version"`
+	Managers []Manager `json:"managers"`
+	// CredentialsFile is a PEM bundle. In a file, it is relative to that file's directory.
+	CredentialsFile string `json:"credentials_file"`
+	// Site is where the client runs. It defaults to the site in the certificate.
+	Site exnode.Site `json:"site,omitempty"`
+	// SourceAddress, if set, is the local address that connections are made from.
+	SourceAddress netip.Addr `json:"source_address,omitzero"`
+	// Timeout limits how long an operation waits without progress.
+	Timeout time.Duration `json:"-"`
+}
+
+// LoadConfig reads a configuration file, as written by "depotfs login" or "depotfs cluster up".
+func LoadConfig(path string) (Config, error) {
+	var config Config
+	if err := jsonfile.Read(path, &config); err != nil {
+		return Config{}, fmt.Errorf("client configuration: %w", err)
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("client configuration: %s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.CredentialsFile) {
+		config.CredentialsFile = filepath.Join(filepath.Dir(path), config.CredentialsFile)
+	}
+	return config, nil
+}
+
+// Save writes the configuration to a file, atomically.
+func (c Config) Save(path string) error {
+	c.Version = ConfigVersion
+	return jsonfile.Write(path, c)
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Version != ConfigVersion:
+		return fmt.Errorf(`"version" is %d, expected %d`, c.Version, ConfigVersion)
+	case c.CredentialsFile == "":
+		return errors.New(`"credentials_file" is missing`)
+	case len(c.Managers) == 0:
+		return errors.New(`"managers" is empty`)
+	}
+	for _, manager := range c.Managers {
+		if _, _, err := net.SplitHostPort(manager.Address); err != nil {
+			return fmt.Errorf(`"managers": %w`, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/listing"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+type (
+	// Entry is an [exnode.File] and those of its extents that arrived with it.
+	Entry = listing.Entry
+	// ListOptions selects what [Client.List] returns.
+	ListOptions = listing.Options
+)
+
+// Stat returns the entry at remotePath, without extents.
+func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry, err := listing.Reader{Files: c.files}.Stat(ctx, remotePath, false)
+	return entry, classifyError(err)
+}
+
+// List yields the entries of a directory, or the entry at remotePath if that is
+// not a directory. Paths are in byte order, with a directory sorted as if it
+// ended in "/". An error ends the sequence.
+func (c *Client) List(ctx context.Context, remotePath string, options ListOptions) iter.Seq2[Entry, error] {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
+	}
+	return classifyErrors(listing.Reader{Files: c.files}.List(ctx, remotePath, options))
+}
+
+// Extents yields every extent of a file in offset order. An error ends the
+// sequence; it is [ErrNotFound] if the file was replaced or removed meanwhile.
+func (c *Client) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Extent, error] {
+	return classifyErrors(listing.Reader{Files: c.files}.Extents(ctx, entry))
+}
+
+func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		sequence(func(value T, err error) bool { return yield(value, classifyError(err)) })
+	}
+}
+
+// Usage is the size of a tree, before replication.
+type Usage struct {
+	Files       int64 `json:"files"`
+	Directories int64 `json:"directories"`
+	Bytes       int64 `json:"bytes"`
+}
+
+// Usage returns the size of the file or tree at remotePath.
+func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return Usage{}, err
+	}
+	var usage Usage
+	for request := (&pb.GetUsageRequest{Path: []byte(remotePath)}); ; {
+		page, err := c.files.GetUsage(ctx, request)
+		if err != nil {
+			return Usage{}, classifyError(err)
+		}
+		usage.Files += page.GetFiles()
+		usage.Directories += page.GetDirectories()
+		usage.Bytes += page.GetBytes()
+		if request.Cursor = page.GetNextCursor(); len(request.Cursor) == 0 {
+			return usage, nil
+		}
+	}
+}

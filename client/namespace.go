@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// MakeDirectory creates a directory and any missing parents. It reports
+// whether the directory is new; an existing one is left unchanged.
+func (c *Client) MakeDirectory(ctx context.Context, remotePath string, metadata map[string]string) (created bool, err error) {
+	remotePath, err = cleanPath(remotePath)
+	if err != nil {
+		return false, err
+	}
+	attributes := exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now(), Metadata: metadata}
+	response, err := c.files.MakeDirectory(ctx, &pb.MakeDirectoryRequest{
+		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Attributes: pbconv.EncodeAttributes(attributes),
+	})
+	return response.GetCreated(), classifyError(err)
+}
+
+// Move renames a file or tree to exactly destination, and returns the number
+// of entries moved. No data is copied. A large tree moves in batches, each
+// file atomically; repeating an interrupted Move completes it.
+func (c *Client) Move(ctx context.Context, source, destination string) (entryCount int64, err error) {
+	if source, err = cleanPath(source); err != nil {
+		return 0, err
+	}
+	if destination, err = cleanPath(destination); err != nil {
+		return 0, err
+	}
+	return repeatBatches(func(requestID []byte) (batchResult, error) {
+		return c.files.Move(ctx, &pb.MoveRequest{RequestId: requestID, Source: []byte(source), Destination: []byte(destination)})
+	})
+}
+
+// RemoveOptions selects what [Client.Remove] may remove.
+type RemoveOptions struct {
+	// Recursive removes a directory with its contents. Otherwise it must be empty.
+	Recursive bool
+	// ExpectedType, if set, treats an entry of any other type as not found.
+	ExpectedType exnode.FileType
+}
+
+// Remove deletes a file or tree, and returns the number of entries removed.
+// The space is returned to the depots shortly afterwards.
+func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOptions) (entryCount int64, err error) {
+	if remotePath, err = cleanPath(remotePath); err != nil {
+		return 0, err
+	}
+	return repeatBatches(func(requestID []byte) (batchResult, error) {
+		return c.files.Remove(ctx, &pb.RemoveRequest{
+			RequestId: requestID, Path: []byte(remotePath),
+			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType),
+		})
+	})
+}
+
+type batchResult interface {
+	GetEntries() int64
+	GetMore() bool
+}
+
+func repeatBatches(sendBatch func(requestID []byte) (batchResult, error)) (entryCount int64, err error) {
+	for {
+		result, err := sendBatch(managerclient.NewRequestID())
+		if err != nil {
+			return entryCount, classifyError(err)
+		}
+		if entryCount += result.GetEntries(); !result.GetMore() {
+			return entryCount, nil
+		}
+	}
+}

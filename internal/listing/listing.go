@@ -1,0 +1,139 @@
+// Package listing reads exNodes from the catalog's paged RPCs as sequences.
+package listing
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// Entry is a file and those of its extents that arrived with it.
+type Entry struct {
+	exnode.File
+	// FirstExtents is a prefix of a saved file's extents. It is empty unless extents were requested.
+	FirstExtents []exnode.Extent
+}
+
+// Options selects what List returns.
+type Options struct {
+	Recursive bool
+	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
+	IncludeExtents bool
+	// IncludeRoot also yields a listed directory itself, first.
+	IncludeRoot bool
+	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
+	StartAfter string
+	// PageSize limits the entries per request. Zero selects the manager's maximum.
+	PageSize int
+}
+
+// Reader reads exNodes. Its methods take canonical paths and return Connect errors.
+type Reader struct {
+	Files pbconnect.FileServiceClient
+}
+
+// Stat returns the entry at path.
+func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Entry, error) {
+	sentAt := time.Now()
+	response, err := r.Files.Stat(ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: includeExtents})
+	if err != nil {
+		return Entry{}, err
+	}
+	return DecodeEntry(response.GetFile(), pbconv.NewDepotTable(response.GetDepots()), sentAt)
+}
+
+// List yields the entries of the directory at path in sort key order, or the
+// entry at path if that is not a directory. An error ends the sequence.
+func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		request := &pb.ListRequest{
+			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents,
+			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize),
+		}
+		for isFirstPage := true; isFirstPage || len(request.StartAfter) > 0; isFirstPage = false {
+			sentAt := time.Now()
+			response, err := r.Files.List(ctx, request)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			files, depots := response.GetFiles(), pbconv.NewDepotTable(response.GetDepots())
+			isDirectory := response.GetRoot().GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
+			if isFirstPage && (options.IncludeRoot || !isDirectory) {
+				files = append([]*pb.File{response.GetRoot()}, files...)
+			}
+			for _, file := range files {
+				if entry, err := DecodeEntry(file, depots, sentAt); !yield(entry, err) || err != nil {
+					return
+				}
+			}
+			request.StartAfter = response.GetNextStartAfter()
+		}
+	}
+}
+
+// Extents yields every extent of a saved file in offset order. An error ends
+// the sequence; it is NotFound if the file was replaced or removed meanwhile.
+func (r Reader) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Extent, error] {
+	return func(yield func(exnode.Extent, error) bool) {
+		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, int64(0)
+		for {
+			for _, extent := range page.Extents {
+				if !yield(extent, nil) {
+					return
+				}
+				offset = extent.End()
+			}
+			if !page.More || offset >= entry.Size {
+				return
+			}
+			var err error
+			if page, err = r.ReadExtentPage(ctx, entry.Content, offset, 0); err != nil {
+				yield(exnode.Extent{}, err)
+				return
+			}
+		}
+	}
+}
+
+// ExtentPage is consecutive extents of one content.
+type ExtentPage struct {
+	Extents []exnode.Extent
+	More    bool
+}
+
+// ReadExtentPage returns up to limit extents, starting at the first that ends
+// after offset. A limit of zero selects the manager's maximum.
+func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, offset int64, limit int) (ExtentPage, error) {
+	sentAt := time.Now()
+	response, err := r.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit)})
+	if err != nil {
+		return ExtentPage{}, err
+	}
+	extents, err := decodeExtents(response.GetExtents(), pbconv.NewDepotTable(response.GetDepots()), sentAt)
+	return ExtentPage{Extents: extents, More: response.GetMore()}, err
+}
+
+// DecodeEntry converts a file from the response to a request that was sent at sentAt.
+func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Entry, error) {
+	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
+	return Entry{File: pbconv.DecodeFile(file), FirstExtents: extents}, err
+}
+
+// decodeExtents ages each lease from sentAt, so that none is overstated.
+func decodeExtents(messages []*pb.Extent, depots pbconv.DepotTable, sentAt time.Time) ([]exnode.Extent, error) {
+	extents, err := depots.DecodeExtents(messages)
+	age := time.Since(sentAt)
+	for _, extent := range extents {
+		for index := range extent.Replicas {
+			replica := &extent.Replicas[index]
+			replica.LeaseRemaining = max(0, replica.LeaseRemaining-age)
+		}
+	}
+	return extents, err
+}

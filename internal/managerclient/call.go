@@ -1,0 +1,106 @@
+package managerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// retryInterval is the least time between two attempts of one call at one manager.
+const retryInterval = 200 * time.Millisecond
+
+// call is one RPC, with at most one attempt in flight at each manager.
+type call struct {
+	client  *Client
+	request *http.Request
+	body    []byte
+
+	idle      []int // indexes of the endpoints to try next, in order
+	outcomes  chan outcome
+	suspected chan struct{} // an attempt has failed, or its manager is not ready
+	retryable chan int      // index of an endpoint that may be tried again
+}
+
+type outcome struct {
+	index    int
+	response *http.Response
+	err      error
+}
+
+func newCall(client *Client, request *http.Request) (*call, error) {
+	c := &call{
+		client: client, request: request,
+		outcomes: make(chan outcome), suspected: make(chan struct{}), retryable: make(chan int),
+	}
+	preferred := int(client.preferred.Load())
+	for offset := range client.endpoints {
+		c.idle = append(c.idle, (preferred+offset)%len(client.endpoints))
+	}
+	if request.Body == nil {
+		return c, nil
+	}
+	defer request.Body.Close()
+	var err error
+	c.body, err = io.ReadAll(request.Body)
+	return c, err
+}
+
+func (c *call) run(ctx context.Context, timeout time.Duration) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	expired := time.After(timeout)
+	lastErr := errors.New("no reply")
+	for needsAttempt := true; ; {
+		if needsAttempt && len(c.idle) > 0 {
+			go c.runAttempt(ctx, c.idle[0])
+			c.idle, needsAttempt = c.idle[1:], false
+		}
+		select {
+		case result := <-c.outcomes:
+			if result.err == nil {
+				c.client.preferred.Store(int64(result.index))
+				return result.response, nil
+			}
+			lastErr = result.err
+		case <-c.suspected:
+			needsAttempt = true
+		case index := <-c.retryable:
+			c.idle = append(c.idle, index)
+		case <-expired:
+			// lastErr is not wrapped: a timeout inside it must not pass for the caller's deadline.
+			return nil, connect.NewError(connect.CodeUnavailable,
+				fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, lastErr.Error()))
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// runAttempt sends the request to one manager. Unless it succeeds first, it signals c.suspected exactly once.
+func (c *call) runAttempt(ctx context.Context, index int) {
+	endpoint := c.client.endpoints[index]
+	attemptCtx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go func() {
+		endpoint.waitUntilNotReady(attemptCtx)
+		sendValue(ctx, c.suspected, struct{}{})
+	}()
+
+	response, err := endpoint.sendRequest(ctx, c.request, c.body) //nolint:bodyclose // the body is in memory
+	sendValue(ctx, c.outcomes, outcome{index: index, response: response, err: err})
+	if err != nil {
+		time.AfterFunc(retryInterval, func() { sendValue(ctx, c.retryable, index) })
+	}
+}
+
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,84 @@
+package managerclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	probeInterval = 400 * time.Millisecond
+	// probeTimeout covers a round trip to the manager and its own to a quorum.
+	probeTimeout = 600 * time.Millisecond
+	// statusCanceled is the Connect protocol's status for a handler whose context ended.
+	statusCanceled = 499
+)
+
+// endpoint is one manager.
+type endpoint struct {
+	address   string
+	transport http.RoundTripper
+
+	probeMutex sync.Mutex // held during a probe, so that concurrent calls share it
+	probedAt   time.Time
+	wasReady   bool
+}
+
+// sendRequest returns the manager's whole reply, or an error if another manager might do better.
+func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+e.address+original.URL.Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = original.Header.Clone()
+	response, err := e.transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("manager %s: %w", e.address, err)
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("manager %s: %w", e.address, err)
+	}
+	switch response.StatusCode {
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout, statusCanceled:
+		failure := struct{ Message string }{Message: response.Status}
+		_ = json.Unmarshal(reply, &failure) // the status stands if there is no message
+		return nil, fmt.Errorf("manager %s: %s", e.address, failure.Message)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(reply))
+	return response, nil
+}
+
+// waitUntilNotReady returns when a readiness probe fails or ctx ends.
+func (e *endpoint) waitUntilNotReady(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+			if !e.isReady() {
+				return
+			}
+		}
+	}
+}
+
+func (e *endpoint) isReady() bool {
+	e.probeMutex.Lock()
+	defer e.probeMutex.Unlock()
+	if time.Since(e.probedAt) >= probeInterval/2 {
+		client := http.Client{Transport: e.transport, Timeout: probeTimeout}
+		response, err := client.Get("https://" + e.address + ReadyPath)
+		if err == nil {
+			defer response.Body.Close()
+		}
+		e.probedAt, e.wasReady = time.Now(), err == nil && response.StatusCode == http.StatusOK
+	}
+	return e.wasReady
+}
