@@ -1,0 +1,89 @@
+package managerclient
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+)
+
+// fakeManager answers probes after probeDelay and calls after callDelay. A zero status refuses connections.
+type fakeManager struct {
+	status                int
+	probeDelay, callDelay time.Duration
+	callCount             atomic.Int32
+}
+
+func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay := m.probeDelay
+	if request.URL.Path != ReadyPath {
+		delay = m.callDelay
+		m.callCount.Add(1)
+	}
+	if m.status == 0 {
+		return nil, syscall.ECONNREFUSED
+	}
+	select {
+	case <-time.After(delay):
+		return &http.Response{StatusCode: m.status, Body: io.NopCloser(strings.NewReader(`{"message": "no leader"}`))}, nil
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+}
+
+func newTestClient(managers ...*fakeManager) *Client {
+	client := &Client{timeout: time.Minute}
+	for _, manager := range managers {
+		client.endpoints = append(client.endpoints, &endpoint{address: "manager.invalid", transport: manager})
+	}
+	return client
+}
+
+func timeCall(t *testing.T, client *Client) (status int, elapsed time.Duration, err error) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://manager.invalid/rpc", strings.NewReader("body"))
+	require.NoError(t, err)
+	start := time.Now()
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, time.Since(start), err
+	}
+	return response.StatusCode, time.Since(start), response.Body.Close()
+}
+
+func TestCallSkipsFailedManagersAndRemembersTheOneThatAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paused := &fakeManager{status: http.StatusOK, probeDelay: time.Hour, callDelay: time.Hour}
+		client := newTestClient(&fakeManager{}, paused, &fakeManager{status: http.StatusServiceUnavailable}, &fakeManager{status: http.StatusNotFound})
+		for _, expectedElapsed := range []time.Duration{probeInterval + probeTimeout, 0} {
+			status, elapsed, err := timeCall(t, client)
+			require.NoError(t, err)
+			require.Equal(t, http.StatusNotFound, status)
+			require.Equal(t, expectedElapsed, elapsed)
+		}
+	})
+}
+
+func TestSlowCallToReadyManagerIsNotRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		spare := &fakeManager{status: http.StatusOK}
+		_, _, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusOK, callDelay: 30 * time.Second}, spare))
+		require.NoError(t, err)
+		require.Zero(t, spare.callCount.Load())
+	})
+}
+
+func TestCallFailsAsUnavailableAndNamesTheCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, elapsed, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusServiceUnavailable}))
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+		require.ErrorContains(t, err, "no leader")
+		require.Equal(t, time.Minute, elapsed)
+	})
+}
