@@ -1,0 +1,12 @@
+// Command depotfs is the client, the depot and the manager of a depotfs cluster.
+package main
+
+import (
+	"os"
+
+	"github.com/suvela/depotfs/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+)
+
+const configVariable = "DEPOTFS_CONFIG"
+
+// getUserDirectory returns depotfs's subdirectory of an XDG base directory.
+func getUserDirectory(variable, homeRelativeDefault string) string {
+	home, _ := os.UserHomeDir() // with no home directory, the path is relative to the working directory
+	return filepath.Join(cmp.Or(os.Getenv(variable), filepath.Join(home, homeRelativeDefault)), "depotfs")
+}
+
+func getDefaultConfigPath() string {
+	return filepath.Join(getUserDirectory("XDG_CONFIG_HOME", ".config"), "config.json")
+}
+
+func getDefaultClusterDirectory() string {
+	return filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "cluster")
+}
+
+// getExplicitConfigPath returns the path from --config or the environment, or "".
+func (a *app) getExplicitConfigPath() string {
+	return cmp.Or(a.configPath, os.Getenv(configVariable))
+}
+
+func (a *app) findConfigPath() (string, error) {
+	if path := a.getExplicitConfigPath(); path != "" {
+		return path, nil
+	}
+	for _, path := range []string{getDefaultConfigPath(), filepath.Join(getDefaultClusterDirectory(), "config.json")} {
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			return path, nil
+		}
+	}
+	return "", errors.New(`no client configuration: pass --config, run "depotfs login TOKEN", or start a local cluster with "depotfs cluster up"`)
+}
+
+func (a *app) loadConfig() (client.Config, error) {
+	path, err := a.findConfigPath()
+	if err != nil {
+		return client.Config{}, err
+	}
+	config, err := client.LoadConfig(path)
+	config.Timeout = time.Duration(a.timeout)
+	return config, err
+}
+
+// runFunc is the body of a command.
+type runFunc = func(command *cobra.Command, arguments []string) error
+
+// withClient returns a command body that calls run with a client for the selected configuration.
+func (a *app) withClient(run func(ctx context.Context, c *client.Client, arguments []string) error) runFunc {
+	return func(command *cobra.Command, arguments []string) error {
+		config, err := a.loadConfig()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(command.Context(), c, arguments)
+	}
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+const (
+	exitSuccess = iota
+	exitFailure
+	exitUsage
+	exitNotFound
+	exitRefused
+	exitMissingExtents
+	exitConflict
+	exitUnavailable
+)
+
+const exitCodeHelp = `Exit codes:
+  0  success
+  1  any other failure
+  2  wrong usage
+  3  not found
+  4  refused: too little space or quota, or too few sites
+  5  extents are missing
+  6  conflict: version mismatch, a trim below k, or a concurrent change
+  7  the catalog is unavailable; a change may or may not have taken effect`
+
+// usageError is a mistake in the command line.
+type usageError struct{ error }
+
+func newUsageError(format string, values ...any) error {
+	return usageError{fmt.Errorf(format, values...)}
+}
+
+// errorReport is the JSON form of a failure.
+type errorReport struct {
+	Error string `json:"error"`
+}
+
+// resultPrintedError marks a failure whose JSON result must stay the last line of stdout.
+type resultPrintedError struct{ error }
+
+func (e resultPrintedError) Unwrap() error { return e.error }
+
+func getExitCode(err error) int {
+	switch {
+	case errors.As(err, &usageError{}), errors.Is(err, client.ErrInvalid):
+		return exitUsage
+	case errors.Is(err, client.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, client.ErrRefused):
+		return exitRefused
+	case errors.Is(err, client.ErrConflict):
+		return exitConflict
+	case errors.Is(err, client.ErrUnavailable):
+		return exitUnavailable
+	default:
+		return exitFailure
+	}
+}
+
+// reportError prints err on stderr, and with --json on stdout too, and returns its exit code.
+func (a *app) reportError(command *cobra.Command, err error) int {
+	exitCode := getExitCode(err)
+	for line := range strings.SplitSeq(err.Error(), "\n") {
+		fmt.Fprintln(a.stderr, "depotfs:", terminal.EscapeText(line))
+	}
+	if exitCode == exitUsage {
+		fmt.Fprintf(a.stderr, "Usage: %s\nRun %q for details.\n", command.UseLine(), command.CommandPath()+" --help")
+	}
+	if a.json && !errors.As(err, &resultPrintedError{}) {
+		_ = a.printJSON(errorReport{Error: err.Error()}) // stderr already has the error
+	}
+	return exitCode
+}

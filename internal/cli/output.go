@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+// printJSON prints value on stdout as one line of JSON.
+func (a *app) printJSON(value any) error {
+	return json.NewEncoder(a.stdout).Encode(value)
+}
+
+// printResult prints value with --json, and otherwise one formatted, escaped line.
+func (a *app) printResult(value any, format string, values ...any) error {
+	if a.json {
+		return a.printJSON(value)
+	}
+	_, err := fmt.Fprintln(a.stdout, terminal.EscapeText(fmt.Sprintf(format, values...)))
+	return err
+}
+
+// printProgress prints one escaped line on stderr, unless --quiet is set.
+func (a *app) printProgress(format string, values ...any) {
+	fmt.Fprintln(a.getProgressOutput(), terminal.EscapeText(fmt.Sprintf(format, values...)))
+}
+
+// startProgressBar shows a transfer on stderr, unless --quiet is set. Stop it before printing the result.
+func (a *app) startProgressBar(label string) *terminal.ProgressBar {
+	return terminal.StartProgressBar(a.getProgressOutput(), label)
+}
+
+func (a *app) getProgressOutput() io.Writer {
+	if a.quiet {
+		return io.Discard
+	}
+	return a.stderr
+}

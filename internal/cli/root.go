@@ -1,0 +1,130 @@
+// Package cli implements the depotfs command line: one file per command, holding its flags and output.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+// app holds the streams and global flags of one invocation.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	configPath string
+	json       bool
+	quiet      bool
+	timeout    units.Duration
+}
+
+// Run executes one command line and returns its exit code. The first SIGINT or
+// SIGTERM cancels the command's context; a second one ends the process.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, timeout: units.Duration(client.DefaultTimeout)}
+	root := a.newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// Cobra does not classify its errors: all that precede the end of this hook are about usage.
+	isUsageValid := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := a.validateFlags(command)
+		isUsageValid = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if !isUsageValid {
+		err = usageError{err}
+	}
+	return a.reportError(command, err)
+}
+
+func (a *app) validateFlags(command *cobra.Command) error {
+	if a.timeout == 0 {
+		return newUsageError("--timeout must be positive")
+	}
+	if err := command.ValidateRequiredFlags(); err != nil {
+		return err
+	}
+	return command.ValidateFlagGroups()
+}
+
+func (a *app) newRootCommand() *cobra.Command {
+	root := newParentCommand("depotfs", "Keep large files safe on borrowed, short-lived storage")
+	root.Long = root.Short + ".\n\n" + exitCodeHelp
+	root.Example = `  depotfs cluster up                  # start a cluster on this machine
+  depotfs put ./run-42 /runs/42       # save a tree at three sites
+  depotfs get /runs/42 ./copy         # download it, verified`
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.Version = getBuildInfo().Version
+
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.configPath, "config", "", "client configuration `file` (default $"+configVariable+", else that of \"login\", else the local cluster's)")
+	flags.BoolVar(&a.json, "json", false, "print JSON on stdout, one object per line")
+	flags.BoolVarP(&a.quiet, "quiet", "q", false, "do not print progress")
+	flags.Var(&a.timeout, "timeout", "fail after this long without progress")
+
+	addCommandGroup(root, "Transfers")// upload: put, import
+
+	// download: get, cat, export, mount
+
+	addCommandGroup(root, "Files",
+		a.newListCommand(),
+		a.newStatCommand(),
+		a.newUsageCommand(),
+		a.newMoveCommand(),
+		a.newRemoveCommand(),
+	)
+	addCommandGroup(root, "Replicas and health")// reconcile: augment, trim, refresh, verify, status, depots, drain
+
+	addCommandGroup(root, "Local cluster")
+	addCommandGroup(root, "Deployment")
+	root.AddCommand(a.newVersionCommand())
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// newParentCommand returns a command that prints its help, and rejects an unknown subcommand.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:                        name,
+		Short:                      summary,
+		SuggestionsMinimumDistance: 2,
+		Args: func(command *cobra.Command, arguments []string) error {
+			err := cobra.NoArgs(command, arguments)
+			if err == nil {
+				return nil
+			}
+			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+				return fmt.Errorf("%w; did you mean %q?", err, suggestions[0])
+			}
+			return err
+		},
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}

@@ -1,0 +1,132 @@
+package terminal
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	redrawInterval = 200 * time.Millisecond
+	logInterval    = 10 * time.Second
+	// rateSampleCount is the number of redraws over which the rate is averaged.
+	rateSampleCount = 25
+	barWidth        = 16
+	clearLine       = "\r\x1b[K"
+)
+
+// Progress is the state of a transfer. A total of zero means that it is unknown.
+type Progress struct {
+	Files, TotalFiles int64
+	Bytes, TotalBytes int64
+}
+
+// ProgressBar shows a transfer's progress, rate and ETA. On a terminal it redraws one line;
+// on any other output it appends a line every ten seconds. It is safe for concurrent use.
+type ProgressBar struct {
+	output      io.Writer
+	label       string
+	interactive bool
+	stop        chan struct{}
+	drawer      sync.WaitGroup
+
+	mutex    sync.Mutex // guards progress and writes to output
+	progress Progress
+}
+
+type rateSample struct {
+	time  time.Time
+	bytes int64
+}
+
+// StartProgressBar starts drawing on output. The caller must call Stop once.
+func StartProgressBar(output io.Writer, label string) *ProgressBar {
+	bar := &ProgressBar{output: output, label: label, interactive: getColumnCount(output) > 0, stop: make(chan struct{})}
+	bar.drawer.Go(bar.drawPeriodically)
+	return bar
+}
+
+// Update sets the state shown by the next redraw.
+func (b *ProgressBar) Update(progress Progress) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.progress = progress
+}
+
+// PrintMessage prints one line above the bar, such as the reason that a transfer is waiting.
+func (b *ProgressBar) PrintMessage(message string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.eraseBar()
+	fmt.Fprintln(b.output, EscapeText(message))
+}
+
+// Stop ends the redraws and erases the bar.
+func (b *ProgressBar) Stop() {
+	close(b.stop)
+	b.drawer.Wait()
+	b.eraseBar()
+}
+
+func (b *ProgressBar) eraseBar() {
+	if b.interactive {
+		fmt.Fprint(b.output, clearLine)
+	}
+}
+
+func (b *ProgressBar) drawPeriodically() {
+	interval := logInterval
+	if b.interactive {
+		interval = redrawInterval
+	}
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	samples := []rateSample{{time: time.Now()}}
+	for {
+		select {
+		case <-b.stop:
+			return
+		case <-ticker.C:
+			samples = append(samples, b.drawLine(samples[0]))
+			samples = samples[max(0, len(samples)-rateSampleCount):]
+		}
+	}
+}
+
+// drawLine draws the progress with the mean rate since oldest, and returns the current sample.
+func (b *ProgressBar) drawLine(oldest rateSample) rateSample {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	current := rateSample{time: time.Now(), bytes: b.progress.Bytes}
+	bytesPerSecond := float64(current.bytes-oldest.bytes) / current.time.Sub(oldest.time).Seconds()
+	line := b.label + " " + formatProgress(b.progress, bytesPerSecond)
+	if b.interactive {
+		fmt.Fprintf(b.output, "%s%.*s", clearLine, max(0, getColumnCount(b.output)-1), line)
+	} else {
+		fmt.Fprintln(b.output, line)
+	}
+	return current
+}
+
+func formatProgress(progress Progress, bytesPerSecond float64) string {
+	var line strings.Builder
+	if progress.TotalBytes > 0 {
+		fraction := min(1, float64(progress.Bytes)/float64(progress.TotalBytes))
+		fmt.Fprintf(&line, "[%-*s] %3d%% %s / %s", barWidth, strings.Repeat("=", max(0, int(fraction*barWidth))),
+			int(100*fraction), FormatSize(progress.Bytes), FormatSize(progress.TotalBytes))
+	} else {
+		line.WriteString(FormatSize(progress.Bytes))
+	}
+	fmt.Fprintf(&line, ", %s/s", FormatSize(int64(bytesPerSecond)))
+	if remaining := progress.TotalBytes - progress.Bytes; remaining > 0 && bytesPerSecond > 0 {
+		const maxETASeconds = 999 * 3600
+		eta := time.Duration(min(float64(remaining)/bytesPerSecond, maxETASeconds)) * time.Second
+		fmt.Fprintf(&line, ", ETA %s", eta)
+	}
+	if progress.TotalFiles > 1 {
+		fmt.Fprintf(&line, ", %d/%d files", progress.Files, progress.TotalFiles)
+	}
+	return line.String()
+}
