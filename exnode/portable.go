@@ -1,0 +1,175 @@
+package exnode
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"iter"
+	"time"
+	"unicode/utf8"
+)
+
+// The portable format is JSON Lines. It is specified in docs/exnode-format.md.
+const (
+	portableFormatName = "depotfs-exnode"
+	// PortableVersion is the version of the portable format.
+	PortableVersion = 1
+)
+
+// ExNode is a file and its extents.
+type ExNode struct {
+	File
+	// Extents yields the extents in offset order; an error ends the sequence.
+	// It may be iterated more than once, and concurrently.
+	Extents iter.Seq2[Extent, error]
+}
+
+// CheckedExtents is Extents, with an error unless they cover the file exactly.
+func (n ExNode) CheckedExtents() iter.Seq2[Extent, error] {
+	return func(yield func(Extent, error) bool) {
+		var offset int64
+		for extent, err := range n.Extents {
+			if err == nil {
+				err = validateExtent(extent, offset, n.Size)
+			}
+			if !yield(extent, err) || err != nil {
+				return
+			}
+			offset = extent.End()
+		}
+		if offset != n.Size {
+			yield(Extent{}, fmt.Errorf("extents end at offset %d, expected the file size %d", offset, n.Size))
+		}
+	}
+}
+
+func validateExtent(extent Extent, expectedOffset, fileSize int64) error {
+	if extent.Offset != expectedOffset {
+		return fmt.Errorf("extent has offset %d, expected %d", extent.Offset, expectedOffset)
+	}
+	if maxLength := min(MaxExtentSize, fileSize-extent.Offset); extent.Length < 1 || extent.Length > maxLength {
+		return fmt.Errorf("extent at offset %d has length %d, expected 1 to %d", extent.Offset, extent.Length, maxLength)
+	}
+	return nil
+}
+
+// PortableHeader describes a portable exNode file.
+type PortableHeader struct {
+	// Root is the remote path that was exported. It is the path of the first entry.
+	Root string
+	// Authority is the cluster's CA certificate in DER form, which authenticates its depots.
+	Authority []byte
+}
+
+type headerRecord struct {
+	Format    string     `json:"format"`
+	Version   int        `json:"version"`
+	Root      byteString `json:"root"`
+	Authority []byte     `json:"authority"`
+}
+
+// bodyRecord is any line after the header. Exactly one field is set.
+type bodyRecord struct {
+	Entry  *entryRecord  `json:"entry,omitempty"`
+	Extent *extentRecord `json:"extent,omitempty"`
+	End    *endRecord    `json:"end,omitempty"`
+}
+
+type entryRecord struct {
+	Path           byteString        `json:"path"`
+	Type           FileType          `json:"type"`
+	Mode           fs.FileMode       `json:"mode"`
+	ModTimeSeconds int64             `json:"mod_time_seconds"`
+	ModTimeNanos   int64             `json:"mod_time_nanos"`
+	LinkTarget     byteString        `json:"link_target,omitempty"`
+	Metadata       map[string]string `json:"metadata,omitempty"`
+	Size           int64             `json:"size,omitempty"`
+	ExtentCount    int64             `json:"extent_count,omitempty"`
+	MinReplicas    int               `json:"min_replicas,omitempty"`
+}
+
+type extentRecord struct {
+	Offset   int64           `json:"offset"`
+	Length   int64           `json:"length"`
+	Digest   Digest          `json:"digest"`
+	Replicas []replicaRecord `json:"replicas"`
+}
+
+type replicaRecord struct {
+	Depot   DepotID `json:"depot"`
+	Site    Site    `json:"site"`
+	Address string  `json:"address"`
+	ReadKey string  `json:"read_key"`
+}
+
+type endRecord struct {
+	SHA256 string `json:"sha256"` // of every byte before this line
+}
+
+func encodeEntry(file File) *entryRecord {
+	return &entryRecord{
+		Path: byteString(file.Path), Type: file.Type, Mode: file.Mode.Perm(),
+		ModTimeSeconds: file.ModTime.Unix(), ModTimeNanos: int64(file.ModTime.Nanosecond()),
+		LinkTarget: byteString(file.LinkTarget), Metadata: file.Metadata,
+		Size: file.Size, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas,
+	}
+}
+
+func (r *entryRecord) decode() File {
+	return File{
+		Path: string(r.Path),
+		Attributes: Attributes{
+			Type: r.Type, Mode: r.Mode.Perm(), ModTime: time.Unix(r.ModTimeSeconds, r.ModTimeNanos),
+			LinkTarget: string(r.LinkTarget), Metadata: r.Metadata,
+		},
+		Size: r.Size, ExtentCount: r.ExtentCount,
+		Policy: Policy{MinReplicas: r.MinReplicas, TargetReplicas: r.MinReplicas},
+	}
+}
+
+func encodeExtent(extent Extent) *extentRecord {
+	replicas := make([]replicaRecord, len(extent.Replicas))
+	for index, replica := range extent.Replicas {
+		depot := replica.Depot
+		replicas[index] = replicaRecord{Depot: depot.ID, Site: depot.Site, Address: depot.Address, ReadKey: FormatHex(replica.ReadKey)}
+	}
+	return &extentRecord{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Replicas: replicas}
+}
+
+func (r *extentRecord) decode() (Extent, error) {
+	replicas := make([]Replica, len(r.Replicas))
+	for index, record := range r.Replicas {
+		readKey, err := ParseHex[ReadKey](record.ReadKey)
+		if err != nil {
+			return Extent{}, fmt.Errorf(`"read_key": %w`, err)
+		}
+		depot := Depot{ID: record.Depot, Site: record.Site, Address: record.Address}
+		replicas[index] = Replica{Depot: depot, ReadKey: readKey, State: StateUnknown}
+	}
+	return Extent{Offset: r.Offset, Length: r.Length, Digest: r.Digest, Replicas: replicas}, nil
+}
+
+// byteString is a file name, which need not be UTF-8. It is a JSON string if
+// it is valid UTF-8, and a base64Object otherwise.
+type byteString string
+
+type base64Object struct {
+	Base64 []byte `json:"base64"`
+}
+
+func (s byteString) MarshalJSON() ([]byte, error) {
+	if utf8.ValidString(string(s)) {
+		return json.Marshal(string(s))
+	}
+	return json.Marshal(base64Object{Base64: []byte(s)})
+}
+
+func (s *byteString) UnmarshalJSON(data []byte) error {
+	if data[0] != '{' {
+		return json.Unmarshal(data, (*string)(s))
+	}
+	var object base64Object
+	err := json.Unmarshal(data, &object)
+	*s = byteString(object.Base64)
+	return err
+}
