@@ -904,6 +904,7 @@ type MoveRequest struct {
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Destination   []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,10 +960,18 @@ func (x *MoveRequest) GetDestination() []byte {
 	return nil
 }
 
+func (x *MoveRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type MoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id and next_cursor
+	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,12 +1020,20 @@ func (x *MoveResponse) GetMore() bool {
 	return false
 }
 
+func (x *MoveResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Recursive     bool                   `protobuf:"varint,3,opt,name=recursive,proto3" json:"recursive,omitempty"`                                                    // otherwise a directory must be empty
 	ExpectedType  FileType               `protobuf:"varint,4,opt,name=expected_type,json=expectedType,proto3,enum=depotfs.v1.FileType" json:"expected_type,omitempty"` // if set, an entry of another type is not_found
+	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,10 +1096,18 @@ func (x *RemoveRequest) GetExpectedType() FileType {
 	return FileType_FILE_TYPE_UNSPECIFIED
 }
 
+func (x *RemoveRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type RemoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id and next_cursor
+	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1154,13 @@ func (x *RemoveResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *RemoveResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
 }
 
 var File_depotfs_v1_files_proto protoreflect.FileDescriptor
@@ -1203,24 +1235,30 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
 	"attributes\"1\n" +
 	"\x15MakeDirectoryResponse\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"f\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\"~\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12 \n" +
-	"\vdestination\x18\x03 \x01(\fR\vdestination\"<\n" +
+	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"]\n" +
 	"\fMoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x9b\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\fR\n" +
+	"nextCursor\"\xb3\x01\n" +
 	"\rRemoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x03 \x01(\bR\trecursive\x129\n" +
-	"\rexpected_type\x18\x04 \x01(\x0e2\x14.depotfs.v1.FileTypeR\fexpectedType\">\n" +
+	"\rexpected_type\x18\x04 \x01(\x0e2\x14.depotfs.v1.FileTypeR\fexpectedType\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"_\n" +
 	"\x0eRemoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\x8c\x05\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\fR\n" +
+	"nextCursor2\x8c\x05\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x129\n" +
 	"\x04List\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse\x12N\n" +

@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+const (
+	maxRequestIDLength = 64
+	// resultPeriod is the least time for which a retry gets the original result.
+	// Results are stored by period, and the last two periods are kept.
+	resultPeriod = Time(time.Hour)
+)
+
+// errUnknownOperation stops a manager that is older than the proposer.
+// Skipping the command would make its copy of the catalog diverge.
+var errUnknownOperation = errors.New("the command has an operation that this release does not know")
+
+// execute runs a command. An error other than a storage failure rejects it.
+func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
+	switch operation := command.GetOperation().(type) {
+	case *pb.Command_Configure:
+		return &pb.CommandResult{}, t.configure(operation.Configure)
+	case *pb.Command_RegisterDepots:
+		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
+	default:
+		return nil, errUnknownOperation
+	}
+}
+
+func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
+	command := &pb.Command{}
+	if err := proto.Unmarshal(entry.Command, command); err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	t := s.beginTransaction(Revision(entry.Index), command.GetCaller())
+	defer func() { t.close() }()
+	if len(entry.Command) == 0 {
+		return &pb.CommandResult{Revision: entry.Index}, s.commitTransaction(t)
+	}
+
+	result, found, err := t.getResult(command)
+	if err != nil {
+		return nil, err
+	}
+	if found {
+		result.Replayed = true
+		return result, s.commitTransaction(t)
+	}
+
+	result, err = t.execute(command)
+	if errors.Is(err, errStorage) || errors.Is(err, errUnknownOperation) {
+		return nil, err
+	}
+	if err != nil {
+		// A rejection is stored too. Otherwise a duplicate of the command could
+		// take effect after its caller was told that it had failed.
+		t.close()
+		t = s.beginTransaction(Revision(entry.Index), nil)
+		result = &pb.CommandResult{}
+		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
+	}
+	result.Revision = entry.Index
+	t.setMessage(encodeResultKey(t.time, command), result)
+	return result, s.commitTransaction(t)
+}
+
+func encodePeriodKey(at Time) key { return newKey(tableResult).withUint64(uint64(at / resultPeriod)) }
+
+func encodeResultKey(at Time, command *pb.Command) key {
+	return encodePeriodKey(at).withString(command.GetCaller().GetName()).withString("\x00").withBytes(command.GetRequestId())
+}
+
+func (t *transaction) getResult(command *pb.Command) (*pb.CommandResult, bool, error) {
+	result, found, err := getRow(&t.reader, encodeResultKey(t.time, command), decodeMessage[pb.CommandResult])
+	if found || err != nil || t.time < resultPeriod {
+		return result, found, err
+	}
+	return getRow(&t.reader, encodeResultKey(t.time-resultPeriod, command), decodeMessage[pb.CommandResult])
+}
+
+// expireResults deletes the results that became too old when the time advanced from previous.
+func (t *transaction) expireResults(previous Time) {
+	if t.time/resultPeriod > previous/resultPeriod {
+		t.deleteRange(withPrefix(newKey(tableResult)).before(encodePeriodKey(t.time - resultPeriod)))
+	}
+}
+
+// deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
+func (t *transaction) deleteRange(keys keyRange) {
+	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.start, keys.end, nil))
+}

@@ -1,0 +1,111 @@
+// Package catalog stores the namespace and every exNode. It is a
+// deterministic state machine on Pebble, of which each manager has a full copy.
+//
+// A [Store] applies the commands of a replicated log. A [View] is an immutable
+// snapshot of a Store. A [Catalog] joins a Store to its log, to propose
+// commands and to take linearizable views.
+//
+// The state machine enforces every safety rule itself (ownership, versions,
+// the health rule), so a stale or racing proposer can be rejected but can do
+// no harm. A rejection is a Connect error, which handlers return unchanged.
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Log is the replicated log that feeds a Store. [consensus.Node] implements it.
+type Log interface {
+	Propose(ctx context.Context, command []byte) (consensus.Result, error)
+	ReadBarrier(ctx context.Context) error
+	WaitDurable(ctx context.Context, index uint64, siteCount int) error
+	LiveSites() int
+	IsLeader() bool
+}
+
+// Catalog is one manager's access to the replicated catalog.
+type Catalog struct {
+	store *Store
+	log   Log
+}
+
+// New returns a Catalog. The store must be the state machine of log.
+func New(store *Store, log Log) *Catalog { return &Catalog{store: store, log: log} }
+
+// Propose commits a command and returns its result once this manager has
+// applied it. The command's caller is the authenticated peer of ctx, and a
+// command without a request ID gets a random one.
+//
+// After CodeUnavailable the outcome is unknown. Any other error is a
+// rejection, and the command had no effect.
+func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
+	if len(command.GetRequestId()) == 0 {
+		command.RequestId = []byte(rand.Text())
+	}
+	if length := len(command.GetRequestId()); length > maxRequestIDLength {
+		return nil, reject(connect.CodeInvalidArgument, "request_id has %d bytes, the limit is %d", length, maxRequestIDLength)
+	}
+	if peer := transport.GetPeer(ctx); peer.Role != "" {
+		command.Caller = &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin}
+	}
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
+	}
+	applied, err := c.log.Propose(ctx, encoded)
+	if err != nil {
+		return nil, wrapUnavailable(err)
+	}
+	result := applied.Value.(*pb.CommandResult)
+	if code := result.GetErrorCode(); code != 0 {
+		return nil, connect.NewError(connect.Code(code), errors.New(result.GetErrorMessage()))
+	}
+	return result, nil
+}
+
+// OpenView returns a linearizable view: it includes every change that any
+// manager acknowledged before the call. The caller must close it.
+func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
+	if err := c.log.ReadBarrier(ctx); err != nil {
+		return nil, wrapUnavailable(err)
+	}
+	return c.store.OpenView(), nil
+}
+
+// OpenLocalView returns this manager's possibly stale state, without
+// blocking. The caller must close it.
+func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
+
+// IsLeader reports whether this manager believes that it leads the log.
+func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
+
+// CheckDurability returns CodeResourceExhausted if managers are live at fewer than siteCount sites.
+func (c *Catalog) CheckDurability(siteCount int) error {
+	if liveSites := c.log.LiveSites(); liveSites < siteCount {
+		return reject(connect.CodeResourceExhausted, "%d replicas need managers at %d sites, but only %d sites have a live manager", siteCount, siteCount, liveSites)
+	}
+	return nil
+}
+
+// WaitDurable returns once managers at siteCount sites have synced the log up to revision.
+func (c *Catalog) WaitDurable(ctx context.Context, revision Revision, siteCount int) error {
+	if err := c.log.WaitDurable(ctx, uint64(revision), siteCount); err != nil {
+		return wrapUnavailable(err)
+	}
+	return nil
+}
+
+func wrapUnavailable(err error) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("catalog: %w", err))
+}

@@ -1,0 +1,57 @@
+package catalog
+
+import "sort"
+
+// ChangeKind says what a Change records.
+type ChangeKind uint8
+
+// The kinds of change.
+const (
+	// EntryWritten means that an entry was saved at Path, or moved there.
+	EntryWritten ChangeKind = iota
+	// ExtentRegistered means that Extent was registered for the pending file at Path.
+	ExtentRegistered
+	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed.
+	UploadChanged
+)
+
+// Change is an event that a reader who follows an upload waits for.
+type Change struct {
+	Kind     ChangeKind
+	Revision Revision
+	Path     string
+	Extent   ExtentID
+}
+
+// maxRetainedChanges bounds the memory of the change log. A follower who falls
+// further behind lists the tree again.
+const maxRetainedChanges = 1 << 18
+
+// changeLog holds the latest changes in memory. Views share its array, of
+// which each sees a part that is never written again.
+type changeLog struct {
+	changes []Change
+	horizon Revision // every change after this revision is retained
+}
+
+func (l *changeLog) append(changes []Change) {
+	l.changes = append(l.changes, changes...)
+	if excess := len(l.changes) - maxRetainedChanges; excess > 0 {
+		l.horizon, l.changes = l.changes[excess-1].Revision, l.changes[excess:]
+	}
+}
+
+// ListChanges returns the changes after a revision, up to that of the view, or
+// false if some are no longer known. The caller must not modify the slice.
+func (v *View) ListChanges(after Revision) ([]Change, bool) {
+	if after < v.changeLog.horizon || after > v.revision {
+		return nil, false
+	}
+	changes := v.changeLog.changes
+	return changes[sort.Search(len(changes), func(index int) bool { return changes[index].Revision > after }):], true
+}
+
+func (t *transaction) recordChange(change Change) {
+	change.Revision = t.revision
+	t.changes = append(t.changes, change)
+}

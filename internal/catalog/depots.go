@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// DepotNumber is the short name by which replicas refer to a depot. Numbers
+// start at 1 and are never reused.
+type DepotNumber uint32
+
+// Depot is a row of the depot table.
+type Depot struct {
+	exnode.Depot
+	Number   DepotNumber
+	MaxLease time.Duration // L
+	Draining bool
+}
+
+// Encode converts the depot's identity to a message.
+func (d Depot) Encode() *pb.Depot {
+	return &pb.Depot{Number: uint32(d.Number), Id: d.ID[:], Site: string(d.Site), Address: d.Address}
+}
+
+// EncodeRecord converts the whole row to a message.
+func (d Depot) EncodeRecord() *pb.DepotRecord {
+	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining}
+}
+
+func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
+	depot, err := pbconv.DecodeDepot(record.GetDepot())
+	return Depot{
+		Depot:    depot,
+		Number:   DepotNumber(record.GetDepot().GetNumber()),
+		MaxLease: time.Duration(record.GetMaxLeaseNanos()),
+		Draining: record.GetDraining(),
+	}, err
+}
+
+// DepotTable is an immutable list of every depot that ever registered. Views
+// return the same pointer until the table changes.
+type DepotTable struct {
+	rows    []Depot // at the depot's number minus one
+	numbers map[exnode.DepotID]DepotNumber
+}
+
+func newDepotTable() *DepotTable { return &DepotTable{numbers: map[exnode.DepotID]DepotNumber{}} }
+
+// List returns the depots in order of number. The caller must not modify the slice.
+func (t *DepotTable) List() []Depot { return t.rows }
+
+// Get returns the depot with the given number.
+func (t *DepotTable) Get(number DepotNumber) (Depot, bool) {
+	if number < 1 || int(number) > len(t.rows) {
+		return Depot{}, false
+	}
+	return t.rows[number-1], true
+}
+
+// GetByID returns the depot with the given ID.
+func (t *DepotTable) GetByID(id exnode.DepotID) (Depot, bool) { return t.Get(t.numbers[id]) }
+
+// DepotUsage summarises one depot's range of the depot index.
+type DepotUsage struct {
+	Replicas  int64
+	Bytes     int64
+	LastAdded Revision // the latest Replica.Added of any replica ever listed there
+}
+
+func (u DepotUsage) encode() []byte {
+	return appendInt64(appendInt64(appendInt64(nil, u.Replicas), u.Bytes), int64(u.LastAdded))
+}
+
+func decodeDepotUsage(_, value []byte) (DepotUsage, error) {
+	return DepotUsage{Replicas: decodeInt64(value), Bytes: decodeInt64(value[8:]), LastAdded: Revision(decodeInt64(value[16:]))}, nil
+}
+
+// GetDepotUsage returns what the catalog lists on a depot. It does no I/O.
+func (s *state) GetDepotUsage(number DepotNumber) DepotUsage {
+	if number < 1 || int(number) > len(s.depotUsage) {
+		return DepotUsage{}
+	}
+	return s.depotUsage[number-1]
+}
+
+// IndexRow is one replica in the depot index.
+type IndexRow struct {
+	ExtentID
+	Key exnode.ManageKey
+}
+
+func encodeIndexKey(depot DepotNumber, row IndexRow) key {
+	return newKey(tableDepotIndex).withDepot(depot).withExtent(row.ExtentID).withBytes(row.Key[:])
+}
+
+// ScanDepotIndex iterates over the replicas listed on a depot, in order of
+// extent, starting after the given row. The zero row starts at the first. It
+// includes replicas of pending contents and of removed ones not yet collected.
+func (r *reader) ScanDepotIndex(depot DepotNumber, after IndexRow) Scan[IndexRow] {
+	keys := withPrefix(newKey(tableDepotIndex).withDepot(depot)).after(encodeIndexKey(depot, after))
+	return scanRows(r, keys, func(suffix, _ []byte) (IndexRow, error) {
+		row := suffix[depotNumberSize:]
+		return IndexRow{ExtentID: decodeExtentID(row), Key: exnode.ManageKey(row[extentIDSize:])}, nil
+	})
+}
+
+func (r *reader) loadDepots() error {
+	for record, err := range scanRows(r, withPrefix(newKey(tableDepot)), decodeMessage[pb.DepotRecord]) {
+		if err != nil {
+			return err
+		}
+		depot, err := decodeDepotRecord(record)
+		if err != nil {
+			return err
+		}
+		usage, _, err := getRow(r, newKey(tableDepotUsage).withDepot(depot.Number), decodeDepotUsage)
+		if err != nil {
+			return err
+		}
+		r.depots.rows = append(r.depots.rows, depot)
+		r.depots.numbers[depot.ID] = depot.Number
+		r.depotUsage = append(r.depotUsage, usage)
+		r.counters.Allocations += usage.Replicas
+	}
+	return nil
+}
+
+func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
+	for _, record := range command.GetDepots() {
+		depot, err := decodeDepotRecord(record)
+		if err != nil {
+			return err
+		}
+		previous, known := t.depots.GetByID(depot.ID)
+		depot.Number, depot.Draining = previous.Number, previous.Draining
+		if !known {
+			depot.Number = DepotNumber(len(t.depots.rows) + 1)
+		}
+		t.writeDepot(depot)
+		if known && depot.Site != previous.Site {
+			// Any of its extents may now have two replicas at one site.
+			if err := t.markDepotUnsettled(depot.Number); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writeDepot replaces a row of the depot table, or appends the next one.
+func (t *transaction) writeDepot(depot Depot) {
+	if !t.ownsDepots {
+		t.depots = &DepotTable{rows: slices.Clone(t.depots.rows), numbers: maps.Clone(t.depots.numbers)}
+		t.ownsDepots = true
+	}
+	if int(depot.Number) > len(t.depots.rows) {
+		t.depots.rows = append(t.depots.rows, depot)
+		t.depots.numbers[depot.ID] = depot.Number
+	}
+	t.depots.rows[depot.Number-1] = depot
+	t.setMessage(newKey(tableDepot).withDepot(depot.Number), depot.EncodeRecord())
+}
+
+// countReplica adds a replica to its depot's usage if sign is 1, or subtracts it if sign is -1.
+func (t *transaction) countReplica(replica Replica, length, sign int64) {
+	usage, changed := t.changedDepotUsage[replica.Depot]
+	if !changed {
+		usage = t.GetDepotUsage(replica.Depot)
+	}
+	usage.Replicas += sign
+	usage.Bytes += sign * length
+	usage.LastAdded = max(usage.LastAdded, replica.Added)
+	t.changedDepotUsage[replica.Depot] = usage
+	t.counters.Allocations += sign
+}
+
+func (t *transaction) flushDepotUsage() {
+	if len(t.changedDepotUsage) == 0 {
+		return
+	}
+	usages := make([]DepotUsage, len(t.depots.rows))
+	copy(usages, t.depotUsage)
+	for number, usage := range t.changedDepotUsage {
+		usages[number-1] = usage
+		t.set(newKey(tableDepotUsage).withDepot(number), usage.encode())
+	}
+	t.depotUsage = usages
+}

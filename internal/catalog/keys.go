@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// The first byte of a key selects a table. Integers in keys are big-endian,
+// so byte order is numeric order.
+const (
+	tableUsage        = 'a' // owner -> bytes stored
+	tableDepotUsage   = 'b' // depot -> DepotUsage
+	tableContent      = 'c' // content -> ContentRecord
+	tableDepot        = 'd' // depot -> DepotRecord
+	tableExtent       = 'e' // content, offset -> Extent
+	tableFreeQueue    = 'f' // depot, revision -> manage keys
+	tableGarbage      = 'g' // content -> offset up to which its extents are deleted
+	tableDepotIndex   = 'i' // depot, content, offset, manage key
+	tableRegistration = 'k' // upload epoch, path, offset, digest -> key prefixes
+	tableState        = 'm' // -> StateRecord
+	tablePending      = 'n' // upload, path -> content
+	tableEntry        = 'p' // sort key -> EntryRecord
+	tableResult       = 'r' // period, caller, request ID -> CommandResult
+	tableUnsettled    = 's' // content, offset
+	tableUpload       = 'u' // upload -> UploadRecord
+	tableExpiry       = 'x' // time, content
+)
+
+// key is a database key. Like append, its methods may reuse the receiver's array.
+type key []byte
+
+func newKey(table byte) key { return append(make(key, 0, 48), table) }
+
+func (k key) withUint64(value uint64) key { return binary.BigEndian.AppendUint64(k, value) }
+func (k key) withString(value string) key { return append(k, value...) }
+func (k key) withBytes(value []byte) key  { return append(k, value...) }
+
+func (k key) withContent(id exnode.ContentID) key { return k.withUint64(uint64(id)) }
+
+func (k key) withDepot(number DepotNumber) key {
+	return binary.BigEndian.AppendUint32(k, uint32(number))
+}
+
+func (k key) withExtent(id ExtentID) key {
+	return k.withContent(id.Content).withUint64(uint64(id.Offset))
+}
+
+// Lengths of the encodings of withDepot and withExtent.
+const (
+	depotNumberSize = 4
+	extentIDSize    = 16
+)
+
+func decodeDepotNumber(data []byte) DepotNumber { return DepotNumber(binary.BigEndian.Uint32(data)) }
+
+func decodeContentID(data []byte) exnode.ContentID {
+	return exnode.ContentID(binary.BigEndian.Uint64(data))
+}
+
+func decodeExtentID(data []byte) ExtentID {
+	return ExtentID{Content: decodeContentID(data), Offset: decodeInt64(data[8:])}
+}
+
+func appendInt64(data []byte, value int64) []byte {
+	return binary.BigEndian.AppendUint64(data, uint64(value))
+}
+
+func decodeInt64(data []byte) int64 { return int64(binary.BigEndian.Uint64(data)) }
+
+// keyRange is the keys from start up to but excluding end.
+type keyRange struct {
+	start, end key
+	descending bool
+}
+
+// withPrefix returns the range of the keys that start with prefix.
+func withPrefix(prefix key) keyRange {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff { // no table is 0xff
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return keyRange{start: prefix, end: end}
+}
+
+// from excludes the keys below start.
+func (r keyRange) from(start key) keyRange {
+	if bytes.Compare(start, r.start) > 0 {
+		r.start = start
+	}
+	return r
+}
+
+// after excludes the keys up to and including previous.
+func (r keyRange) after(previous key) keyRange { return r.from(append(bytes.Clone(previous), 0)) }
+
+// before excludes the keys from end on.
+func (r keyRange) before(end key) keyRange {
+	if bytes.Compare(end, r.end) < 0 {
+		r.end = end
+	}
+	return r
+}
+
+// inReverse makes a scan of the range start at its last key.
+func (r keyRange) inReverse() keyRange {
+	r.descending = true
+	return r
+}
+
+func (r keyRange) isEmpty() bool { return bytes.Compare(r.start, r.end) >= 0 }

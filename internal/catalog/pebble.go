@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// cacheSize bounds the block cache and the memtables together.
+	cacheSize    = 384 << 20
+	memTableSize = 32 << 20
+	// bloomBitsPerKey gives 1% false positives. Most lookups of an upload are for keys that do not exist.
+	bloomBitsPerKey = 10
+)
+
+func newPebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          fileSystem,
+		Logger:                      pebbleLogger{logger},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
+	options.EnsureDefaults()
+	return options
+}
+
+// pebbleLogger sends Pebble's messages to the structured log.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("catalog database event", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("catalog database failed", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	panic(fmt.Sprintf(format, args...))
+}
