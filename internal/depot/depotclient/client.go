@@ -1,0 +1,152 @@
+// Package depotclient speaks the depot protocol.
+//
+// Every operation takes a batch and gives one result per item, in order. An
+// item's error is a statement by the depot about that allocation. A call's
+// error wraps [ErrUnreachable], unless the caller caused it (a cancelled
+// context, an invalid argument, a failed callback); it says nothing about any
+// allocation, and the call may or may not have taken effect. Every operation is
+// safe to retry, and retrying is left to the caller.
+//
+// A requested lease of [LongestLease] asks for the depot's maximum. Granted
+// leases are returned as deadlines on the caller's monotonic clock, and are
+// never later than the depot's own.
+package depotclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// The errors of single items. Package depoterr describes them.
+var (
+	ErrAbsent     = depoterr.ErrAbsent
+	ErrIncomplete = depoterr.ErrIncomplete
+	ErrCorrupt    = depoterr.ErrCorrupt
+	ErrNoSpace    = depoterr.ErrNoSpace
+	ErrConflict   = depoterr.ErrConflict
+	ErrIO         = depoterr.ErrIO
+)
+
+var (
+	// ErrUnreachable means that the depot gave no usable answer: it is down,
+	// stalled, refused the request, or another depot now has its address.
+	ErrUnreachable = errors.New("depot is unreachable")
+	// ErrStalled accompanies ErrUnreachable when the cause is a stall timeout,
+	// so the depot may be merely slow.
+	ErrStalled = errors.New("no progress")
+	// ErrUnknown is the result at a hop that is not at fault: an earlier hop
+	// or the caller ended the request before this hop's result arrived.
+	ErrUnknown = errors.New("request ended before the depot's result arrived")
+)
+
+const (
+	// LongestLease requests the depot's maximum lease.
+	LongestLease time.Duration = 0
+	// MaxBatchItems is the most items in one call. Refresh, Probe and Free
+	// accept any number, and split them into consecutive requests.
+	MaxBatchItems = wire.MaxBatchItems
+)
+
+// Client talks to any depot of one cluster. It is safe for concurrent use.
+type Client struct {
+	// Each kind of traffic has its own connections: control requests never
+	// queue behind data, and data connections keep their congestion windows.
+	control *http.Client
+	loads   *http.Client
+	stores  *connectionPool
+}
+
+// New returns a client that connects through dialer.
+func New(dialer transport.Dialer) *Client {
+	return &Client{
+		control: dialer.NewClient(identity.RoleDepot),
+		loads:   dialer.NewClient(identity.RoleDepot),
+		stores:  newConnectionPool(dialer.NewTransport(identity.RoleDepot)),
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.control.CloseIdleConnections()
+	c.loads.CloseIdleConnections()
+	c.stores.closeIdle()
+}
+
+// addressedClient sends requests that only one depot will accept.
+type addressedClient struct {
+	client *http.Client
+	id     exnode.DepotID
+}
+
+func (c addressedClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set(wire.DepotIDHeader, c.id.String())
+	// This is not sent. It lets net/http retry when a pooled connection turns out to be closed.
+	request.Header["Idempotency-Key"] = nil
+	return c.client.Do(request)
+}
+
+func newProcedure[Request, Response any](c *Client, depot exnode.Depot, procedure string) *connect.Client[Request, Response] {
+	return connect.NewClient[Request, Response](addressedClient{c.control, depot.ID}, "https://"+depot.Address+procedure,
+		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+func callUnary[Response, Request any](ctx context.Context, c *Client, depot exnode.Depot, procedure string, request *Request) (*Response, error) {
+	response, err := newProcedure[Request, Response](c, depot, procedure).CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, classifyCallError(ctx, depot, err)
+	}
+	return response.Msg, nil
+}
+
+// classifyCallError charges err to the depot unless the caller cancelled ctx.
+// A deadline that passes is the depot's failure to answer in time.
+func classifyCallError(ctx context.Context, depot exnode.Depot, err error) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return newUnreachableError(depot, err)
+}
+
+func newUnreachableError(depot exnode.Depot, cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrUnreachable, depot.Address, cause)
+}
+
+// decodeFailure returns the error for a depot that another depot gave up on.
+func decodeFailure(depot exnode.Depot, failure *pb.DepotFailure) error {
+	if failure.GetStalled() {
+		return newUnreachableError(depot, ErrStalled)
+	}
+	return newUnreachableError(depot, fmt.Errorf("the sending depot reports %q", failure.GetMessage()))
+}
+
+func checkResultCount(depot exnode.Depot, actual, expected int) error {
+	if actual != expected {
+		return newUnreachableError(depot, fmt.Errorf("response has %d results, expected %d", actual, expected))
+	}
+	return nil
+}
+
+// checkStatus returns the depot's explanation if it refused a data request.
+func checkStatus(response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	explanation, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+	return fmt.Errorf("HTTP status %d: %q", response.StatusCode, explanation)
+}
+
+// callerError marks a failure of the caller's argument, reader or callback, which is not charged to a depot.
+type callerError struct{ error }

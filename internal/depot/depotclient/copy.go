@@ -1,0 +1,118 @@
+package depotclient
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+)
+
+// CallOptions control Copy and Verify, which run for as long as the depot makes progress.
+type CallOptions struct {
+	// Background makes the work yield to user transfers.
+	Background bool
+	// StallTimeout is as in StoreRequest.
+	StallTimeout time.Duration
+	// OnProgress, if set, periodically receives the number of bytes read so far.
+	OnProgress func(processedBytes int64)
+}
+
+// Verify is like Probe, but the depot first reads each allocation from its
+// disk. The result is ErrCorrupt unless the bytes match the reported digest.
+func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, options CallOptions) ([]Allocation, error) {
+	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background}
+	sentAt := time.Now()
+	procedure := newProcedure[pb.VerifyRequest, pb.VerifyResponse](c, depot, pbconnect.DepotServiceVerifyProcedure)
+	response, err := callWithProgress(ctx, procedure, request, (*pb.VerifyResponse).GetProgress, options)
+	if err != nil {
+		return nil, classifyCallError(ctx, depot, err)
+	}
+	return decodeAllocations(depot, response.GetAllocations(), len(keys), sentAt)
+}
+
+// CopyRequest has Source send allocations directly to Target.
+type CopyRequest struct {
+	Source, Target exnode.Depot
+	Items          []CopyItem
+	Lease          time.Duration
+	CallOptions
+}
+
+// CopyItem is one allocation to copy. The target stores only bytes that match Digest.
+type CopyItem struct {
+	SourceKey exnode.ReadKey
+	TargetKey exnode.WriteKey
+	Digest    exnode.Digest
+}
+
+// CopyResult is the result of one item. At most one error is set; with none,
+// the target has synced a verified copy that lasts until Deadline.
+type CopyResult struct {
+	SourceErr error // ErrAbsent, ErrIncomplete, ErrCorrupt or ErrIO
+	TargetErr error // an item's error, or ErrUnreachable as seen from the source
+	Deadline  time.Time
+}
+
+// Copy copies allocations between two depots. The call's error concerns the source.
+func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, error) {
+	message := &pb.CopyRequest{
+		TargetId: request.Target.ID[:], TargetAddress: request.Target.Address,
+		LeaseNanos: int64(request.Lease), Background: request.Background, StallTimeoutNanos: int64(request.StallTimeout),
+	}
+	for _, item := range request.Items {
+		message.Items = append(message.Items, &pb.CopyRequest_Item{ReadKey: item.SourceKey[:], WriteKey: item.TargetKey[:], Digest: item.Digest[:]})
+	}
+	sentAt := time.Now()
+	procedure := newProcedure[pb.CopyRequest, pb.CopyResponse](c, request.Source, pbconnect.DepotServiceCopyProcedure)
+	response, err := callWithProgress(ctx, procedure, message, (*pb.CopyResponse).GetProgress, request.CallOptions)
+	if err != nil {
+		return nil, classifyCallError(ctx, request.Source, err)
+	}
+	if err := checkResultCount(request.Source, len(response.GetResults()), len(request.Items)); err != nil {
+		return nil, err
+	}
+	results := make([]CopyResult, len(request.Items))
+	for index, result := range response.GetResults() {
+		switch sourceErr := wire.DecodeOutcome(result.Source); {
+		case sourceErr != nil:
+			results[index].SourceErr = sourceErr
+		case result.Target == pb.ItemOutcome_ITEM_OUTCOME_UNSPECIFIED:
+			results[index].TargetErr = decodeFailure(request.Target, response.TargetFailure)
+		default:
+			results[index] = CopyResult{TargetErr: wire.DecodeOutcome(result.Target), Deadline: sentAt.Add(time.Duration(result.LeaseNanos))}
+		}
+	}
+	return results, nil
+}
+
+// callWithProgress makes a server-streaming call under a watchdog and returns its last message.
+func callWithProgress[Request, Response any](ctx context.Context, procedure *connect.Client[Request, Response], request *Request,
+	getProgress func(*Response) *pb.DepotProgress, options CallOptions,
+) (last *Response, err error) {
+	watchdog := newWatchdog(options.StallTimeout)
+	ctx, cancel := watchdog.watch(ctx)
+	defer cancel(nil)
+	stream, err := procedure.CallServerStream(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		last = stream.Msg()
+		progress := getProgress(last)
+		watchdog.recordMessage(progress)
+		if progress != nil && options.OnProgress != nil {
+			options.OnProgress(progress.ProcessedBytes)
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return last, nil
+}

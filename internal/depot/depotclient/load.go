@@ -1,0 +1,165 @@
+package depotclient
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// LoadItem asks for a range of the blocks of one extent.
+type LoadItem struct {
+	Key    exnode.ReadKey
+	Length int64         // of the whole extent
+	Digest exnode.Digest // of the whole extent
+	// BlockCount may be zero, to fetch only the hashes.
+	FirstBlock, BlockCount int
+	// Hashes, if set, is LoadResult.Hashes from any replica of the same extent.
+	// It saves transferring the list again.
+	Hashes exnode.BlockHashes
+}
+
+// LoadResult is the result of one item.
+type LoadResult struct {
+	// Err is nil if every requested block was delivered. Otherwise a prefix of them was.
+	Err error
+	// Hashes is the extent's verified hash list, if it was obtained.
+	Hashes exnode.BlockHashes
+}
+
+// DeliverFunc receives verified bytes of items[itemIndex], which start at
+// offset in the extent. data is valid only during the call.
+type DeliverFunc func(itemIndex int, offset int64, data []byte) error
+
+var blockBuffers = sync.Pool{New: func() any { return new([exnode.BlockSize]byte) }}
+
+// Load streams blocks from one depot and passes each to deliver, in order and
+// on the calling goroutine, as soon as it is verified. It has no timeout.
+//
+// There is always one result per item. If the call fails, or deliver does, the
+// error is returned and is also the result of every unfinished item.
+func (c *Client) Load(ctx context.Context, depot exnode.Depot, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
+	call := loadCall{items: items, deliver: deliver, results: make([]LoadResult, len(items))}
+	err := call.run(ctx, addressedClient{c.loads, depot.ID}, depot.Address)
+	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
+		err = failure.error
+	} else if err != nil {
+		err = classifyCallError(ctx, depot, wire.RejectEOF(err))
+	}
+	for index := call.itemIndex; index < len(items); index++ {
+		call.results[index].Err = err
+	}
+	return call.results, err
+}
+
+func (i LoadItem) encode() wire.LoadItem {
+	offset := int64(i.FirstBlock) * exnode.BlockSize
+	length := min(int64(i.BlockCount)*exnode.BlockSize, i.Length-offset)
+	// The only block of an extent is checked against the digest directly.
+	isOnlyBlock := length == i.Length && length <= exnode.BlockSize
+	return wire.LoadItem{Key: i.Key, AllocationLength: i.Length, Offset: offset, Length: length, WithHashes: i.Hashes == nil && !isOnlyBlock}
+}
+
+type loadCall struct {
+	items     []LoadItem
+	deliver   DeliverFunc
+	results   []LoadResult
+	itemIndex int // of the first unfinished item
+	body      *bufio.Reader
+	buffer    *[exnode.BlockSize]byte
+}
+
+func (c *loadCall) run(ctx context.Context, client addressedClient, address string) error {
+	encoded := make([]byte, 0, len(c.items)*wire.LoadItemSize)
+	for index, item := range c.items {
+		if err := item.encode().Validate(); err != nil {
+			return callerError{fmt.Errorf("item %d: %w", index, err)}
+		}
+		encoded = wire.AppendLoadItem(encoded, item.encode())
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+wire.LoadPath, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := checkStatus(response); err != nil {
+		return err
+	}
+	c.body, c.buffer = bufio.NewReader(response.Body), blockBuffers.Get().(*[exnode.BlockSize]byte)
+	defer blockBuffers.Put(c.buffer)
+	for ; c.itemIndex < len(c.items); c.itemIndex++ {
+		if err := c.receiveItem(c.items[c.itemIndex], &c.results[c.itemIndex]); err != nil {
+			return err
+		}
+	}
+	_, _ = c.body.ReadByte() // the connection is reused only once the body has reported its end
+	return nil
+}
+
+// receiveItem consumes the whole response to one item, even a corrupt one, so that the next can follow.
+func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
+	outcome, err := c.body.ReadByte()
+	if err != nil {
+		return err
+	}
+	if result.Err = wire.DecodeOutcome(pb.ItemOutcome(outcome)); result.Err != nil {
+		if errors.Is(result.Err, ErrConflict) {
+			result.Err = fmt.Errorf("%w: its length is not %d", ErrCorrupt, item.Length)
+		}
+		return nil
+	}
+	requested := item.encode()
+	result.Hashes = item.Hashes
+	if requested.WithHashes {
+		hashes := make(exnode.BlockHashes, exnode.CountBlocks(item.Length)*exnode.HashSize)
+		if _, err := io.ReadFull(c.body, hashes); err != nil {
+			return err
+		}
+		result.verifyHashes(hashes, item.Digest)
+	}
+	for offset, end := requested.Offset, requested.Offset+requested.Length; offset < end; offset += exnode.BlockSize {
+		block := c.buffer[:min(end-offset, exnode.BlockSize)]
+		if _, err := io.ReadFull(c.body, block); err != nil {
+			return err
+		}
+		if result.verifyBlock(int(offset/exnode.BlockSize), block, item.Digest); result.Err != nil {
+			continue
+		}
+		if err := c.deliver(c.itemIndex, offset, block); err != nil {
+			return callerError{err}
+		}
+	}
+	return nil
+}
+
+// verifyHashes sets either r.Hashes or r.Err.
+func (r *LoadResult) verifyHashes(hashes exnode.BlockHashes, expected exnode.Digest) {
+	if actual := hashes.Digest(); actual != expected {
+		r.Err = fmt.Errorf("%w: digest is %s, expected %s", ErrCorrupt, actual, expected)
+		return
+	}
+	r.Hashes = hashes
+}
+
+// verifyBlock sets r.Err if block is the first that fails verification.
+func (r *LoadResult) verifyBlock(blockIndex int, block []byte, digest exnode.Digest) {
+	switch {
+	case r.Err != nil:
+	case r.Hashes == nil:
+		r.verifyHashes(r.Hashes.AppendBlocks(block), digest)
+	case exnode.HashBlock(block) != r.Hashes.At(blockIndex):
+		r.Err = fmt.Errorf("%w: block %d does not match its hash", ErrCorrupt, blockIndex)
+	}
+}

@@ -1,0 +1,96 @@
+package depotclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+const (
+	// DefaultStallTimeout applies to a request that sets no stall timeout.
+	DefaultStallTimeout = 5 * time.Second
+	// minStallTimeout tolerates progress reports that arrive slightly late.
+	minStallTimeout = 3 * wire.ProgressInterval
+	// diskTimeoutFactor multiplies the stall timeout for a depot that is alive
+	// and waiting for its disk, since an fsync under load can take seconds.
+	diskTimeoutFactor = 10
+)
+
+// watchdog decides from a depot's progress reports whether it has stalled.
+// It counts ticks instead of reading a clock, so time during which this process
+// was paused or not scheduled is not charged to the depot.
+type watchdog struct {
+	timeout time.Duration
+
+	mutex          sync.Mutex
+	sentBytes      int64
+	processedBytes int64
+	activity       pb.DepotActivity
+	sinceReport    time.Duration
+	sinceChange    time.Duration // of processedBytes or activity
+}
+
+func newWatchdog(stallTimeout time.Duration) *watchdog {
+	return &watchdog{timeout: max(cmp.Or(stallTimeout, DefaultStallTimeout), minStallTimeout)}
+}
+
+// watch returns a context that is cancelled, with ErrStalled as its cause, when the depot stalls.
+func (w *watchdog) watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		ticker := time.NewTicker(wire.ProgressInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				if err := w.advance(wire.ProgressInterval); err != nil {
+					cancel(err)
+				}
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func (w *watchdog) recordSent(byteCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sentBytes += int64(byteCount)
+}
+
+// recordMessage notes a message from the depot. progress is nil if it carried none.
+func (w *watchdog) recordMessage(progress *pb.DepotProgress) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sinceReport = 0
+	if progress != nil && (progress.ProcessedBytes != w.processedBytes || progress.Activity != w.activity) {
+		w.processedBytes, w.activity, w.sinceChange = progress.ProcessedBytes, progress.Activity, 0
+	}
+}
+
+// advance adds elapsed time and returns an error if the depot has stalled. A
+// depot that waits for the next one has not: it runs a watchdog of its own.
+func (w *watchdog) advance(elapsed time.Duration) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sinceReport += elapsed
+	w.sinceChange += elapsed
+	switch {
+	case w.sinceReport > w.timeout:
+		return fmt.Errorf("%w: no response for %v", ErrStalled, w.timeout)
+	case w.activity == ActivityReceiving && w.processedBytes >= w.sentBytes:
+		w.sinceChange = 0 // the depot is waiting for this process
+	case w.activity == ActivityReceiving && w.sinceChange > w.timeout:
+		return fmt.Errorf("%w: no bytes delivered for %v", ErrStalled, w.timeout)
+	case w.activity == ActivityDisk && w.sinceChange/diskTimeoutFactor > w.timeout:
+		return fmt.Errorf("%w: blocked on disk I/O for %v", ErrStalled, w.sinceChange)
+	}
+	return nil
+}
