@@ -66,7 +66,7 @@ type GetStatusResponse struct {
 	OnlineDepots           int64                  `protobuf:"varint,5,opt,name=online_depots,json=onlineDepots,proto3" json:"online_depots,omitempty"`
 	CapacityBytes          int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // of the online depots
 	FreeBytes              int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UnderReplicatedExtents int64                  `protobuf:"varint,8,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"` // below k sites, but not lost
+	UnderReplicatedExtents int64                  `protobuf:"varint,8,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"` // below k sites, lost ones included
 	LostExtents            int64                  `protobuf:"varint,9,opt,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`
 	RepairBacklogBytes     int64                  `protobuf:"varint,10,opt,name=repair_backlog_bytes,json=repairBacklogBytes,proto3" json:"repair_backlog_bytes,omitempty"` // to copy until every readable extent is at k
 	LapsedLeases           int64                  `protobuf:"varint,11,opt,name=lapsed_leases,json=lapsedLeases,proto3" json:"lapsed_leases,omitempty"`
@@ -482,7 +482,7 @@ type CheckFilesResponse struct {
 	Files                  int64                  `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
 	Extents                int64                  `protobuf:"varint,2,opt,name=extents,proto3" json:"extents,omitempty"`
 	Bytes                  int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	UnderReplicatedExtents int64                  `protobuf:"varint,4,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"` // below k sites, but not lost
+	UnderReplicatedExtents int64                  `protobuf:"varint,4,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"` // below k sites, lost ones included
 	LostExtents            []*LostExtent          `protobuf:"bytes,5,rep,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`
 	MinLeaseRemainingNanos *int64                 `protobuf:"varint,6,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the replicas that passed
 	// Contents that are not a saved file, or that have an extent without k
