@@ -1,0 +1,14 @@
+// Package consensus replicates a state machine across managers with Raft.
+//
+// go.etcd.io/raft/v3 makes the protocol's decisions. This package adds the log
+// (raftlog), the transport (peerstream), and three things that Raft lacks:
+//
+//   - A node does not trust its own disk at start, because the disk may be empty
+//     or an old copy. See recovery.go and session.go.
+//   - The leader keeps the voter set full from the standbys. See plan.go.
+//   - An operator can rebuild a group that has lost its majority. See offline.go.
+//
+// One goroutine, the event loop in loop.go, owns all protocol state. Log writes,
+// applies, compaction and network I/O run on other goroutines and post their
+// results to it, so a slow disk or peer never delays a heartbeat.
+package consensus

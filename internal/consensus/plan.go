@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// ErrQuorumRequired is returned for a removal after which the live voters would not be a majority.
+var ErrQuorumRequired = errors.New("the member is required for a quorum")
+
+// memberChange adds, replaces or removes one member. Changing one at a time
+// keeps the majorities of consecutive configurations intersecting.
+type memberChange struct {
+	member Member
+	remove bool
+}
+
+func (c memberChange) applyTo(members []Member) []Member {
+	members = slices.Clone(members)
+	switch index := findMember(members, c.member.Name); {
+	case index >= 0 && c.remove:
+		return slices.Delete(members, index, index+1)
+	case index >= 0:
+		members[index] = c.member
+	case !c.remove:
+		return append(members, c.member)
+	}
+	return members
+}
+
+// resolveRequest gives a requested change the member's current role, which only
+// the leader decides, and reports whether the change alters members.
+func resolveRequest(request memberChange, members []Member) (memberChange, bool) {
+	index := findMember(members, request.member.Name)
+	request.member.Voter = index >= 0 && members[index].Voter
+	return request, !slices.Equal(request.applyTo(members), members)
+}
+
+// checkRemoval returns ErrQuorumRequired unless the group stays available without the named member.
+func checkRemoval(members []MemberStatus, name string) error {
+	var voterCount, liveCount int
+	for _, member := range members {
+		if member.Voter && member.Name != name {
+			voterCount++
+			if member.Live {
+				liveCount++
+			}
+		}
+	}
+	if liveCount <= voterCount/2 {
+		return fmt.Errorf("%w: without %q, %d of %d voters are live", ErrQuorumRequired, name, liveCount, voterCount)
+	}
+	return nil
+}
+
+// planVoterChange returns the next step toward voterCount working voters at
+// distinct sites. A failed voter is demoted only after its replacement has been
+// promoted, and it remains a standby.
+func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool) {
+	takenSites := map[exnode.Site]bool{}
+	var failedVoters []Member
+	vacancyCount := voterCount
+	for _, member := range members {
+		if member.Voter && member.hasFailed {
+			failedVoters = append(failedVoters, member.Member)
+		} else if member.Voter {
+			takenSites[member.Site] = true
+			vacancyCount--
+		}
+	}
+	if len(failedVoters) > max(vacancyCount, 0) {
+		failedVoters[0].Voter = false
+		return memberChange{member: failedVoters[0]}, true
+	}
+	for _, member := range members {
+		if vacancyCount <= 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
+			continue
+		}
+		if member.CaughtUp {
+			member.Voter = true
+			return memberChange{member: member.Member}, true
+		}
+		// An earlier standby that is still starting keeps its claim to a vacancy.
+		takenSites[member.Site] = true
+		vacancyCount--
+	}
+	return memberChange{}, false
+}
+
+// computeDurableIndexes returns a list whose element i is the highest committed
+// index that is synced at i + 1 sites.
+func computeDurableIndexes(syncedIndexes map[exnode.Site]uint64, commitIndex uint64) []uint64 {
+	indexes := slices.SortedFunc(maps.Values(syncedIndexes), func(a, b uint64) int { return cmp.Compare(b, a) })
+	for i := range indexes {
+		indexes[i] = min(indexes[i], commitIndex)
+	}
+	return indexes
+}

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+)
+
+// observable is a value whose changes can be awaited. The zero value is ready to use.
+type observable[T any] struct {
+	mutex   sync.Mutex
+	value   T
+	changed chan struct{}
+}
+
+func (o *observable[T]) load() T {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.value
+}
+
+// watch returns the value and a channel that the next store closes.
+func (o *observable[T]) watch() (T, <-chan struct{}) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.changed == nil {
+		o.changed = make(chan struct{})
+	}
+	return o.value, o.changed
+}
+
+func (o *observable[T]) store(value T) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.value = value
+	if o.changed != nil {
+		close(o.changed)
+		o.changed = nil
+	}
+}
+
+// workQueue hands items from the event loop to one worker without ever
+// blocking the loop. Raft's flow control bounds its size.
+type workQueue[T any] struct {
+	mutex    sync.Mutex
+	items    []T
+	nonEmpty chan struct{}
+}
+
+func newWorkQueue[T any]() *workQueue[T] { return &workQueue[T]{nonEmpty: make(chan struct{}, 1)} }
+
+func (q *workQueue[T]) push(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.items = append(q.items, item); len(q.items) == 1 {
+		q.nonEmpty <- struct{}{}
+	}
+}
+
+// processBatches passes everything queued to process, repeatedly, until process fails or ctx ends.
+func (q *workQueue[T]) processBatches(ctx context.Context, process func(context.Context, []T) error) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-q.nonEmpty:
+		}
+		q.mutex.Lock()
+		items := q.items
+		q.items = nil
+		q.mutex.Unlock()
+		if err := process(ctx, items); err != nil {
+			return err
+		}
+	}
+}
