@@ -48,9 +48,3 @@ type Snapshot interface {
 	io.WriterTo
 	io.Closer
 }
-
-// Result is the outcome of a proposed command.
-type Result struct {
-	Index uint64 // of the log entry
-	Value any    // returned by StateMachine.Apply
-}
