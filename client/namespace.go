@@ -34,8 +34,8 @@ func (c *Client) Move(ctx context.Context, source, destination string) (entryCou
 	if destination, err = cleanPath(destination); err != nil {
 		return 0, err
 	}
-	return repeatBatches(func(requestID []byte) (batchResult, error) {
-		return c.files.Move(ctx, &pb.MoveRequest{RequestId: requestID, Source: []byte(source), Destination: []byte(destination)})
+	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
+		return c.files.Move(ctx, &pb.MoveRequest{RequestId: requestID, Source: []byte(source), Destination: []byte(destination), Cursor: cursor})
 	})
 }
 
@@ -53,9 +53,9 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return 0, err
 	}
-	return repeatBatches(func(requestID []byte) (batchResult, error) {
+	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
 		return c.files.Remove(ctx, &pb.RemoveRequest{
-			RequestId: requestID, Path: []byte(remotePath),
+			RequestId: requestID, Path: []byte(remotePath), Cursor: cursor,
 			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType),
 		})
 	})
@@ -64,16 +64,19 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 type batchResult interface {
 	GetEntries() int64
 	GetMore() bool
+	GetNextCursor() []byte
 }
 
-func repeatBatches(sendBatch func(requestID []byte) (batchResult, error)) (entryCount int64, err error) {
+func repeatBatches(sendBatch func(requestID, cursor []byte) (batchResult, error)) (entryCount int64, err error) {
+	var cursor []byte
 	for {
-		result, err := sendBatch(managerclient.NewRequestID())
+		result, err := sendBatch(managerclient.NewRequestID(), cursor)
 		if err != nil {
 			return entryCount, classifyError(err)
 		}
 		if entryCount += result.GetEntries(); !result.GetMore() {
 			return entryCount, nil
 		}
+		cursor = result.GetNextCursor()
 	}
 }

@@ -30,6 +30,38 @@ func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
 		return &pb.CommandResult{}, t.configure(operation.Configure)
 	case *pb.Command_RegisterDepots:
 		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
+	case *pb.Command_AdvanceTime:
+		return &pb.CommandResult{}, t.advanceTime(operation.AdvanceTime)
+	case *pb.Command_ExpireFiles:
+		return &pb.CommandResult{}, t.expireFiles(operation.ExpireFiles)
+	case *pb.Command_CollectGarbage:
+		value, err := t.collectGarbage(operation.CollectGarbage)
+		return &pb.CommandResult{Value: &pb.CommandResult_CollectGarbage{CollectGarbage: value}}, err
+	case *pb.Command_DequeueFrees:
+		t.dequeueFrees(operation.DequeueFrees)
+		return &pb.CommandResult{}, nil
+	case *pb.Command_MakeDirectory:
+		value, err := t.makeDirectory(operation.MakeDirectory)
+		return &pb.CommandResult{Value: &pb.CommandResult_MakeDirectory{MakeDirectory: value}}, err
+	case *pb.Command_Move:
+		value, err := t.moveTree(operation.Move)
+		return &pb.CommandResult{Value: &pb.CommandResult_Move{Move: value}}, err
+	case *pb.Command_Remove:
+		value, err := t.removeTree(operation.Remove)
+		return &pb.CommandResult{Value: &pb.CommandResult_Remove{Remove: value}}, err
+	case *pb.Command_OpenUpload:
+		value, err := t.openUpload(operation.OpenUpload)
+		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
+	case *pb.Command_UpdateUpload:
+		return &pb.CommandResult{}, t.updateUpload(operation.UpdateUpload)
+	case *pb.Command_SaveFiles:
+		value, err := t.saveFiles(operation.SaveFiles)
+		return &pb.CommandResult{Value: &pb.CommandResult_SaveFiles{SaveFiles: value}}, err
+	case *pb.Command_CloseUpload:
+		return &pb.CommandResult{}, t.closeUpload(operation.CloseUpload)
+	case *pb.Command_Concatenate:
+		value, err := t.concatenateFiles(operation.Concatenate)
+		return &pb.CommandResult{Value: &pb.CommandResult_Concatenate{Concatenate: value}}, err
 	default:
 		return nil, errUnknownOperation
 	}

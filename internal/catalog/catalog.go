@@ -91,7 +91,14 @@ func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
 func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
 
 // CheckDurability returns CodeResourceExhausted if managers are live at fewer than siteCount sites.
-func (c *Catalog) CheckDurability(siteCount int) error {
+func (c *Catalog) CheckDurability(ctx context.Context, siteCount int) error {
+	if c.log.LiveSites() >= siteCount {
+		return nil
+	}
+	// Only a manager in contact with a quorum can tell that the others are down.
+	if err := c.log.ReadBarrier(ctx); err != nil {
+		return wrapUnavailable(err)
+	}
 	if liveSites := c.log.LiveSites(); liveSites < siteCount {
 		return reject(connect.CodeResourceExhausted, "%d replicas need managers at %d sites, but only %d sites have a live manager", siteCount, siteCount, liveSites)
 	}

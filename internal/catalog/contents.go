@@ -64,7 +64,7 @@ func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
 
 // GetOwnerUsage returns the total size of a user's saved and pending files, before replication.
 func (r *reader) GetOwnerUsage(owner string) (int64, error) {
-	usage, _, err := getRow(r, newKey(tableUsage).withString(owner), func(_, value []byte) (int64, error) { return decodeInt64(value), nil })
+	usage, _, err := getRow(r, newKey(tableUsage).withString(owner), decodeInt64Value)
 	return usage, err
 }
 

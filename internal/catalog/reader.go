@@ -107,3 +107,6 @@ func decodeMessage[M any, P interface {
 	message := P(new(M))
 	return message, proto.Unmarshal(value, message)
 }
+
+// decodeInt64Value is the decoder of a table whose values are integers.
+func decodeInt64Value(_, value []byte) (int64, error) { return decodeInt64(value), nil }

@@ -1,8 +1,269 @@
 package catalog
 
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/admission"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+const (
+	heartbeatInterval = 2 * time.Second
+	// interruptTimeout is the silence after which an upload is interrupted and
+	// loses its reservation. Its client's next request makes it active again.
+	interruptTimeout = 10 * time.Second
+	// A resumable upload is dropped after this many repair windows of silence, any other after T.
+	resumableWindows = 6
+	// minDropTimeout is the least such silence, however short W and T are.
+	minDropTimeout = 2 * time.Minute
+)
+
 // UploadID names an open upload.
 type UploadID uint64
 
+// Upload is a set of pending files and a reservation of space.
+type Upload struct {
+	ID             UploadID
+	Epoch          uint64 // the revision at which the current client opened or resumed it
+	Owner          string
+	Root           string
+	Source         []byte // identifies the local data; empty if the upload cannot be resumed
+	Policy         exnode.Policy
+	RemainingBytes int64
+	LastHeartbeat  Time
+	Interrupted    bool
+}
+
+// getDropTimeout returns the silence after which an upload is dropped.
+func (u Upload) getDropTimeout(settings Settings) time.Duration {
+	if len(u.Source) == 0 {
+		return max(minDropTimeout, settings.MinLease)
+	}
+	return max(minDropTimeout, resumableWindows*settings.RepairWindow)
+}
+
+func encodeUploadKey(id UploadID) key { return newKey(tableUpload).withUint64(uint64(id)) }
+
 func encodePendingKey(upload UploadID, path string) key {
 	return newKey(tablePending).withUint64(uint64(upload)).withString(path)
+}
+
+func decodeUpload(suffix, value []byte) (Upload, error) {
+	record, err := decodeMessage[pb.UploadRecord](suffix, value)
+	return Upload{
+		ID:             UploadID(record.GetToken().GetId()),
+		Epoch:          record.GetToken().GetEpoch(),
+		Owner:          record.GetOwner(),
+		Root:           string(record.GetRoot()),
+		Source:         record.GetSource(),
+		Policy:         pbconv.DecodePolicy(record.GetPolicy()),
+		RemainingBytes: record.GetRemainingBytes(),
+		LastHeartbeat:  Time(record.GetHeartbeatTime()),
+		Interrupted:    record.GetInterrupted(),
+	}, err
+}
+
+func (u Upload) encodeToken() *pb.UploadToken {
+	return &pb.UploadToken{Id: uint64(u.ID), Epoch: u.Epoch}
+}
+
+func (t *transaction) writeUpload(upload Upload) {
+	t.setMessage(encodeUploadKey(upload.ID), &pb.UploadRecord{
+		Token:          upload.encodeToken(),
+		Owner:          upload.Owner,
+		Root:           []byte(upload.Root),
+		Source:         upload.Source,
+		Policy:         pbconv.EncodePolicy(upload.Policy),
+		RemainingBytes: upload.RemainingBytes,
+		HeartbeatTime:  int64(upload.LastHeartbeat),
+		Interrupted:    upload.Interrupted,
+	})
+}
+
+// ScanUploads iterates over the active and interrupted uploads in order of ID.
+func (r *reader) ScanUploads() Scan[Upload] {
+	return scanRows(r, withPrefix(newKey(tableUpload)), decodeUpload)
+}
+
+// RequireUpload returns the upload of a user's token. It fails with
+// CodeAborted if the upload has ended or another client has resumed it.
+func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, error) {
+	upload, found, err := getRow(r, encodeUploadKey(UploadID(token.GetId())), decodeUpload)
+	switch {
+	case err != nil:
+	case !found:
+		err = reject(connect.CodeAborted, "upload %d has been closed or has expired", token.GetId())
+	case upload.Owner != user:
+		err = reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
+	case upload.Epoch != token.GetEpoch():
+		err = reject(connect.CodeAborted, "another client has resumed the upload of %q", upload.Root)
+	}
+	return upload, err
+}
+
+func decodePendingContentID(_, value []byte) (exnode.ContentID, error) {
+	return decodeContentID(value), nil
+}
+
+// ScanPending iterates over the pending contents of an upload in order of
+// path, starting after the given path, which may be empty.
+func (r *reader) ScanPending(upload UploadID, after string) Scan[exnode.ContentID] {
+	return scanRows(r, withPrefix(encodePendingKey(upload, "")).after(encodePendingKey(upload, after)), decodePendingContentID)
+}
+
+func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool, error) {
+	id, found, err := getRow(r, encodePendingKey(upload, path), decodePendingContentID)
+	if !found {
+		return Content{}, false, err
+	}
+	return r.GetContent(id)
+}
+
+func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadResponse, error) {
+	request := command.GetRequest()
+	policy, err := t.settings.ResolvePolicy(request.GetPolicy())
+	if err := cmp.Or(err, ValidatePath(string(request.GetRoot()))); err != nil {
+		return nil, err
+	}
+	if length := len(request.GetSource()); length > maxSourceLength {
+		return nil, reject(connect.CodeInvalidArgument, "source has %d bytes, the limit is %d", length, maxSourceLength)
+	}
+	upload := Upload{
+		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
+		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
+	}
+	previous, resumed, err := t.findResumableUpload(upload)
+	if resumed {
+		upload.ID = previous.ID
+		err = t.deleteRegistrations(previous.Epoch)
+	}
+	if err := cmp.Or(err, t.admitUpload(upload, command.GetSites())); err != nil {
+		return nil, err
+	}
+	t.writeUpload(upload)
+	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	return &pb.OpenUploadResponse{
+		Token: upload.encodeToken(), Resumed: resumed, Policy: pbconv.EncodePolicy(policy),
+		Settings: t.settings.Encode(), HeartbeatIntervalNanos: int64(heartbeatInterval),
+	}, nil
+}
+
+func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
+	if len(upload.Source) == 0 {
+		return Upload{}, false, nil
+	}
+	for other, err := range t.ScanUploads() {
+		if err != nil || other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source) {
+			return other, err == nil, err
+		}
+	}
+	return Upload{}, false, nil
+}
+
+// admitUpload rejects a reservation that does not fit. It runs in the state
+// machine, so two uploads cannot both be granted the same space.
+func (t *transaction) admitUpload(upload Upload, siteMessages []*pb.SiteSpace) error {
+	if upload.RemainingBytes < 0 {
+		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", upload.RemainingBytes)
+	}
+	var reserved []admission.Demand
+	for other, err := range t.ScanUploads() {
+		if err != nil {
+			return err
+		}
+		if other.ID != upload.ID && !other.Interrupted {
+			reserved = append(reserved, admission.Demand{Bytes: other.RemainingBytes, Replicas: other.Policy.TargetReplicas})
+		}
+	}
+	sites := make([]admission.SiteSpace, len(siteMessages))
+	for index, site := range siteMessages {
+		sites[index] = admission.SiteSpace{Site: exnode.Site(site.GetSite()), FreeBytes: site.GetFreeBytes(), UsedBytes: site.GetUsedBytes()}
+	}
+	if err := admission.Check(sites, reserved, upload.RemainingBytes, upload.Policy); err != nil {
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	return nil
+}
+
+func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
+	upload, err := t.RequireUpload(command.GetRequest().GetToken(), t.caller.GetName())
+	if err != nil {
+		return err
+	}
+	reservedBytes := upload.RemainingBytes
+	upload.RemainingBytes = command.GetRequest().GetRemainingBytes()
+	if upload.RemainingBytes < 0 || upload.RemainingBytes > reservedBytes {
+		if err := t.admitUpload(upload, command.GetSites()); err != nil {
+			return err
+		}
+	}
+	t.recordHeartbeat(upload)
+	return nil
+}
+
+func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
+	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
+	switch {
+	case connect.CodeOf(err) == connect.CodeAborted:
+		return nil // this epoch has already ended
+	case err != nil:
+		return err
+	case request.GetKeepResumable():
+		t.setInterrupted(upload, true)
+		return nil
+	default:
+		return t.dropUpload(upload)
+	}
+}
+
+func (t *transaction) recordHeartbeat(upload Upload) {
+	upload.LastHeartbeat = t.time
+	t.setInterrupted(upload, false)
+}
+
+func (t *transaction) setInterrupted(upload Upload, interrupted bool) {
+	if upload.Interrupted != interrupted {
+		t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	}
+	upload.Interrupted = interrupted
+	t.writeUpload(upload)
+}
+
+// dropUpload deletes an upload and discards its pending files.
+func (t *transaction) dropUpload(upload Upload) error {
+	for id, err := range t.ScanPending(upload.ID, "") {
+		if err != nil {
+			return err
+		}
+		content, err := t.RequireContent(id)
+		if err != nil {
+			return err
+		}
+		t.discardContent(content)
+	}
+	t.delete(encodeUploadKey(upload.ID))
+	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	return t.deleteRegistrations(upload.Epoch)
+}
+
+func (t *transaction) expireUploads() error {
+	for upload, err := range t.ScanUploads() {
+		switch silence := t.time.Sub(upload.LastHeartbeat); {
+		case err != nil:
+		case silence > upload.getDropTimeout(t.settings):
+			err = t.dropUpload(upload)
+		case silence > interruptTimeout && !upload.Interrupted:
+			t.setInterrupted(upload, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_RegisterDepots
 	//	*Command_CollectGarbage
 	//	*Command_DequeueFrees
+	//	*Command_ExpireFiles
 	//	*Command_MakeDirectory
 	//	*Command_Move
 	//	*Command_Remove
@@ -143,6 +144,15 @@ func (x *Command) GetDequeueFrees() *DequeueFreesCommand {
 	return nil
 }
 
+func (x *Command) GetExpireFiles() *ExpireFilesCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ExpireFiles); ok {
+			return x.ExpireFiles
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMakeDirectory() *MakeDirectoryRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_MakeDirectory); ok {
@@ -239,6 +249,10 @@ type Command_DequeueFrees struct {
 	DequeueFrees *DequeueFreesCommand `protobuf:"bytes,14,opt,name=dequeue_frees,json=dequeueFrees,proto3,oneof"`
 }
 
+type Command_ExpireFiles struct {
+	ExpireFiles *ExpireFilesCommand `protobuf:"bytes,15,opt,name=expire_files,json=expireFiles,proto3,oneof"`
+}
+
 type Command_MakeDirectory struct {
 	MakeDirectory *MakeDirectoryRequest `protobuf:"bytes,20,opt,name=make_directory,json=makeDirectory,proto3,oneof"`
 }
@@ -281,6 +295,8 @@ func (*Command_CollectGarbage) isCommand_Operation() {}
 
 func (*Command_DequeueFrees) isCommand_Operation() {}
 
+func (*Command_ExpireFiles) isCommand_Operation() {}
+
 func (*Command_MakeDirectory) isCommand_Operation() {}
 
 func (*Command_Move) isCommand_Operation() {}
@@ -306,6 +322,7 @@ type CommandResult struct {
 	ErrorMessage string                 `protobuf:"bytes,4,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// Types that are valid to be assigned to Value:
 	//
+	//	*CommandResult_CollectGarbage
 	//	*CommandResult_MakeDirectory
 	//	*CommandResult_Move
 	//	*CommandResult_Remove
@@ -382,6 +399,15 @@ func (x *CommandResult) GetValue() isCommandResult_Value {
 	return nil
 }
 
+func (x *CommandResult) GetCollectGarbage() *CollectGarbageResult {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_CollectGarbage); ok {
+			return x.CollectGarbage
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetMakeDirectory() *MakeDirectoryResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_MakeDirectory); ok {
@@ -440,6 +466,10 @@ type isCommandResult_Value interface {
 	isCommandResult_Value()
 }
 
+type CommandResult_CollectGarbage struct {
+	CollectGarbage *CollectGarbageResult `protobuf:"bytes,13,opt,name=collect_garbage,json=collectGarbage,proto3,oneof"`
+}
+
 type CommandResult_MakeDirectory struct {
 	MakeDirectory *MakeDirectoryResponse `protobuf:"bytes,20,opt,name=make_directory,json=makeDirectory,proto3,oneof"`
 }
@@ -463,6 +493,8 @@ type CommandResult_SaveFiles struct {
 type CommandResult_Concatenate struct {
 	Concatenate *ConcatenateResponse `protobuf:"bytes,34,opt,name=concatenate,proto3,oneof"`
 }
+
+func (*CommandResult_CollectGarbage) isCommandResult_Value() {}
 
 func (*CommandResult_MakeDirectory) isCommandResult_Value() {}
 
@@ -621,6 +653,7 @@ func (x *RegisterDepotsCommand) GetDepots() []*DepotRecord {
 // CollectGarbageCommand deletes one batch of the extents of removed contents.
 type CollectGarbageCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contents      []uint64               `protobuf:"varint,1,rep,packed,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +688,102 @@ func (*CollectGarbageCommand) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *CollectGarbageCommand) GetContents() []uint64 {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+type CollectGarbageResult struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	CompletedContents uint32                 `protobuf:"varint,1,opt,name=completed_contents,json=completedContents,proto3" json:"completed_contents,omitempty"` // how many of the first contents have no extents left
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CollectGarbageResult) Reset() {
+	*x = CollectGarbageResult{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectGarbageResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectGarbageResult) ProtoMessage() {}
+
+func (x *CollectGarbageResult) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectGarbageResult.ProtoReflect.Descriptor instead.
+func (*CollectGarbageResult) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CollectGarbageResult) GetCompletedContents() uint32 {
+	if x != nil {
+		return x.CompletedContents
+	}
+	return 0
+}
+
+// ExpireFilesCommand removes the files with these contents, if their retention has ended.
+type ExpireFilesCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contents      []uint64               `protobuf:"varint,1,rep,packed,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireFilesCommand) Reset() {
+	*x = ExpireFilesCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireFilesCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireFilesCommand) ProtoMessage() {}
+
+func (x *ExpireFilesCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireFilesCommand.ProtoReflect.Descriptor instead.
+func (*ExpireFilesCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExpireFilesCommand) GetContents() []uint64 {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 // DequeueFreesCommand deletes batches from the free queue.
 type DequeueFreesCommand struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
@@ -665,7 +794,7 @@ type DequeueFreesCommand struct {
 
 func (x *DequeueFreesCommand) Reset() {
 	*x = DequeueFreesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +806,7 @@ func (x *DequeueFreesCommand) String() string {
 func (*DequeueFreesCommand) ProtoMessage() {}
 
 func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +819,7 @@ func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
@@ -712,7 +841,7 @@ type SiteSpace struct {
 
 func (x *SiteSpace) Reset() {
 	*x = SiteSpace{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +853,7 @@ func (x *SiteSpace) String() string {
 func (*SiteSpace) ProtoMessage() {}
 
 func (x *SiteSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +866,7 @@ func (x *SiteSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSpace.ProtoReflect.Descriptor instead.
 func (*SiteSpace) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteSpace) GetSite() string {
@@ -771,7 +900,7 @@ type OpenUploadCommand struct {
 
 func (x *OpenUploadCommand) Reset() {
 	*x = OpenUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +912,7 @@ func (x *OpenUploadCommand) String() string {
 func (*OpenUploadCommand) ProtoMessage() {}
 
 func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +925,7 @@ func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadCommand.ProtoReflect.Descriptor instead.
 func (*OpenUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
@@ -823,7 +952,7 @@ type UpdateUploadCommand struct {
 
 func (x *UpdateUploadCommand) Reset() {
 	*x = UpdateUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +964,7 @@ func (x *UpdateUploadCommand) String() string {
 func (*UpdateUploadCommand) ProtoMessage() {}
 
 func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +977,7 @@ func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUploadCommand.ProtoReflect.Descriptor instead.
 func (*UpdateUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
@@ -879,7 +1008,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1020,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1033,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Confirmation) GetDepots() []*Confirmation_Depot {
@@ -946,7 +1075,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1087,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1100,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -1005,7 +1134,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1146,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1159,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -1063,7 +1192,7 @@ type StateRecord struct {
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1204,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1217,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -1158,7 +1287,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1299,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1312,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -1220,7 +1349,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1361,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1374,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -1300,7 +1429,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1441,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1454,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -1407,7 +1536,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1548,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1561,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -1501,7 +1630,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1642,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1655,7 @@ func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand_Batch.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand_Batch) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *DequeueFreesCommand_Batch) GetDepotNumber() uint32 {
@@ -1554,7 +1683,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1695,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1708,7 @@ func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
 func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Confirmation_Depot) GetNumber() uint32 {
@@ -1608,7 +1737,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xc1\a\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x86\b\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -1618,7 +1747,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fadvance_time\x18\v \x01(\v2\x1e.depotfs.v1.AdvanceTimeCommandH\x00R\vadvanceTime\x12L\n" +
 	"\x0fregister_depots\x18\f \x01(\v2!.depotfs.v1.RegisterDepotsCommandH\x00R\x0eregisterDepots\x12L\n" +
 	"\x0fcollect_garbage\x18\r \x01(\v2!.depotfs.v1.CollectGarbageCommandH\x00R\x0ecollectGarbage\x12F\n" +
-	"\rdequeue_frees\x18\x0e \x01(\v2\x1f.depotfs.v1.DequeueFreesCommandH\x00R\fdequeueFrees\x12I\n" +
+	"\rdequeue_frees\x18\x0e \x01(\v2\x1f.depotfs.v1.DequeueFreesCommandH\x00R\fdequeueFrees\x12C\n" +
+	"\fexpire_files\x18\x0f \x01(\v2\x1e.depotfs.v1.ExpireFilesCommandH\x00R\vexpireFiles\x12I\n" +
 	"\x0emake_directory\x18\x14 \x01(\v2 .depotfs.v1.MakeDirectoryRequestH\x00R\rmakeDirectory\x12-\n" +
 	"\x04move\x18\x15 \x01(\v2\x17.depotfs.v1.MoveRequestH\x00R\x04move\x123\n" +
 	"\x06remove\x18\x16 \x01(\v2\x19.depotfs.v1.RemoveRequestH\x00R\x06remove\x12@\n" +
@@ -1629,13 +1759,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"save_files\x18  \x01(\v2\x1c.depotfs.v1.SaveFilesCommandH\x00R\tsaveFiles\x12C\n" +
 	"\fclose_upload\x18! \x01(\v2\x1e.depotfs.v1.CloseUploadRequestH\x00R\vcloseUpload\x12B\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenateB\v\n" +
-	"\toperation\"\x8e\x04\n" +
+	"\toperation\"\xdb\x04\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12J\n" +
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12K\n" +
+	"\x0fcollect_garbage\x18\r \x01(\v2 .depotfs.v1.CollectGarbageResultH\x00R\x0ecollectGarbage\x12J\n" +
 	"\x0emake_directory\x18\x14 \x01(\v2!.depotfs.v1.MakeDirectoryResponseH\x00R\rmakeDirectory\x12.\n" +
 	"\x04move\x18\x15 \x01(\v2\x18.depotfs.v1.MoveResponseH\x00R\x04move\x124\n" +
 	"\x06remove\x18\x16 \x01(\v2\x1a.depotfs.v1.RemoveResponseH\x00R\x06remove\x12A\n" +
@@ -1651,8 +1782,13 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
-	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\"\x17\n" +
-	"\x15CollectGarbageCommand\"\x9e\x01\n" +
+	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\"3\n" +
+	"\x15CollectGarbageCommand\x12\x1a\n" +
+	"\bcontents\x18\x01 \x03(\x04R\bcontents\"E\n" +
+	"\x14CollectGarbageResult\x12-\n" +
+	"\x12completed_contents\x18\x01 \x01(\rR\x11completedContents\"0\n" +
+	"\x12ExpireFilesCommand\x12\x1a\n" +
+	"\bcontents\x18\x01 \x03(\x04R\bcontents\"\x9e\x01\n" +
 	"\x13DequeueFreesCommand\x12?\n" +
 	"\abatches\x18\x01 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\abatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
@@ -1745,7 +1881,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -1753,84 +1889,88 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*AdvanceTimeCommand)(nil),        // 3: depotfs.v1.AdvanceTimeCommand
 	(*RegisterDepotsCommand)(nil),     // 4: depotfs.v1.RegisterDepotsCommand
 	(*CollectGarbageCommand)(nil),     // 5: depotfs.v1.CollectGarbageCommand
-	(*DequeueFreesCommand)(nil),       // 6: depotfs.v1.DequeueFreesCommand
-	(*SiteSpace)(nil),                 // 7: depotfs.v1.SiteSpace
-	(*OpenUploadCommand)(nil),         // 8: depotfs.v1.OpenUploadCommand
-	(*UpdateUploadCommand)(nil),       // 9: depotfs.v1.UpdateUploadCommand
-	(*Confirmation)(nil),              // 10: depotfs.v1.Confirmation
-	(*SaveFilesCommand)(nil),          // 11: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),        // 12: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),               // 13: depotfs.v1.StateRecord
-	(*DepotRecord)(nil),               // 14: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),               // 15: depotfs.v1.EntryRecord
-	(*ContentRecord)(nil),             // 16: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 17: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 18: depotfs.v1.DequeueFreesCommand.Batch
-	(*Confirmation_Depot)(nil),        // 19: depotfs.v1.Confirmation.Depot
-	(*Settings)(nil),                  // 20: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 21: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 22: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 23: depotfs.v1.RemoveRequest
-	(*CloseUploadRequest)(nil),        // 24: depotfs.v1.CloseUploadRequest
-	(*MakeDirectoryResponse)(nil),     // 25: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 26: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 27: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 28: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 29: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 30: depotfs.v1.ConcatenateResponse
-	(*OpenUploadRequest)(nil),         // 31: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 32: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 33: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 34: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 35: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 36: depotfs.v1.Depot
-	(*Attributes)(nil),                // 37: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 38: depotfs.v1.Policy
+	(*CollectGarbageResult)(nil),      // 6: depotfs.v1.CollectGarbageResult
+	(*ExpireFilesCommand)(nil),        // 7: depotfs.v1.ExpireFilesCommand
+	(*DequeueFreesCommand)(nil),       // 8: depotfs.v1.DequeueFreesCommand
+	(*SiteSpace)(nil),                 // 9: depotfs.v1.SiteSpace
+	(*OpenUploadCommand)(nil),         // 10: depotfs.v1.OpenUploadCommand
+	(*UpdateUploadCommand)(nil),       // 11: depotfs.v1.UpdateUploadCommand
+	(*Confirmation)(nil),              // 12: depotfs.v1.Confirmation
+	(*SaveFilesCommand)(nil),          // 13: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),        // 14: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),               // 15: depotfs.v1.StateRecord
+	(*DepotRecord)(nil),               // 16: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),               // 17: depotfs.v1.EntryRecord
+	(*ContentRecord)(nil),             // 18: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 19: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 20: depotfs.v1.DequeueFreesCommand.Batch
+	(*Confirmation_Depot)(nil),        // 21: depotfs.v1.Confirmation.Depot
+	(*Settings)(nil),                  // 22: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 23: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 24: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 25: depotfs.v1.RemoveRequest
+	(*CloseUploadRequest)(nil),        // 26: depotfs.v1.CloseUploadRequest
+	(*MakeDirectoryResponse)(nil),     // 27: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 28: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 29: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 30: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 31: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 32: depotfs.v1.ConcatenateResponse
+	(*OpenUploadRequest)(nil),         // 33: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 34: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 35: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 36: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 37: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 38: depotfs.v1.Depot
+	(*Attributes)(nil),                // 39: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 40: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	20, // 1: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	22, // 1: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 2: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 3: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	5,  // 4: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	6,  // 5: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
-	21, // 6: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	22, // 7: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	23, // 8: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	8,  // 9: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	9,  // 10: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	11, // 11: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	24, // 12: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	12, // 13: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	25, // 14: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	26, // 15: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	27, // 16: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	28, // 17: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	29, // 18: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	30, // 19: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	14, // 20: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	18, // 21: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	31, // 22: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	7,  // 23: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	32, // 24: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	7,  // 25: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	19, // 26: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	33, // 27: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	34, // 28: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	10, // 29: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	35, // 30: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	10, // 31: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	20, // 32: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	36, // 33: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	37, // 34: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	38, // 35: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	33, // 36: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	38, // 37: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 5: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	7,  // 6: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
+	23, // 7: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	24, // 8: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	25, // 9: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	10, // 10: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	11, // 11: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	13, // 12: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	26, // 13: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	14, // 14: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	6,  // 15: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	27, // 16: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	28, // 17: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	29, // 18: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	30, // 19: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	31, // 20: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	32, // 21: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	16, // 22: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	20, // 23: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	33, // 24: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 25: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	34, // 26: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 27: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	21, // 28: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	35, // 29: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	36, // 30: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 31: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	37, // 32: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 33: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	22, // 34: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	38, // 35: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	39, // 36: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	40, // 37: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	35, // 38: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	40, // 39: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -1847,6 +1987,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_RegisterDepots)(nil),
 		(*Command_CollectGarbage)(nil),
 		(*Command_DequeueFrees)(nil),
+		(*Command_ExpireFiles)(nil),
 		(*Command_MakeDirectory)(nil),
 		(*Command_Move)(nil),
 		(*Command_Remove)(nil),
@@ -1857,6 +1998,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_Concatenate)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
+		(*CommandResult_CollectGarbage)(nil),
 		(*CommandResult_MakeDirectory)(nil),
 		(*CommandResult_Move)(nil),
 		(*CommandResult_Remove)(nil),
@@ -1870,7 +2012,7 @@ func file_depotfs_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

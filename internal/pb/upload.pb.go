@@ -405,7 +405,7 @@ func (x *SaveFilesRequest) GetConfirmTimeoutNanos() int64 {
 type FileUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Path    []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Restart bool                   `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"` // first discard the extents registered earlier
+	Restart bool                   `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"` // first discard the pending file; by itself, this abandons the file
 	// An extent with the offset, length and digest of a registered one adds replicas to it.
 	Extents       []*StoredExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
 	Commit        *FileCommit     `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"` // if set, save the file, creating missing parents
@@ -663,10 +663,12 @@ func (x *FileCommit) GetKeepContentId() uint64 {
 }
 
 type SaveFilesResponse struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	Results                []*FileResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one per FileUpdate
-	Depots                 []*Depot               `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
-	MinLeaseRemainingNanos int64                  `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"` // over the counted replicas of the committed files
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*FileResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one per FileUpdate
+	Depots  []*Depot               `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
+	// Over the counted replicas of the committed files. It is zero if this answers
+	// a retry, because the age of the confirmation is then unknown.
+	MinLeaseRemainingNanos int64 `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// prepareCommit returns the entry that a commit would write, and the one that
+// it would replace, if any. It rejects a commit whose conditions do not hold.
+func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (entry Entry, existing *Entry, err error) {
+	if err := validateAttributes(commit.GetAttributes()); err != nil {
+		return Entry{}, nil, err
+	}
+	entry = Entry{Path: path, Attributes: commit.GetAttributes(), Owner: t.caller.GetName()}
+	if existing, err = t.getReplacedEntry(entry); err == nil && commit.IfVersion != nil {
+		err = t.checkUnchangedSince(path, existing, exnode.Version(commit.GetIfVersion()))
+	}
+	return entry, existing, err
+}
+
+func (t *transaction) checkUnchangedSince(path string, existing *Entry, version exnode.Version) error {
+	if existing == nil {
+		if version != 0 {
+			return reject(connect.CodeAborted, "%q does not exist, expected version %d", path, version)
+		}
+		return nil
+	}
+	changed := existing.Revision
+	if existing.IsFile() {
+		content, err := t.RequireContent(existing.Content)
+		if err != nil {
+			return err
+		}
+		changed = content.PolicyVersion
+	}
+	if changed > version {
+		return reject(connect.CodeAborted, "%q changed at version %d, after version %d", path, changed, version)
+	}
+	return nil
+}
+
+// commitAttributes saves a directory, a symlink, or new attributes for a saved file.
+func (t *transaction) commitAttributes(path string, commit *pb.FileCommit) error {
+	entry, existing, err := t.prepareCommit(path, commit)
+	if err != nil {
+		return err
+	}
+	if !entry.IsFile() {
+		return t.replaceEntry(existing, entry)
+	}
+	if existing == nil || existing.Content != exnode.ContentID(commit.GetKeepContentId()) {
+		return reject(connect.CodeAborted, "%q no longer has content %d", path, commit.GetKeepContentId())
+	}
+	content, err := t.RequireContent(existing.Content)
+	if err != nil {
+		return err
+	}
+	content.Version, existing.Attributes = t.revision, entry.Attributes
+	t.writeContent(&content)
+	t.writeEntry(*existing)
+	return nil
+}
+
+// commitContent saves a pending content if all its extents pass the health
+// check. Otherwise it writes nothing, and health lists the deficient extents.
+func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, extents Scan[Extent], health *healthCheck) error {
+	entry, existing, err := t.prepareCommit(content.Path, commit)
+	if err != nil {
+		return err
+	}
+	var end int64
+	var unsettled []Extent
+	for extent, err := range extents {
+		if err != nil {
+			return err
+		}
+		end = extent.End()
+		health.addExtent(extent)
+		if !IsSettled(extent, content.Policy, t.depots) {
+			unsettled = append(unsettled, extent)
+		}
+	}
+	if size := commit.GetSize(); content.Size != size || end != size {
+		return reject(connect.CodeFailedPrecondition, "%q has size %d, but its extents hold %d bytes and end at offset %d", content.Path, size, content.Size, end)
+	}
+	if len(health.deficient) > 0 {
+		return nil
+	}
+	if err := t.publishContent(content, entry, existing); err != nil {
+		return err
+	}
+	for _, extent := range unsettled {
+		t.writeReplicas(content, extent, selectVerifiedReplicas(extent, health.confirmation))
+	}
+	return nil
+}
+
+// selectVerifiedReplicas drops the replicas that are lost or that no depot ever confirmed.
+func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
+	var verified []Replica
+	for _, replica := range extent.Replicas {
+		if state := confirmed.getState(extent.Content, replica); state == exnode.StateVerified || state == exnode.StateAbsent {
+			replica.State = state
+		}
+		if replica.State == exnode.StateVerified {
+			verified = append(verified, replica)
+		}
+	}
+	return verified
+}
+
+// publishContent makes content the saved file at the path of entry. If it is rejected, it has written nothing.
+func (t *transaction) publishContent(content *Content, entry Entry, existing *Entry) error {
+	entry.Content, entry.Size = content.ID, content.Size
+	if err := t.replaceEntry(existing, entry); err != nil {
+		return err
+	}
+	content.Upload, content.Version, content.PolicyVersion = 0, t.revision, t.revision
+	if content.Policy.Retention > 0 {
+		// Catalog time lags by up to one tick, which must not shorten the retention.
+		content.ExpiresAt = t.time.Add(t.settings.GetTickInterval()).Add(content.Policy.Retention)
+		t.set(encodeExpiryKey(*content), nil)
+	}
+	t.writeContent(content)
+	t.counters.Files++
+	t.counters.Bytes += content.Size
+	return nil
+}

@@ -1,0 +1,232 @@
+package catalog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// Claim is a client's statement that an allocation holds an extent.
+type Claim struct {
+	Key    exnode.ManageKey
+	Length int64
+	Digest exnode.Digest
+}
+
+// DepotClaims is what one depot must confirm.
+type DepotClaims struct {
+	// Unverified allocations need their digest, length and lease confirmed.
+	Unverified []Claim
+	// Verified allocations are write-once, so they need only their lease confirmed again.
+	Verified []exnode.ManageKey
+}
+
+// ConfirmationPlan lists the replicas that the state machine will look for in
+// a command's confirmation. The proposer must ask each depot about all of its
+// claims, or leave the depot out of the confirmation.
+type ConfirmationPlan struct {
+	Revision Revision
+	Contents []uint64
+	Claims   map[DepotNumber]*DepotClaims
+}
+
+func (r *reader) newConfirmationPlan() *ConfirmationPlan {
+	return &ConfirmationPlan{Revision: r.revision, Claims: map[DepotNumber]*DepotClaims{}}
+}
+
+func (p *ConfirmationPlan) addExtent(extent Extent) {
+	for _, replica := range extent.Replicas {
+		claims := p.Claims[replica.Depot]
+		if claims == nil {
+			claims = &DepotClaims{}
+			p.Claims[replica.Depot] = claims
+		}
+		switch replica.State {
+		case exnode.StateUnknown:
+			claims.Unverified = append(claims.Unverified, Claim{Key: replica.Key, Length: extent.Length, Digest: extent.Digest})
+		case exnode.StateVerified:
+			claims.Verified = append(claims.Verified, replica.Key)
+		}
+	}
+}
+
+func (p *ConfirmationPlan) addContent(r *reader, id exnode.ContentID) error {
+	p.Contents = append(p.Contents, uint64(id))
+	for extent, err := range r.ScanExtents(id, 0) {
+		if err != nil {
+			return err
+		}
+		p.addExtent(extent)
+	}
+	return nil
+}
+
+// PlanSaveFiles lists the replicas to confirm for a SaveFiles command: the new
+// ones, those already listed for the same extents, and all those of each file to commit.
+func (r *reader) PlanSaveFiles(upload Upload, updates []*pb.FileUpdate) (*ConfirmationPlan, error) {
+	plan := r.newConfirmationPlan()
+	for _, update := range updates {
+		if err := r.planFileUpdate(plan, upload, update); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
+	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
+	for _, extent := range extents {
+		plan.addExtent(extent)
+	}
+	content, found, err := r.getPendingContent(upload.ID, string(update.GetPath()))
+	if !found || update.GetRestart() {
+		return err
+	}
+	if update.GetCommit() != nil {
+		return plan.addContent(r, content.ID)
+	}
+	plan.Contents = append(plan.Contents, uint64(content.ID))
+	for _, extent := range extents {
+		listed, _, err := r.GetExtent(ExtentID{content.ID, extent.Offset})
+		if err != nil {
+			return err
+		}
+		plan.addExtent(listed)
+	}
+	return nil
+}
+
+// PlanConcatenate lists the replicas to confirm for a Concatenate command.
+func (r *reader) PlanConcatenate(request *pb.ConcatenateRequest) (*ConfirmationPlan, error) {
+	plan := r.newConfirmationPlan()
+	var extentCount int64
+	for _, source := range request.GetSources() {
+		content, found, err := r.GetContent(exnode.ContentID(source.GetContentId()))
+		if extentCount += content.ExtentCount; found && extentCount <= maxConcatenatedExtents {
+			err = plan.addContent(r, content.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// confirmation is the decoded form of a [pb.Confirmation].
+type confirmation struct {
+	planRevision    Revision
+	commandRevision Revision
+	contents        map[exnode.ContentID]bool
+	leases          map[DepotNumber]time.Duration
+	failed          map[allocation]bool
+	depots          *DepotTable
+	minLease        time.Duration
+}
+
+type allocation struct {
+	depot DepotNumber
+	key   exnode.ManageKey
+}
+
+// decodeConfirmation ages the leases by the catalog time that the command
+// spent in transit, so a long-delayed commit cannot list expired replicas.
+func (t *transaction) decodeConfirmation(message *pb.Confirmation) (*confirmation, error) {
+	c := &confirmation{
+		planRevision: Revision(message.GetRevision()), commandRevision: t.revision, depots: t.depots, minLease: t.settings.MinLease,
+		contents: map[exnode.ContentID]bool{}, leases: map[DepotNumber]time.Duration{}, failed: map[allocation]bool{},
+	}
+	for _, id := range message.GetContents() {
+		c.contents[exnode.ContentID(id)] = true
+	}
+	age := max(0, t.time.Sub(Time(message.GetTime())))
+	for _, depot := range message.GetDepots() {
+		number := DepotNumber(depot.GetNumber())
+		c.leases[number] = max(0, time.Duration(depot.GetLeaseNanos())-age)
+		for _, encoded := range depot.GetFailedKeys() {
+			manageKey, err := exnode.ParseBytes[exnode.ManageKey](encoded)
+			if err != nil {
+				return nil, err
+			}
+			c.failed[allocation{number, manageKey}] = true
+		}
+	}
+	return c, nil
+}
+
+// getState returns what the confirmation shows about a replica of a content.
+func (c *confirmation) getState(content exnode.ContentID, replica Replica) exnode.ReplicaState {
+	_, answered := c.leases[replica.Depot]
+	planned := replica.Added == c.commandRevision || replica.Added <= c.planRevision && c.contents[content]
+	switch {
+	case replica.State == exnode.StateCorrupt || replica.State == exnode.StateAbsent:
+		return replica.State
+	case !planned:
+		return exnode.StateUnknown
+	case !answered:
+		return exnode.StateUnreachable
+	case c.failed[allocation{replica.Depot, replica.Key}]:
+		return exnode.StateAbsent
+	default:
+		return exnode.StateVerified
+	}
+}
+
+// maxDeficientExtents bounds the result for one file.
+const maxDeficientExtents = 4096
+
+// unlimitedLease is the least lease of no replicas.
+const unlimitedLease time.Duration = math.MaxInt64
+
+// healthCheck applies the health rule to the extents of one file.
+type healthCheck struct {
+	*confirmation
+	minReplicas int
+	deficient   []*pb.Extent
+	leastLease  time.Duration    // over the counted replicas
+	replicas    []exnode.Replica // reused between extents
+}
+
+func (c *confirmation) newHealthCheck(policy exnode.Policy) *healthCheck {
+	return &healthCheck{confirmation: c, minReplicas: policy.MinReplicas, leastLease: unlimitedLease}
+}
+
+func (h *healthCheck) addExtent(extent Extent) {
+	h.replicas = slices.Grow(h.replicas[:0], len(extent.Replicas))
+	for _, stored := range extent.Replicas {
+		depot, _ := h.depots.Get(stored.Depot)
+		replica := exnode.Replica{Depot: depot.Depot, State: h.getState(extent.Content, stored)}
+		if replica.State == exnode.StateVerified {
+			replica.LeaseRemaining = h.leases[stored.Depot]
+		}
+		if replica.LeaseRemaining >= h.minLease {
+			h.leastLease = min(h.leastLease, replica.LeaseRemaining)
+		}
+		h.replicas = append(h.replicas, replica)
+	}
+	if exnode.AssessHealth(h.replicas, h.minLease).Satisfies(h.minReplicas) || len(h.deficient) == maxDeficientExtents {
+		return
+	}
+	for index, stored := range extent.Replicas {
+		h.replicas[index].ReadKey = stored.Key.ReadKey()
+	}
+	h.deficient = append(h.deficient, EncodeExtent(extent, h.replicas))
+}
+
+// EncodeExtent converts an extent to the message for clients, which has no
+// manage keys. resolved describes extent.Replicas, in the same order.
+func EncodeExtent(extent Extent, resolved []exnode.Replica) *pb.Extent {
+	message := &pb.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest[:], Replicas: make([]*pb.Replica, len(resolved))}
+	for index, replica := range resolved {
+		message.Replicas[index] = &pb.Replica{
+			DepotNumber:         uint32(extent.Replicas[index].Depot),
+			ReadKey:             slices.Clone(resolved[index].ReadKey[:]),
+			State:               pbconv.EncodeReplicaState(replica.State),
+			LeaseRemainingNanos: int64(replica.LeaseRemaining),
+		}
+	}
+	return message
+}

@@ -1,0 +1,222 @@
+package catalog
+
+import (
+	"cmp"
+	"path"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// ensureDirectory creates a directory and its ancestors where they are
+// missing. If it is rejected, it has written nothing.
+func (t *transaction) ensureDirectory(directory string) error {
+	if t.knownDirectories[directory] {
+		return nil
+	}
+	entry, found, err := t.GetEntry(directory)
+	switch {
+	case err != nil:
+		return err
+	case found && !entry.IsDirectory():
+		return reject(connect.CodeFailedPrecondition, "%q is not a directory", directory)
+	case !found:
+		if err := t.ensureDirectory(path.Dir(directory)); err != nil {
+			return err
+		}
+		t.writeEntry(newDirectoryEntry(directory, t.caller.GetName()))
+	}
+	t.knownDirectories[directory] = true
+	return nil
+}
+
+func (t *transaction) makeDirectory(request *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error) {
+	entry := Entry{Path: string(request.GetPath()), Attributes: request.GetAttributes(), Owner: t.caller.GetName()}
+	if err := cmp.Or(ValidatePath(entry.Path), validateAttributes(entry.Attributes)); err != nil {
+		return nil, err
+	}
+	if !entry.IsDirectory() {
+		return nil, reject(connect.CodeInvalidArgument, "attributes of directory %q have type %s", entry.Path, entry.Attributes.GetType())
+	}
+	existing, err := t.getReplacedEntry(entry)
+	if existing != nil || err != nil {
+		return &pb.MakeDirectoryResponse{}, err
+	}
+	return &pb.MakeDirectoryResponse{Created: true}, t.replaceEntry(nil, entry)
+}
+
+// getReplacedEntry returns the entry that is now at the path of entry, or nil.
+// It rejects a replacement that the caller may not make.
+func (t *transaction) getReplacedEntry(entry Entry) (*Entry, error) {
+	existing, found, err := t.GetEntry(entry.Path)
+	switch {
+	case !found:
+		return nil, err
+	case existing.IsDirectory() && entry.IsDirectory():
+		return &existing, nil
+	case existing.IsDirectory():
+		return nil, reject(connect.CodeFailedPrecondition, "%q is a directory", entry.Path)
+	case entry.IsDirectory():
+		return nil, reject(connect.CodeFailedPrecondition, "%q is not a directory", entry.Path)
+	default:
+		return &existing, t.checkOwner(existing)
+	}
+}
+
+// replaceEntry writes entry over the result of getReplacedEntry. Anyone may
+// add to a directory, but it keeps its owner, who alone can change its
+// attributes. If replaceEntry is rejected, it has written nothing.
+func (t *transaction) replaceEntry(existing *Entry, entry Entry) (err error) {
+	switch {
+	case existing == nil:
+		err = t.ensureDirectory(path.Dir(entry.Path))
+	case !existing.IsDirectory():
+		err = t.deleteEntry(*existing)
+	case existing.Path == rootPath || !t.mayModify(existing.Owner):
+		return nil
+	default:
+		entry.Owner = existing.Owner
+	}
+	if err == nil {
+		t.writeEntry(entry)
+	}
+	return err
+}
+
+// deleteEntry deletes an entry that has no descendants, and discards its content.
+func (t *transaction) deleteEntry(entry Entry) error {
+	if entry.IsFile() {
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return err
+		}
+		t.discardContent(content)
+	}
+	t.delete(encodeEntryKey(entry.SortKey()))
+	return nil
+}
+
+// treeBatch is the part of a tree that one command moves or removes.
+type treeBatch struct {
+	entries    []Entry
+	more       bool
+	nextCursor []byte
+}
+
+// selectTreeBatch returns the last entries of a tree before cursor, in reverse
+// order, so that a directory follows its descendants and none is orphaned. The
+// cursor only saves each batch from scanning the tombstones of earlier ones.
+func (t *transaction) selectTreeBatch(root Entry, cursor string) (treeBatch, error) {
+	keys := getTreeRange(root).inReverse()
+	if cursor != "" {
+		keys = keys.before(encodeEntryKey(cursor))
+	}
+	entries, more, err := Collect(scanRows(&t.reader, keys, decodeEntry), BatchLimit)
+	if err != nil {
+		return treeBatch{}, err
+	}
+	for index, entry := range entries {
+		if err := t.checkOwner(entry); err != nil {
+			return treeBatch{}, err
+		}
+		if entry.IsDirectory() && strings.HasPrefix(cursor, entry.SortKey()) {
+			// An entry may have been created behind the cursor. If so, start over.
+			_, found, err := getFirstRow(&t.reader, getTreeRange(entry).from(encodeEntryKey(cursor)), decodeEntry)
+			if found || err != nil {
+				return treeBatch{entries: entries[:index], more: true}, err
+			}
+		}
+	}
+	batch := treeBatch{entries: entries, more: more}
+	if more {
+		batch.nextCursor = []byte(entries[len(entries)-1].SortKey())
+	}
+	return batch, nil
+}
+
+func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	root, err := t.RequireEntry(string(request.GetPath()))
+	if err != nil {
+		return nil, err
+	}
+	if err := t.checkRemoval(root, request); err != nil {
+		return nil, err
+	}
+	batch, err := t.selectTreeBatch(root, string(request.GetCursor()))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range batch.entries {
+		if err := t.deleteEntry(entry); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.RemoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, nil
+}
+
+func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error {
+	if root.Path == rootPath {
+		return reject(connect.CodeInvalidArgument, "the root directory cannot be removed")
+	}
+	if expected, actual := request.GetExpectedType(), root.Attributes.GetType(); expected != pb.FileType_FILE_TYPE_UNSPECIFIED && expected != actual {
+		return reject(connect.CodeNotFound, "%q has type %s, expected %s", root.Path, actual, expected)
+	}
+	if request.GetRecursive() {
+		return nil
+	}
+	_, hasChildren, err := Collect(t.ScanChildren(root, ""), 0)
+	if hasChildren {
+		return reject(connect.CodeFailedPrecondition, "directory %q is not empty", root.Path)
+	}
+	return err
+}
+
+func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error) {
+	root, err := t.RequireEntry(string(request.GetSource()))
+	destination := string(request.GetDestination())
+	if err := cmp.Or(err, ValidatePath(destination)); err != nil {
+		return nil, err
+	}
+	if exnode.IsWithin(destination, root.Path) || root.IsDirectory() && exnode.IsWithin(root.Path, destination) {
+		return nil, reject(connect.CodeInvalidArgument, "cannot move %q to %q: one contains the other", root.Path, destination)
+	}
+	batch, err := t.selectTreeBatch(root, string(request.GetCursor()))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range batch.entries {
+		// A tree merges into an existing one, so that an interrupted move can be
+		// repeated, but only a file that is moved by itself replaces another.
+		if err := t.moveEntry(entry, destination+entry.Path[len(root.Path):], !root.IsDirectory()); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.MoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, nil
+}
+
+func (t *transaction) moveEntry(entry Entry, destination string, overwrite bool) error {
+	if err := ValidatePath(destination); err != nil {
+		return err
+	}
+	t.delete(encodeEntryKey(entry.SortKey()))
+	entry.Path = destination
+	existing, err := t.getReplacedEntry(entry)
+	if err != nil {
+		return err
+	}
+	if existing != nil && !existing.IsDirectory() && !overwrite {
+		return reject(connect.CodeFailedPrecondition, "%q already exists", destination)
+	}
+	if entry.IsFile() {
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return err
+		}
+		content.Path, content.Version, content.PolicyVersion = destination, t.revision, t.revision
+		t.writeContent(&content)
+	}
+	return t.replaceEntry(existing, entry)
+}
