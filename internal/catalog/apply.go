@@ -62,6 +62,18 @@ func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
 	case *pb.Command_Concatenate:
 		value, err := t.concatenateFiles(operation.Concatenate)
 		return &pb.CommandResult{Value: &pb.CommandResult_Concatenate{Concatenate: value}}, err
+	case *pb.Command_MarkReplicas:
+		return &pb.CommandResult{}, t.markReplicas(operation.MarkReplicas)
+	case *pb.Command_AddReplicas:
+		return &pb.CommandResult{}, t.addReplicas(operation.AddReplicas)
+	case *pb.Command_RemoveReplicas:
+		return &pb.CommandResult{}, t.removeReplicas(operation.RemoveReplicas)
+	case *pb.Command_ChangePolicy:
+		return t.changePolicy(operation.ChangePolicy)
+	case *pb.Command_ReassessExtents:
+		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
+	case *pb.Command_SetDraining:
+		return &pb.CommandResult{}, t.setDraining(operation.SetDraining)
 	default:
 		return nil, errUnknownOperation
 	}

@@ -10,6 +10,8 @@ import (
 // The first byte of a key selects a table. Integers in keys are big-endian,
 // so byte order is numeric order.
 const (
+	tableLapsedLeases = 'L' // -> count
+	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date
 	tableUsage        = 'a' // owner -> bytes stored
 	tableDepotUsage   = 'b' // depot -> DepotUsage
 	tableContent      = 'c' // content -> ContentRecord

@@ -43,6 +43,12 @@ type Command struct {
 	//	*Command_SaveFiles
 	//	*Command_CloseUpload
 	//	*Command_Concatenate
+	//	*Command_MarkReplicas
+	//	*Command_AddReplicas
+	//	*Command_RemoveReplicas
+	//	*Command_ChangePolicy
+	//	*Command_ReassessExtents
+	//	*Command_SetDraining
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,6 +231,60 @@ func (x *Command) GetConcatenate() *ConcatenateCommand {
 	return nil
 }
 
+func (x *Command) GetMarkReplicas() *MarkReplicasCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_MarkReplicas); ok {
+			return x.MarkReplicas
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddReplicas() *AddReplicasCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddReplicas); ok {
+			return x.AddReplicas
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveReplicas() *RemoveReplicasCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RemoveReplicas); ok {
+			return x.RemoveReplicas
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangePolicy() *ChangePolicyCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangePolicy); ok {
+			return x.ChangePolicy
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReassessExtents() *ReassessExtentsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReassessExtents); ok {
+			return x.ReassessExtents
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetDraining() *SetDrainingRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetDraining); ok {
+			return x.SetDraining
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -285,6 +345,30 @@ type Command_Concatenate struct {
 	Concatenate *ConcatenateCommand `protobuf:"bytes,34,opt,name=concatenate,proto3,oneof"`
 }
 
+type Command_MarkReplicas struct {
+	MarkReplicas *MarkReplicasCommand `protobuf:"bytes,40,opt,name=mark_replicas,json=markReplicas,proto3,oneof"`
+}
+
+type Command_AddReplicas struct {
+	AddReplicas *AddReplicasCommand `protobuf:"bytes,41,opt,name=add_replicas,json=addReplicas,proto3,oneof"`
+}
+
+type Command_RemoveReplicas struct {
+	RemoveReplicas *RemoveReplicasCommand `protobuf:"bytes,42,opt,name=remove_replicas,json=removeReplicas,proto3,oneof"`
+}
+
+type Command_ChangePolicy struct {
+	ChangePolicy *ChangePolicyCommand `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
+}
+
+type Command_ReassessExtents struct {
+	ReassessExtents *ReassessExtentsCommand `protobuf:"bytes,44,opt,name=reassess_extents,json=reassessExtents,proto3,oneof"`
+}
+
+type Command_SetDraining struct {
+	SetDraining *SetDrainingRequest `protobuf:"bytes,45,opt,name=set_draining,json=setDraining,proto3,oneof"`
+}
+
 func (*Command_Configure) isCommand_Operation() {}
 
 func (*Command_AdvanceTime) isCommand_Operation() {}
@@ -313,6 +397,18 @@ func (*Command_CloseUpload) isCommand_Operation() {}
 
 func (*Command_Concatenate) isCommand_Operation() {}
 
+func (*Command_MarkReplicas) isCommand_Operation() {}
+
+func (*Command_AddReplicas) isCommand_Operation() {}
+
+func (*Command_RemoveReplicas) isCommand_Operation() {}
+
+func (*Command_ChangePolicy) isCommand_Operation() {}
+
+func (*Command_ReassessExtents) isCommand_Operation() {}
+
+func (*Command_SetDraining) isCommand_Operation() {}
+
 // CommandResult is stored under the request ID, so that a retry gets the same answer.
 type CommandResult struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -329,6 +425,7 @@ type CommandResult struct {
 	//	*CommandResult_OpenUpload
 	//	*CommandResult_SaveFiles
 	//	*CommandResult_Concatenate
+	//	*CommandResult_ChangePolicy
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -462,6 +559,15 @@ func (x *CommandResult) GetConcatenate() *ConcatenateResponse {
 	return nil
 }
 
+func (x *CommandResult) GetChangePolicy() *ChangePolicyResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_ChangePolicy); ok {
+			return x.ChangePolicy
+		}
+	}
+	return nil
+}
+
 type isCommandResult_Value interface {
 	isCommandResult_Value()
 }
@@ -494,6 +600,10 @@ type CommandResult_Concatenate struct {
 	Concatenate *ConcatenateResponse `protobuf:"bytes,34,opt,name=concatenate,proto3,oneof"`
 }
 
+type CommandResult_ChangePolicy struct {
+	ChangePolicy *ChangePolicyResponse `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
+}
+
 func (*CommandResult_CollectGarbage) isCommandResult_Value() {}
 
 func (*CommandResult_MakeDirectory) isCommandResult_Value() {}
@@ -507,6 +617,8 @@ func (*CommandResult_OpenUpload) isCommandResult_Value() {}
 func (*CommandResult_SaveFiles) isCommandResult_Value() {}
 
 func (*CommandResult_Concatenate) isCommandResult_Value() {}
+
+func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
 
 type Caller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1737,7 +1849,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x86\b\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/files.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xbf\v\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -1758,8 +1870,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"save_files\x18  \x01(\v2\x1c.depotfs.v1.SaveFilesCommandH\x00R\tsaveFiles\x12C\n" +
 	"\fclose_upload\x18! \x01(\v2\x1e.depotfs.v1.CloseUploadRequestH\x00R\vcloseUpload\x12B\n" +
-	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenateB\v\n" +
-	"\toperation\"\xdb\x04\n" +
+	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenate\x12F\n" +
+	"\rmark_replicas\x18( \x01(\v2\x1f.depotfs.v1.MarkReplicasCommandH\x00R\fmarkReplicas\x12C\n" +
+	"\fadd_replicas\x18) \x01(\v2\x1e.depotfs.v1.AddReplicasCommandH\x00R\vaddReplicas\x12L\n" +
+	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
+	"\rchange_policy\x18+ \x01(\v2\x1f.depotfs.v1.ChangePolicyCommandH\x00R\fchangePolicy\x12O\n" +
+	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
+	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDrainingB\v\n" +
+	"\toperation\"\xa4\x05\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -1774,7 +1892,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"openUpload\x12>\n" +
 	"\n" +
 	"save_files\x18  \x01(\v2\x1d.depotfs.v1.SaveFilesResponseH\x00R\tsaveFiles\x12C\n" +
-	"\vconcatenate\x18\" \x01(\v2\x1f.depotfs.v1.ConcatenateResponseH\x00R\vconcatenateB\a\n" +
+	"\vconcatenate\x18\" \x01(\v2\x1f.depotfs.v1.ConcatenateResponseH\x00R\vconcatenate\x12G\n" +
+	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicyB\a\n" +
 	"\x05value\"2\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1910,20 +2029,27 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*MoveRequest)(nil),               // 24: depotfs.v1.MoveRequest
 	(*RemoveRequest)(nil),             // 25: depotfs.v1.RemoveRequest
 	(*CloseUploadRequest)(nil),        // 26: depotfs.v1.CloseUploadRequest
-	(*MakeDirectoryResponse)(nil),     // 27: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 28: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 29: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 30: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 31: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 32: depotfs.v1.ConcatenateResponse
-	(*OpenUploadRequest)(nil),         // 33: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 34: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 35: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 36: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 37: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 38: depotfs.v1.Depot
-	(*Attributes)(nil),                // 39: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 40: depotfs.v1.Policy
+	(*MarkReplicasCommand)(nil),       // 27: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 28: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 29: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 30: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 31: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 32: depotfs.v1.SetDrainingRequest
+	(*MakeDirectoryResponse)(nil),     // 33: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 34: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 35: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 36: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 37: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 38: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 39: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 40: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 41: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 42: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 43: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 44: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 45: depotfs.v1.Depot
+	(*Attributes)(nil),                // 46: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 47: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -1941,36 +2067,43 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	13, // 12: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
 	26, // 13: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	14, // 14: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	6,  // 15: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	27, // 16: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	28, // 17: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	29, // 18: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	30, // 19: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	31, // 20: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	32, // 21: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	16, // 22: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	20, // 23: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	33, // 24: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 25: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	34, // 26: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 27: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	21, // 28: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	35, // 29: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	36, // 30: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 31: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	37, // 32: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 33: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	22, // 34: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	38, // 35: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	39, // 36: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	40, // 37: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	35, // 38: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	40, // 39: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	27, // 15: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	28, // 16: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	29, // 17: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	30, // 18: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	31, // 19: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	32, // 20: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	6,  // 21: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	33, // 22: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	34, // 23: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	35, // 24: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	36, // 25: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	37, // 26: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	38, // 27: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	39, // 28: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	16, // 29: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	20, // 30: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	40, // 31: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 32: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	41, // 33: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 34: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	21, // 35: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	42, // 36: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	43, // 37: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 38: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	44, // 39: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 40: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	22, // 41: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	45, // 42: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	46, // 43: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	47, // 44: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	42, // 45: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	47, // 46: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -1979,6 +2112,8 @@ func file_depotfs_v1_catalog_proto_init() {
 		return
 	}
 	file_depotfs_v1_files_proto_init()
+	file_depotfs_v1_maintenance_proto_init()
+	file_depotfs_v1_replicas_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_init()
 	file_depotfs_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
@@ -1996,6 +2131,12 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_SaveFiles)(nil),
 		(*Command_CloseUpload)(nil),
 		(*Command_Concatenate)(nil),
+		(*Command_MarkReplicas)(nil),
+		(*Command_AddReplicas)(nil),
+		(*Command_RemoveReplicas)(nil),
+		(*Command_ChangePolicy)(nil),
+		(*Command_ReassessExtents)(nil),
+		(*Command_SetDraining)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),
@@ -2005,6 +2146,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_OpenUpload)(nil),
 		(*CommandResult_SaveFiles)(nil),
 		(*CommandResult_Concatenate)(nil),
+		(*CommandResult_ChangePolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

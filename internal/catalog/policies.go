@@ -1,0 +1,191 @@
+package catalog
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// policyBatchSize bounds the files and extents that one command reads.
+const policyBatchSize = 4096
+
+// File is a saved regular file.
+type File struct {
+	Content
+	EntryRevision Revision // of the last write to the file's entry, such as a put or a move
+}
+
+// ScanFiles iterates in path order over the regular files at or below root, starting at firstPath.
+func (r *reader) ScanFiles(root Entry, firstPath string) Scan[File] {
+	return func(yield func(File, error) bool) {
+		for entry, err := range scanRows(r, getTreeRange(root).from(encodeEntryKey(firstPath)), decodeEntry) {
+			if err == nil && !entry.IsFile() {
+				continue
+			}
+			file := File{EntryRevision: entry.Revision}
+			if err == nil {
+				file.Content, err = r.RequireContent(entry.Content)
+			}
+			if !yield(file, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// PlanPolicyChange returns the result of a command, and the contents that it
+// would change, with their new policies. It writes nothing.
+func (r *reader) PlanPolicyChange(command *pb.ChangePolicyCommand) (*pb.ChangePolicyResponse, []Content, error) {
+	request := command.GetRequest()
+	root, err := r.RequireEntry(string(request.GetPath()))
+	if err != nil {
+		return nil, nil, err
+	}
+	response := &pb.ChangePolicyResponse{AddedBytes: request.GetAddedBytes(), Revision: uint64(r.revision)}
+	var changed []Content
+	var rowCount int64
+	for file, err := range r.ScanFiles(root, string(request.GetCursor().GetPath())) {
+		if err != nil {
+			return nil, nil, err
+		}
+		if rowCount >= policyBatchSize {
+			response.NextCursor = &pb.ExtentCursor{Path: []byte(file.Path)}
+			break
+		}
+		policy, err := r.derivePolicy(file.Content, command)
+		if err != nil {
+			return nil, nil, err
+		}
+		rowCount += 1 + file.ExtentCount
+		response.Files++
+		response.Bytes += file.Size
+		response.AddedBytes += file.Size * int64(max(policy.TargetReplicas-file.Policy.TargetReplicas, 0))
+		if !isSamePlacement(policy, file.Policy) {
+			file.Policy = policy
+			changed = append(changed, file.Content)
+		}
+	}
+	return response, changed, nil
+}
+
+func isSamePlacement(a, b exnode.Policy) bool {
+	return a.TargetReplicas == b.TargetReplicas && slices.Equal(a.PinnedSites, b.PinnedSites) && slices.Equal(a.ExcludedSites, b.ExcludedSites)
+}
+
+func (r *reader) derivePolicy(content Content, command *pb.ChangePolicyCommand) (exnode.Policy, error) {
+	message := command.GetRequest().GetChange()
+	if message != nil && message.IfVersion != nil && uint64(content.PolicyVersion) > message.GetIfVersion() {
+		return exnode.Policy{}, reject(connect.CodeAborted, "%q changed at version %d, after version %d", content.Path, content.PolicyVersion, message.GetIfVersion())
+	}
+	usedSites, completeSites, err := r.sampleSites(content.ID)
+	if err != nil {
+		return exnode.Policy{}, err
+	}
+	change, onlineSites := DecodePolicyChange(message), pbconv.ConvertStrings[exnode.Site](command.GetOnlineSites())
+	if change.IsTrim {
+		return change.trimPolicy(content.Policy, usedSites, onlineSites)
+	}
+	return change.augmentPolicy(content.Policy, completeSites, onlineSites)
+}
+
+// sampleSites returns the sites that hold any, and all, of a content's first extents.
+func (r *reader) sampleSites(content exnode.ContentID) (usedSites, completeSites []exnode.Site, err error) {
+	extents, _, err := Collect(r.ScanExtents(content, 0), policyBatchSize)
+	replicaCounts := map[exnode.Site]int{}
+	for _, extent := range extents {
+		for _, replica := range extent.Replicas {
+			depot, _ := r.depots.Get(replica.Depot)
+			if replicaCounts[depot.Site]++; replicaCounts[depot.Site] == 1 {
+				usedSites = append(usedSites, depot.Site)
+			}
+			if replicaCounts[depot.Site] == len(extents) {
+				completeSites = append(completeSites, depot.Site)
+			}
+		}
+	}
+	return usedSites, completeSites, err
+}
+
+func (t *transaction) changePolicy(command *pb.ChangePolicyCommand) (*pb.CommandResult, error) {
+	response, changed, err := t.PlanPolicyChange(command)
+	if err != nil {
+		return nil, err
+	}
+	for _, content := range changed {
+		content.Version, content.PolicyVersion = t.revision, t.revision
+		t.writeContent(&content)
+		t.setReassessOffset(ExtentID{Content: content.ID})
+	}
+	return &pb.CommandResult{Value: &pb.CommandResult_ChangePolicy{ChangePolicy: response}}, t.reassessBatch()
+}
+
+// setReassessOffset records that the extents from next on have not been compared with their new policy.
+func (t *transaction) setReassessOffset(next ExtentID) {
+	t.set(newKey(tableReassess).withContent(next.Content), appendInt64(nil, next.Offset))
+}
+
+func (r *reader) scanReassessOffsets() Scan[ExtentID] {
+	return scanRows(r, withPrefix(newKey(tableReassess)), func(suffix, value []byte) (ExtentID, error) {
+		return ExtentID{Content: decodeContentID(suffix), Offset: decodeInt64(value)}, nil
+	})
+}
+
+// NeedsReassessment reports whether the unsettled set lags behind a policy
+// change. Each ReassessExtentsCommand advances it by one batch.
+func (r *reader) NeedsReassessment() (bool, error) {
+	_, found, err := Collect(r.scanReassessOffsets(), 0)
+	return found, err
+}
+
+func (t *transaction) reassessExtents(command *pb.ReassessExtentsCommand) error {
+	for _, reference := range command.GetExtents() {
+		id := decodeExtentReference(reference)
+		content, extent, found, err := t.GetLiveExtent(id)
+		switch {
+		case err != nil:
+			return err
+		case found && !content.IsPending():
+			t.updateUnsettled(&content, extent)
+		default:
+			t.delete(newKey(tableUnsettled).withExtent(id))
+		}
+	}
+	return t.reassessBatch()
+}
+
+func (t *transaction) reassessBatch() error {
+	budget := policyBatchSize
+	for next, err := range t.scanReassessOffsets() {
+		if err != nil || budget <= 0 {
+			return err
+		}
+		extentCount, err := t.reassessContent(next, budget)
+		if err != nil {
+			return err
+		}
+		budget -= 1 + extentCount
+	}
+	return nil
+}
+
+// reassessContent updates the unsettled set for up to limit extents, starting at next.
+func (t *transaction) reassessContent(next ExtentID, limit int) (extentCount int, err error) {
+	t.delete(newKey(tableReassess).withContent(next.Content))
+	content, found, err := t.GetContent(next.Content)
+	if !found {
+		return 0, err
+	}
+	extents, more, err := Collect(t.ScanExtents(next.Content, next.Offset), limit)
+	for _, extent := range extents {
+		t.updateUnsettled(&content, extent)
+		next.Offset = extent.End()
+	}
+	if more {
+		t.setReassessOffset(next)
+	}
+	return len(extents), err
+}
