@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"iter"
 	"time"
 	"unicode/utf8"
 )
@@ -15,43 +14,6 @@ const (
 	// PortableVersion is the version of the portable format.
 	PortableVersion = 1
 )
-
-// ExNode is a file and its extents.
-type ExNode struct {
-	File
-	// Extents yields the extents in offset order; an error ends the sequence.
-	// It may be iterated more than once, and concurrently.
-	Extents iter.Seq2[Extent, error]
-}
-
-// CheckedExtents is Extents, with an error unless they cover the file exactly.
-func (n ExNode) CheckedExtents() iter.Seq2[Extent, error] {
-	return func(yield func(Extent, error) bool) {
-		var offset int64
-		for extent, err := range n.Extents {
-			if err == nil {
-				err = validateExtent(extent, offset, n.Size)
-			}
-			if !yield(extent, err) || err != nil {
-				return
-			}
-			offset = extent.End()
-		}
-		if offset != n.Size {
-			yield(Extent{}, fmt.Errorf("extents end at offset %d, expected the file size %d", offset, n.Size))
-		}
-	}
-}
-
-func validateExtent(extent Extent, expectedOffset, fileSize int64) error {
-	if extent.Offset != expectedOffset {
-		return fmt.Errorf("extent has offset %d, expected %d", extent.Offset, expectedOffset)
-	}
-	if maxLength := min(MaxExtentSize, fileSize-extent.Offset); extent.Length < 1 || extent.Length > maxLength {
-		return fmt.Errorf("extent at offset %d has length %d, expected 1 to %d", extent.Offset, extent.Length, maxLength)
-	}
-	return nil
-}
 
 // PortableHeader describes a portable exNode file.
 type PortableHeader struct {
