@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"path"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// maxSymlinkCount is the number of symlinks that Linux follows in one path.
+const maxSymlinkCount = 40
+
+var errSymlinkEscapes = errors.New("a symlink points outside the file system")
+
+// FS returns the remote directory root as a read-only file system, whose
+// operations fail once ctx ends. It implements [fs.StatFS] and [fs.ReadLinkFS],
+// and follows relative symlinks that stay within root. Regular files are of
+// type *[File], and the Sys method of a FileInfo returns its [Entry].
+func (c *Client) FS(ctx context.Context, root string) fs.FS {
+	return &fileSystem{ctx: ctx, client: c, root: root}
+}
+
+type fileSystem struct {
+	ctx    context.Context
+	client *Client
+	root   string
+}
+
+func (f *fileSystem) Open(name string) (fs.File, error) {
+	entry, err := f.lookUp("open", name, true)
+	if err != nil {
+		return nil, err
+	}
+	targetPath := entry.Path
+	entry.Path = path.Join(f.root, name)
+	if entry.Type == exnode.TypeDirectory {
+		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{}))
+		return &directoryFile{entry: entry, next: next, stop: stop}, nil
+	}
+	file, err := f.client.OpenEntry(f.ctx, entry)
+	if err != nil {
+		return nil, newPathError("open", name, err)
+	}
+	return file, nil
+}
+
+func (f *fileSystem) Stat(name string) (fs.FileInfo, error)  { return f.getInfo("stat", name, true) }
+func (f *fileSystem) Lstat(name string) (fs.FileInfo, error) { return f.getInfo("lstat", name, false) }
+
+func (f *fileSystem) getInfo(operation, name string, followsLast bool) (fs.FileInfo, error) {
+	entry, err := f.lookUp(operation, name, followsLast)
+	if err != nil {
+		return nil, err
+	}
+	entry.Path = path.Join(f.root, name)
+	return fileInfo{entry}, nil
+}
+
+func (f *fileSystem) ReadLink(name string) (string, error) {
+	entry, err := f.lookUp("readlink", name, false)
+	if err == nil && entry.Type != exnode.TypeSymlink {
+		err = newPathError("readlink", name, fs.ErrInvalid)
+	}
+	return entry.LinkTarget, err
+}
+
+func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, error) {
+	if !fs.ValidPath(name) {
+		return Entry{}, newPathError(operation, name, fs.ErrInvalid)
+	}
+	// The catalog has no entries below a symlink, so one request resolves any path without one.
+	entry, err := f.client.Stat(f.ctx, path.Join(f.root, name))
+	if errors.Is(err, ErrNotFound) || followsLast && entry.Type == exnode.TypeSymlink {
+		entry, err = f.walkPath(name, followsLast)
+	}
+	if err != nil {
+		return Entry{}, newPathError(operation, name, err)
+	}
+	return entry, nil
+}
+
+// walkPath resolves name one element at a time.
+func (f *fileSystem) walkPath(name string, followsLast bool) (entry Entry, err error) {
+	resolved, remaining := ".", strings.Split(name, "/")
+	for symlinkCount := 0; len(remaining) > 0; {
+		next := path.Join(resolved, remaining[0])
+		if !fs.ValidPath(next) {
+			return Entry{}, errSymlinkEscapes
+		}
+		entry, err = f.client.Stat(f.ctx, path.Join(f.root, next))
+		switch remaining = remaining[1:]; {
+		case err != nil:
+			return Entry{}, err
+		case entry.Type != exnode.TypeSymlink || len(remaining) == 0 && !followsLast:
+			resolved = next
+		case path.IsAbs(entry.LinkTarget):
+			return Entry{}, errSymlinkEscapes
+		case symlinkCount == maxSymlinkCount:
+			return Entry{}, syscall.ELOOP
+		default:
+			remaining = append(strings.Split(entry.LinkTarget, "/"), remaining...)
+			symlinkCount++
+		}
+	}
+	return entry, nil
+}
+
+func newPathError(operation, name string, err error) error {
+	if errors.Is(err, ErrNotFound) {
+		err = fs.ErrNotExist
+	}
+	return &fs.PathError{Op: operation, Path: name, Err: err}
+}
+
+// directoryFile implements [fs.ReadDirFile], listing one page at a time.
+type directoryFile struct {
+	entry Entry
+	next  func() (Entry, error, bool)
+	stop  func()
+}
+
+func (d *directoryFile) Stat() (fs.FileInfo, error) { return fileInfo{d.entry}, nil }
+
+func (d *directoryFile) Read([]byte) (int, error) {
+	return 0, newPathError("read", d.entry.Path, syscall.EISDIR)
+}
+
+func (d *directoryFile) ReadDir(limit int) (entries []fs.DirEntry, _ error) {
+	for limit <= 0 || len(entries) < limit {
+		switch entry, err, ok := d.next(); {
+		case err != nil:
+			return entries, newPathError("readdir", d.entry.Path, err)
+		case !ok && limit > 0 && len(entries) == 0:
+			return nil, io.EOF
+		case !ok:
+			return entries, nil
+		default:
+			entries = append(entries, fs.FileInfoToDirEntry(fileInfo{entry}))
+		}
+	}
+	return entries, nil
+}
+
+func (d *directoryFile) Close() error {
+	d.stop()
+	return nil
+}
+
+var typeModes = map[exnode.FileType]fs.FileMode{exnode.TypeDirectory: fs.ModeDir, exnode.TypeSymlink: fs.ModeSymlink}
+
+// fileInfo implements [fs.FileInfo].
+type fileInfo struct{ entry Entry }
+
+func (i fileInfo) Name() string       { return path.Base(i.entry.Path) }
+func (i fileInfo) Size() int64        { return i.entry.Size }
+func (i fileInfo) Mode() fs.FileMode  { return i.entry.Mode | typeModes[i.entry.Type] }
+func (i fileInfo) ModTime() time.Time { return i.entry.ModTime }
+func (i fileInfo) IsDir() bool        { return i.entry.Type == exnode.TypeDirectory }
+func (i fileInfo) Sys() any           { return i.entry }

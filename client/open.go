@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"io"
+	"io/fs"
+
+	"github.com/suvela/depotfs/internal/download"
+	"github.com/suvela/depotfs/internal/listing"
+)
+
+// File reads one content of a remote file. It returns only verified bytes: an
+// extent with no readable replica is a [MissingExtentsError], and once the
+// file has been replaced or removed and its space freed, reads fail with
+// [ErrConflict] instead of returning the new content.
+//
+// Read, Seek and WriteTo share one offset, and must not be called
+// concurrently. The other methods are safe for concurrent use.
+type File struct {
+	ctx    context.Context
+	entry  Entry
+	reader *download.Reader
+	cursor *io.SectionReader
+}
+
+// Open opens the regular file at remotePath. Its reads fail once ctx ends.
+func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := listing.Reader{Files: c.files}.Stat(ctx, remotePath, true)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return c.OpenEntry(ctx, entry)
+}
+
+// OpenEntry is Open for exactly the content that Stat or List described. It sends no request.
+func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
+	reader, err := c.downloads.NewReader(ctx, entry)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	file := &File{ctx: ctx, entry: entry, reader: reader}
+	file.cursor = io.NewSectionReader(file, 0, entry.Size)
+	return file, nil
+}
+
+// Entry describes the file as it was when it was opened.
+func (f *File) Entry() Entry { return f.entry }
+
+// Stat implements [fs.File].
+func (f *File) Stat() (fs.FileInfo, error) { return fileInfo{f.entry}, nil }
+
+// Read implements [io.Reader].
+func (f *File) Read(buffer []byte) (int, error) { return f.cursor.Read(buffer) }
+
+// Seek implements [io.Seeker].
+func (f *File) Seek(offset int64, whence int) (int64, error) { return f.cursor.Seek(offset, whence) }
+
+// ReadAt implements [io.ReaderAt]. It fetches only the 64 KiB blocks that
+// overlap the range, and reads ahead once consecutive calls are sequential.
+func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.ReadAtContext(f.ctx, buffer, offset)
+}
+
+// ReadAtContext is ReadAt, and also returns when ctx ends.
+func (f *File) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	length, err := f.reader.ReadAt(ctx, buffer, offset)
+	return length, classifyError(err)
+}
+
+// WriteRange writes length bytes from offset to output, or fewer if the file
+// ends first. It is the fastest way to stream a range that is known in advance.
+func (f *File) WriteRange(output io.Writer, offset, length int64) (int64, error) {
+	written, err := f.reader.WriteRange(f.ctx, output, offset, length)
+	return written, classifyError(err)
+}
+
+// WriteTo implements [io.WriterTo].
+func (f *File) WriteTo(output io.Writer) (int64, error) {
+	offset, _ := f.Seek(0, io.SeekCurrent) // seeking forward cannot fail
+	written, err := f.WriteRange(output, offset, f.entry.Size)
+	_, _ = f.Seek(written, io.SeekCurrent)
+	return written, err
+}
+
+// Close stops read-ahead and releases its memory.
+func (f *File) Close() error {
+	f.reader.Close()
+	return nil
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+func (a *app) newCatCommand() *cobra.Command {
+	var offset, length units.Size
+	command := &cobra.Command{
+		Use:   "cat REMOTE",
+		Short: "Write a file, or a range of it, to standard output",
+		Long: `Write a file, or a range of it, to standard output.
+
+Only verified bytes are written. If an extent is missing, the output stops before it.`,
+		Example: `  depotfs cat /runs/42/flash.log | grep WARNING
+  depotfs cat /runs/42/chk_0001 --offset 1GiB --length 4KiB | xxd`,
+		Args: cobra.ExactArgs(1),
+	}
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		file, err := c.Open(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if !command.Flags().Changed("length") {
+			length = units.Size(file.Entry().Size)
+		}
+		_, err = file.WriteRange(a.stdout, int64(offset), int64(length))
+		return err
+	})
+	command.Flags().Var(&offset, "offset", "first byte to write")
+	command.Flags().Var(&length, "length", "number of bytes to write")
+	command.Flags().Lookup("length").DefValue = "to the end"
+	return command
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+func (a *app) newGetCommand() *cobra.Command {
+	var options client.GetOptions
+	var exNodePath string
+	command := &cobra.Command{
+		Use:   "get {REMOTE | --exnode FILE} LOCAL",
+		Short: "Download a file or tree, verified",
+		Long: `Download a file or tree, verified.
+
+A directory's contents go into LOCAL. A file goes to LOCAL, or into it if that is
+a directory or ends in "/". A file gets its final name only when it is complete.
+Running the command again skips identical files and resumes incomplete ones.
+
+A pattern with a "/" matches the path below REMOTE, and any other a name at any
+depth. "**" spans directories, and a match on a directory covers its contents.`,
+		Example: `  depotfs get /runs/42 ./run-42
+  depotfs get /runs/42 ./plots --include 'plt_*' --exclude '*.tmp'
+  depotfs get /runs/43 ./run-43 --follow --linger 30m
+  depotfs get --exnode run-42.exnode ./run-42`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 && arguments[len(arguments)-1] == "" {
+				return newUsageError("LOCAL must not be empty")
+			}
+			if exNodePath != "" {
+				return cobra.ExactArgs(1)(command, arguments)
+			}
+			return cobra.ExactArgs(2)(command, arguments)
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if exNodePath != "" {
+				return a.getExNode(command.Context(), exNodePath, arguments[0], options)
+			}
+			return a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+				return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
+					return c.Get(ctx, arguments[0], arguments[1], options)
+				})
+			})(command, arguments)
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Include, "include", nil, "download only what matches `glob` (repeatable)")
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
+	flags.BoolVar(&options.Follow, "follow", false, "wait for REMOTE to appear, and download while it is being uploaded")
+	flags.Var((*units.Duration)(&options.Linger), "linger", "with --follow, wait this long for another upload before finishing")
+	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
+	command.MarkFlagsMutuallyExclusive("exnode", "follow")
+	return command
+}
+
+func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, options client.GetOptions) error {
+	// A configuration is optional, and only says which site is nearest.
+	config, _ := a.loadConfig()
+	config.Timeout = time.Duration(a.timeout)
+	file, err := os.Open(exNodePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	portable, err := exnode.OpenPortable(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", exNodePath, err)
+	}
+	return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
+		return client.GetExNode(ctx, config, portable, localPath, options)
+	})
+}
+
+// reportDownload runs download with a progress bar, and prints its result.
+func (a *app) reportDownload(options client.GetOptions, download func(client.GetOptions) (client.GetResult, error)) error {
+	if options.Linger > 0 && !options.Follow {
+		return newUsageError("--linger requires --follow")
+	}
+	startedAt, bar := time.Now(), a.startProgressBar("get")
+	if !a.quiet {
+		options.OnProgress = func(progress client.GetProgress) { bar.Update(terminal.Progress(progress)) }
+	}
+	result, err := download(options)
+	bar.Stop()
+	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
+	if err != nil {
+		if result.Files > 0 {
+			a.printProgress("Downloaded %s (%s); run the command again to fetch the rest", fileCount, size)
+		}
+		return err
+	}
+	return a.printResult(result, "Downloaded %s (%s, %s transferred) in %s",
+		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)))
+}

@@ -1,0 +1,21 @@
+package download
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// bufferPools holds buffers by the base 2 logarithm of their capacity. At
+// gigabytes per second, clearing and collecting new buffers would cost as much as hashing.
+var bufferPools [bits.UintSize]sync.Pool
+
+// acquireBuffer returns a buffer of length > 0 bytes, with arbitrary content.
+func acquireBuffer(length int64) []byte {
+	sizeClass := bits.Len(uint(length - 1))
+	if buffer, ok := bufferPools[sizeClass].Get().(*[]byte); ok {
+		return (*buffer)[:length]
+	}
+	return make([]byte, length, 1<<sizeClass)
+}
+
+func releaseBuffer(buffer []byte) { bufferPools[bits.Len(uint(cap(buffer)-1))].Put(&buffer) }

@@ -1,0 +1,135 @@
+// Package destination writes a downloaded tree to a local directory.
+//
+// Nothing is written outside that directory, no symlink inside it is followed,
+// and a file appears under its final name only when it is complete.
+package destination
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// RootName is the name of a Tree's own directory.
+	RootName = "."
+	// ownerAccess keeps a directory writable until Finish sets its real mode.
+	ownerAccess fs.FileMode = 0o700
+)
+
+// Tree is a destination directory. Names are slash-separated paths relative to
+// it, and missing parents are created. It is safe for concurrent use, except
+// for two writes to one name.
+type Tree struct {
+	root *os.Root
+
+	mutex       sync.Mutex
+	directories map[string]*directory
+}
+
+type directory struct {
+	attributes *exnode.Attributes // nil until declared
+	exists     bool               // it is known to be a directory, not a symlink
+	isNew      bool               // this Tree created it, so it has nothing to resume or skip
+}
+
+func (d *directory) getWorkingMode() fs.FileMode {
+	if d.attributes == nil {
+		return fs.ModePerm
+	}
+	return d.attributes.Mode | ownerAccess
+}
+
+// OpenTree opens the directory at localPath, and creates it if necessary.
+func OpenTree(localPath string) (*Tree, error) {
+	root, err := os.OpenRoot(localPath)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		if err = os.MkdirAll(localPath, fs.ModePerm); err == nil {
+			root, err = os.OpenRoot(localPath)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Tree{root: root, directories: map[string]*directory{RootName: {exists: true, isNew: isNew}}}, nil
+}
+
+// DeclareDirectory records the attributes that Finish gives a directory, and
+// does not create it. A root directory that existed before keeps its own.
+func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.getDirectory(name)
+	if name == RootName && !state.isNew {
+		return nil
+	}
+	state.attributes = &attributes
+	if !state.isNew {
+		return nil
+	}
+	return t.root.Chmod(name, state.getWorkingMode())
+}
+
+// MakeDirectory creates a directory, replacing a symlink of that name.
+func (t *Tree) MakeDirectory(name string) error {
+	_, err := t.ensureDirectory(name)
+	return err
+}
+
+func (t *Tree) getDirectory(name string) *directory {
+	if t.directories[name] == nil {
+		t.directories[name] = &directory{}
+	}
+	return t.directories[name]
+}
+
+func (t *Tree) ensureDirectory(name string) (isNew bool, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	err = t.createDirectories(name)
+	return t.directories[name].isNew, err
+}
+
+// createDirectories requires t.mutex.
+func (t *Tree) createDirectories(name string) error {
+	state := t.getDirectory(name)
+	if state.exists {
+		return nil
+	}
+	if err := t.createDirectories(path.Dir(name)); err != nil {
+		return err
+	}
+	return t.withEntry(name, func(entry entry) (err error) {
+		state.isNew, err = entry.makeDirectory(state.getWorkingMode())
+		state.exists = err == nil
+		return err
+	})
+}
+
+// Finish sets the attributes of the declared directories, and closes the tree.
+// It comes last because writing a file changes its directory's modification
+// time, and because a read-only directory accepts no files.
+func (t *Tree) Finish() error {
+	defer t.root.Close()
+	rootState := t.directories[RootName]
+	delete(t.directories, RootName)
+	var errs []error
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(t.directories))) { // children first
+		errs = append(errs, t.finishDirectory(name, t.directories[name]))
+	}
+	return errors.Join(append(errs, t.finishDirectory(RootName, rootState))...)
+}
+
+func (t *Tree) finishDirectory(name string, state *directory) error {
+	if !state.exists || state.attributes == nil {
+		return nil
+	}
+	return t.withEntry(name, func(entry entry) error { return entry.updateAttributes(*state.attributes) })
+}

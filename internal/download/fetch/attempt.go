@@ -1,0 +1,131 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// maxDuplicateBytes is how long an attempt may trail another one before it is dropped.
+const maxDuplicateBytes = 8 * exnode.BlockSize
+
+// errRedundant ends an attempt whose bytes are not needed any more.
+var errRedundant = errors.New("another replica was faster")
+
+// Loader is the part of [depotclient.Client] that a Fetcher uses.
+type Loader interface {
+	Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
+}
+
+// attempt is one request to one depot. The job's mutex guards it.
+type attempt struct {
+	job      *job
+	depot    exnode.Depot
+	requests []*replicaRequest
+	cancel   context.CancelCauseFunc
+
+	startedAt, lastBlockAt time.Time
+	longestSilence         time.Duration
+	remainingBlocks        int
+	receivedBytes          int64
+	duplicateBytes         int // since the last new byte
+
+	pace          pace
+	needsHedge    bool
+	hasHedgeToken bool // from scoreboard.slowHedges
+
+	// Set when the attempt is sent to job.finishedAttempts.
+	results []depotclient.LoadResult
+	err     error
+}
+
+// start requires the depot to have been acquired from the scoreboard.
+func (a *attempt) start(ctx context.Context, now time.Time) {
+	items := make([]depotclient.LoadItem, len(a.requests))
+	for index, request := range a.requests {
+		extent := request.task.Extent
+		start, end := request.task.getRemainingRange()
+		firstBlock := int(start / exnode.BlockSize)
+		items[index] = depotclient.LoadItem{
+			Key: request.replica.ReadKey, Length: extent.Length, Digest: extent.Digest,
+			FirstBlock: firstBlock, BlockCount: exnode.CountBlocks(end) - firstBlock, Hashes: a.job.hashes.get(extent),
+		}
+		a.remainingBlocks += items[index].BlockCount
+	}
+	a.startedAt, a.lastBlockAt = now, now
+	ctx, a.cancel = context.WithCancelCause(ctx)
+	go func() {
+		a.results, a.err = a.job.config.Loader.Load(ctx, a.depot, items, a.receiveBlock)
+		a.job.finishedAttempts <- a
+	}()
+}
+
+func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error {
+	a.job.mutex.Lock()
+	defer a.job.mutex.Unlock()
+	now := time.Now()
+	if a.receivedBytes == 0 {
+		a.job.scores.recordFirstBlock(a.depot, now.Sub(a.startedAt))
+	}
+	a.longestSilence, a.lastBlockAt = max(a.longestSilence, now.Sub(a.lastBlockAt)), now
+	a.receivedBytes += int64(len(block))
+	a.remainingBlocks--
+	if a.requests[itemIndex].task.acceptBlock(offset, block) {
+		a.duplicateBytes, a.job.idleTime = 0, 0
+	} else {
+		a.duplicateBytes += len(block)
+	}
+	return nil
+}
+
+// review decides whether a running attempt needs a hedge, and cancels it if it is redundant.
+func (a *attempt) review(baseline baseline, now time.Time) {
+	scores := a.job.scores
+	a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBytes)
+	if a.pace == paceSlow && !a.hasHedgeToken {
+		a.hasHedgeToken = scores.slowHedges.TryAcquire(1)
+	}
+	// Once a hedge has beaten one request to a depot, its other slow requests need no token.
+	a.needsHedge = a.pace == paceStalled || a.pace == paceSlow && (a.hasHedgeToken || scores.hasFailedRecently(a.depot, now))
+
+	// Cancelling closes the connection, so an attempt that has received everything is left to end.
+	if (a.remainingBlocks > 0 || a.pace == paceStalled) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
+		a.cancel(errRedundant)
+	}
+}
+
+func (a *attempt) isTrailing() bool { return a.duplicateBytes > maxDuplicateBytes }
+
+func (a *attempt) isNeededFor(request *replicaRequest) bool {
+	isLeading := func(other *attempt) bool { return !other.isTrailing() && other.pace != paceStalled }
+	return !request.task.isFinished() && (!a.isTrailing() || !request.task.hasRunningAttempt(isLeading))
+}
+
+// finish applies the results of an attempt that has ended.
+func (a *attempt) finish(ctx context.Context, now time.Time) {
+	a.cancel(nil)
+	scores := a.job.scores
+	switch {
+	case ctx.Err() != nil:
+	case a.err == nil:
+		scores.recordSuccess(a.depot, a.receivedBytes, now.Sub(a.startedAt), a.longestSilence)
+	case errors.Is(a.err, depotclient.ErrUnreachable) || a.needsHedge:
+		scores.recordFailure(a.depot, now)
+	}
+	scores.releaseDepot(a.depot)
+	if a.hasHedgeToken {
+		scores.slowHedges.Release(1)
+	}
+	for index, request := range a.requests {
+		task, result := request.task, a.results[index]
+		a.job.hashes.add(task.Extent, result.Hashes)
+		request.err, request.filledAtFailure = result.Err, task.filled
+		if catalog := a.job.config.Catalog; catalog != nil && (isDataLoss(result.Err) || errors.Is(result.Err, depotclient.ErrIO)) {
+			catalog.ReportReplica(task.Content, task.Extent.Offset, request.replica.ReadKey.AllocationID())
+		}
+	}
+}

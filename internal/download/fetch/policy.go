@@ -1,0 +1,89 @@
+package fetch
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// MinStreams and MaxStreams bound the result of GetStreamLimit.
+	MinStreams = 16
+	MaxStreams = 64
+	// latencyPerStream is the round-trip time that calls for one more stream.
+	// A stream carries about one 2 MiB window per round trip, which is 1.6 ms
+	// of a 10 Gbit/s link.
+	latencyPerStream = 1600 * time.Microsecond
+
+	// initialStallTimeout covers TCP and TLS handshakes and slow start at 80 ms.
+	initialStallTimeout = 600 * time.Millisecond
+	minStallTimeout     = 250 * time.Millisecond
+	maxStallTimeout     = 5 * time.Second
+	// initialStreamRate, in bytes per second, is assumed until a large request completes.
+	initialStreamRate = 8e6
+	// slowRateRatio is how many times slower than its peers a request may run before it is hedged.
+	slowRateRatio = 6
+)
+
+// baseline describes the requests that completed recently, across all depots.
+// A request is judged against it, so a slow link or a busy client, which slows
+// every request alike, causes no hedging.
+type baseline struct {
+	latency time.Duration // to the sites in use
+	// silence and silenceDeviation estimate a request's longest wait for a block, as TCP estimates round-trip time.
+	silence, silenceDeviation time.Duration
+	streamRate                float64 // bytes per second
+}
+
+// smooth returns an exponentially weighted moving average, in which zero means no sample yet.
+func smooth[T time.Duration | float64](average, sample T) T {
+	if average == 0 {
+		return sample
+	}
+	return average + (sample-average)/8
+}
+
+func (b *baseline) addSilenceSample(sample time.Duration) {
+	b.silenceDeviation = smooth(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
+	b.silence = smooth(b.silence, sample)
+}
+
+func (b baseline) getStallTimeout() time.Duration {
+	if b.silence == 0 {
+		return initialStallTimeout
+	}
+	return min(max(2*b.silence+4*b.silenceDeviation, minStallTimeout), maxStallTimeout)
+}
+
+// estimateTransferTime returns the time that one stream takes for byteCount bytes at rate, which may be unknown.
+func estimateTransferTime(byteCount int64, rate float64) time.Duration {
+	return time.Duration(float64(byteCount) / cmp.Or(rate, initialStreamRate) * float64(time.Second))
+}
+
+// pace classifies the progress of a request.
+type pace int
+
+const (
+	paceNormal  pace = iota
+	paceSlow         // it delivers, but far slower than its peers
+	paceStalled      // it has delivered nothing for the stall timeout
+)
+
+func (b baseline) classifyPace(age, silence time.Duration, receivedBytes int64) pace {
+	switch stallTimeout := b.getStallTimeout(); {
+	case silence >= stallTimeout:
+		return paceStalled
+	case age >= stallTimeout+slowRateRatio*estimateTransferTime(receivedBytes, b.streamRate):
+		return paceSlow
+	default:
+		return paceNormal
+	}
+}
+
+func computeStreamLimit(latency time.Duration) int {
+	return min(MinStreams+int(latency/latencyPerStream), MaxStreams)
+}
+
+// computeBackoff doubles initial for each earlier attempt, up to limit.
+func computeBackoff(attemptCount int, initial, limit time.Duration) time.Duration {
+	return min(initial<<min(attemptCount, 16), limit)
+}

@@ -1,0 +1,127 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	minRetryInterval     = 50 * time.Millisecond
+	maxRetryInterval     = time.Second
+	maxConcurrentLookups = 16
+)
+
+// lookup re-reads one task's extent from the catalog, since repair or trim may have moved its replicas.
+type lookup struct {
+	task *task
+	// wasHopeless is isHopeless when the lookup started. Only an exNode that was
+	// read after the last failure proves that no other replica exists.
+	wasHopeless bool
+	extent      exnode.Extent
+	err         error
+}
+
+// handleExhausted retries tasks with backoff, and fails them after the timeout.
+func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time) {
+	if j.idleTime >= j.config.Timeout {
+		for _, task := range tasks {
+			j.failTask(task, now)
+		}
+		return
+	}
+	if now.Before(j.nextRetryAt) {
+		return
+	}
+	j.nextRetryAt = now.Add(computeBackoff(j.retryCount, minRetryInterval, maxRetryInterval))
+	j.retryCount++
+	lookups := make([]lookup, len(tasks))
+	for index, task := range tasks {
+		lookups[index] = lookup{task: task, wasHopeless: j.isHopeless(task, now), extent: task.Extent}
+		if !lookups[index].wasHopeless {
+			task.forgetTransientFailures()
+		}
+	}
+	if !j.isLookingUp {
+		j.isLookingUp = true
+		go func() {
+			j.runLookups(ctx, lookups)
+			j.finishedLookups <- lookups
+		}()
+	}
+}
+
+// isHopeless reports whether no listed replica is worth waiting for.
+func (j *job) isHopeless(task *task, now time.Time) bool {
+	return !slices.ContainsFunc(task.Extent.Replicas, func(replica exnode.Replica) bool {
+		request := task.findRequest(replica)
+		return request == nil || !request.hasFailedPermanently() && !j.scores.isDown(replica.Depot, now)
+	})
+}
+
+func (j *job) failTask(task *task, now time.Time) {
+	task.Err = task.newMissingError()
+	for _, request := range task.requests {
+		if !request.hasFailedPermanently() {
+			j.scores.markDown(request.replica.Depot, now.Add(max(j.config.Timeout, maxStallTimeout)))
+		}
+	}
+}
+
+// runLookups runs without the job's mutex, and reads only immutable fields of the tasks.
+func (j *job) runLookups(ctx context.Context, lookups []lookup) {
+	if j.config.Catalog == nil {
+		return
+	}
+	byContent := map[exnode.ContentID][]*lookup{}
+	for index := range lookups {
+		content := lookups[index].task.Content
+		byContent[content] = append(byContent[content], &lookups[index])
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentLookups)
+	for content, lookups := range byContent {
+		group.Go(func() error {
+			lookUpContent(ctx, j.config.Catalog, content, lookups)
+			return nil
+		})
+	}
+	_ = group.Wait() // each lookup has its own error
+}
+
+func lookUpContent(ctx context.Context, catalog Catalog, content exnode.ContentID, lookups []*lookup) {
+	var page []exnode.Extent
+	var err error
+	for _, lookup := range lookups {
+		known := lookup.extent
+		if _, ok := exnode.FindExtent(page, known.Offset); !ok && err == nil {
+			page, err = catalog.ReadExtents(ctx, content, known.Offset, len(lookups))
+		}
+		current, _ := exnode.FindExtent(page, known.Offset)
+		lookup.extent, lookup.err = current, err
+		if err == nil && (current.Offset != known.Offset || current.Digest != known.Digest) {
+			lookup.err = ErrSuperseded // an open upload replaced the extent
+		}
+	}
+}
+
+func (j *job) applyLookups(lookups []lookup, now time.Time) {
+	j.isLookingUp = false
+	for _, lookup := range lookups {
+		switch task := lookup.task; {
+		case task.isFinished():
+		case errors.Is(lookup.err, ErrSuperseded):
+			task.Err = lookup.err
+		case lookup.err == nil:
+			task.Extent.Replicas, task.WasRefreshed = lookup.extent.Replicas, true
+			if lookup.wasHopeless && j.isHopeless(task, now) {
+				j.failTask(task, now)
+			}
+		}
+	}
+}

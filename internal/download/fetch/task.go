@@ -1,0 +1,96 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// task is the state of one range within a job. The job's mutex guards it.
+type task struct {
+	*Range
+	// filled is the length of the prefix of Buffer that has arrived. Every
+	// attempt starts there, so a failover or a hedge repeats at most one block.
+	filled int
+	// requests has one element for each replica that is being read or has failed.
+	requests []*replicaRequest
+}
+
+// replicaRequest is one task's part in one attempt.
+type replicaRequest struct {
+	task    *task
+	attempt *attempt
+	replica exnode.Replica
+	// err is nil while the attempt runs, and filledAtFailure is task.filled when it was set.
+	err             error
+	filledAtFailure int
+}
+
+func (t *task) isFinished() bool { return t.filled == len(t.Buffer) || t.Err != nil }
+
+// getRemainingRange returns the bounds, within the extent, of the bytes that have not arrived.
+func (t *task) getRemainingRange() (start, end int64) {
+	start = t.Offset - t.Extent.Offset
+	return start + int64(t.filled), start + int64(len(t.Buffer))
+}
+
+// acceptBlock copies the new bytes of a block at offset in the extent, and reports whether there were any.
+func (t *task) acceptBlock(offset int64, block []byte) bool {
+	start, _ := t.getRemainingRange()
+	if t.isFinished() || start < offset || start >= offset+int64(len(block)) {
+		return false
+	}
+	t.filled += copy(t.Buffer[t.filled:], block[start-offset:])
+	return true
+}
+
+func (t *task) hasRunningAttempt(matches func(*attempt) bool) bool {
+	return slices.ContainsFunc(t.requests, func(r *replicaRequest) bool { return r.err == nil && matches(r.attempt) })
+}
+
+func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
+	for _, request := range t.requests {
+		if request.replica.ReadKey == replica.ReadKey && request.replica.Depot == replica.Depot {
+			return request
+		}
+	}
+	return nil
+}
+
+func (t *task) listUntriedReplicas() []exnode.Replica {
+	return slices.DeleteFunc(slices.Clone(t.Extent.Replicas), func(replica exnode.Replica) bool { return t.findRequest(replica) != nil })
+}
+
+// forgetTransientFailures makes the replicas that might do better next time untried again.
+func (t *task) forgetTransientFailures() {
+	t.requests = slices.DeleteFunc(t.requests, func(r *replicaRequest) bool { return r.err != nil && !r.hasFailedPermanently() })
+}
+
+// hasFailedPermanently is false for a corrupt replica once another has supplied the bad block.
+func (r *replicaRequest) hasFailedPermanently() bool {
+	return isDataLoss(r.err) && r.filledAtFailure == r.task.filled
+}
+
+func isDataLoss(err error) bool {
+	return errors.Is(err, depotclient.ErrAbsent) || errors.Is(err, depotclient.ErrIncomplete) || errors.Is(err, depotclient.ErrCorrupt)
+}
+
+// newMissingError says what became of each replica.
+func (t *task) newMissingError() error {
+	var reasons []string
+	for _, request := range t.requests {
+		reason := "no response"
+		if request.err != nil {
+			reason = request.err.Error()
+		}
+		reasons = append(reasons, fmt.Sprintf("%s: %s", request.replica.Depot.Site, reason))
+	}
+	if len(reasons) == 0 {
+		return fmt.Errorf("%w (the exNode lists none)", ErrMissing)
+	}
+	return fmt.Errorf("%w (%s)", ErrMissing, strings.Join(reasons, "; "))
+}

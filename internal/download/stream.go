@@ -1,0 +1,79 @@
+package download
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/suvela/depotfs/internal/download/fetch"
+)
+
+// minPipelineDepth is how many segments a stream may hold when others have spent the read-ahead budget.
+const minPipelineDepth = 2
+
+// WriteRange writes length bytes from offset to output, in order, stopping at
+// the end of the file. If an extent is missing, it writes everything before
+// it, and the error also names the later extents that have no replica.
+func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, length int64) (int64, error) {
+	length, err := r.clampRange(offset, length)
+	if err != nil {
+		return 0, err
+	}
+	written, err := r.copyInOrder(ctx, output, offset, offset+length)
+	if known, ok := errors.AsType[*MissingExtentsError](err); ok {
+		err = r.findLaterMissing(ctx, known, offset+length)
+	}
+	return written, err
+}
+
+func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end int64) (written int64, err error) {
+	var pipeline []*segment
+	defer func() { releaseSegments(pipeline) }()
+	for next := offset; offset+written < end; {
+		for next < end && len(pipeline) < r.engine.fetcher.GetStreamLimit() {
+			segment := r.startSegment(ctx, next, end, len(pipeline) >= minPipelineDepth)
+			if segment == nil {
+				break
+			}
+			pipeline, next = append(pipeline, segment), segment.end
+		}
+		data, err := pipeline[0].waitForBytes(ctx, offset, end)
+		if len(data) > 0 {
+			length, writeErr := output.Write(data)
+			written, err = written+int64(length), cmp.Or(writeErr, err)
+		}
+		if err != nil {
+			return written, err
+		}
+		pipeline[0].release()
+		pipeline = pipeline[1:]
+	}
+	return written, nil
+}
+
+// findLaterMissing extends known with the extents up to end whose first block
+// cannot be read. Any other error only ends the search early.
+func (r *Reader) findLaterMissing(ctx context.Context, known *MissingExtentsError, end int64) error {
+	missing := missingSet{}
+	var offset int64
+	for _, extent := range known.Extents {
+		missing[extent], offset = known.Cause, extent.Offset+extent.Length
+	}
+	var probes []*fetch.Range
+	for offset < end {
+		extent, err := r.extents.find(ctx, offset)
+		if err != nil {
+			break
+		}
+		probes = append(probes, &fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset, Buffer: make([]byte, 1)})
+		if offset = extent.End(); len(probes) == fetch.MaxRequestRanges || offset >= end {
+			r.engine.fetcher.Fetch(ctx, probes)
+			if r.collectMissing(missing, probes...) != nil {
+				break
+			}
+			probes = nil
+		}
+	}
+	return missing.toError()
+}
