@@ -8,6 +8,8 @@ package client
 import (
 	"cmp"
 
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/download"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
@@ -17,10 +19,13 @@ import (
 // Client is a connection to one cluster. It is safe for concurrent use, and
 // keeps connections warm, so a program should share one.
 type Client struct {
-	config   Config // with defaults filled in
-	dialer   transport.Dialer
-	managers *managerclient.Client
-	files    pbconnect.FileServiceClient
+	config      Config // with defaults filled in
+	dialer      transport.Dialer
+	managers    *managerclient.Client
+	files       pbconnect.FileServiceClient
+	maintenance pbconnect.MaintenanceServiceClient
+	depots      *depotclient.Client
+	downloads   *download.Engine
 }
 
 // New returns a client. It connects on first use.
@@ -35,11 +40,18 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
 	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
+	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	c.depots = depotclient.New(c.dialer)
+	c.downloads = download.NewEngine(download.Config{
+		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+	})
 	return c, nil
 }
 
 // Close releases the client's connections.
 func (c *Client) Close() error {
+	c.downloads.Close()
+	c.depots.Close()
 	c.managers.Close()
 	return nil
 }

@@ -41,7 +41,8 @@ func newUsageError(format string, values ...any) error {
 
 // errorReport is the JSON form of a failure.
 type errorReport struct {
-	Error string `json:"error"`
+	Error          string                 `json:"error"`
+	MissingExtents []client.MissingExtent `json:"missing_extents,omitempty"`
 }
 
 // resultPrintedError marks a failure whose JSON result must stay the last line of stdout.
@@ -51,6 +52,8 @@ func (e resultPrintedError) Unwrap() error { return e.error }
 
 func getExitCode(err error) int {
 	switch {
+	case errors.As(err, new(*client.MissingExtentsError)):
+		return exitMissingExtents
 	case errors.As(err, &usageError{}), errors.Is(err, client.ErrInvalid):
 		return exitUsage
 	case errors.Is(err, client.ErrNotFound):
@@ -76,7 +79,11 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun %q for details.\n", command.UseLine(), command.CommandPath()+" --help")
 	}
 	if a.json && !errors.As(err, &resultPrintedError{}) {
-		_ = a.printJSON(errorReport{Error: err.Error()}) // stderr already has the error
+		report := errorReport{Error: err.Error()}
+		if missing, ok := errors.AsType[*client.MissingExtentsError](err); ok {
+			report.MissingExtents = missing.Extents
+		}
+		_ = a.printJSON(report) // stderr already has the error
 	}
 	return exitCode
 }

@@ -80,10 +80,12 @@ func (a *app) newRootCommand() *cobra.Command {
 	flags.BoolVarP(&a.quiet, "quiet", "q", false, "do not print progress")
 	flags.Var(&a.timeout, "timeout", "fail after this long without progress")
 
-	addCommandGroup(root, "Transfers")// upload: put, import
-
-	// download: get, cat, export, mount
-
+	addCommandGroup(root, "Transfers",
+		// upload: put, import
+		a.newGetCommand(),
+		a.newCatCommand(),
+		a.newExportCommand(),
+	)
 	addCommandGroup(root, "Files",
 		a.newListCommand(),
 		a.newStatCommand(),
@@ -91,7 +93,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newMoveCommand(),
 		a.newRemoveCommand(),
 	)
-	addCommandGroup(root, "Replicas and health")// reconcile: augment, trim, refresh, verify, status, depots, drain
+	addCommandGroup(root, "Replicas and health") // reconcile: augment, trim, refresh, verify, status, depots, drain
 
 	addCommandGroup(root, "Local cluster")
 	addCommandGroup(root, "Deployment")
