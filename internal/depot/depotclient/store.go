@@ -183,7 +183,7 @@ func sendBody(output chunk.Writer, item StoreItem, hashes exnode.BlockHashes) (e
 	return hashes, nil
 }
 
-func (c *storeCall) recordEvent(event *pb.StoreEvent) error {
+func (c *storeCall) recordEvent(event *pb.StoreEvent) {
 	hop := int(event.Hop)
 	if event.Progress != nil && c.request.OnProgress != nil {
 		c.request.OnProgress(HopProgress{Hop: hop, ReceivedBytes: event.Progress.ProcessedBytes, Activity: event.Progress.Activity})
@@ -195,7 +195,6 @@ func (c *storeCall) recordEvent(event *pb.StoreEvent) error {
 	if event.Failure != nil {
 		c.failHop(hop, decodeFailure(c.request.Chain[hop], event.Failure))
 	}
-	return nil
 }
 
 func (c *storeCall) appendResult(hop int, result HopResult) {

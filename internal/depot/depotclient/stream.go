@@ -25,8 +25,8 @@ type StreamRequest struct {
 	Options  wire.StoreOptions
 	BodySize int64
 	// OnEvent receives the response's events in order, on another goroutine,
-	// until Wait or Abort returns. An error ends the request.
-	OnEvent func(*pb.StoreEvent) error
+	// until Wait or Abort returns.
+	OnEvent func(*pb.StoreEvent)
 }
 
 // Stream is a store request in progress: one link of a chain. Depots forward
@@ -99,9 +99,7 @@ func (s *Stream) readResponse(request StreamRequest) error {
 		} else if int(event.Hop) < request.Options.Hop || int(event.Hop) >= request.Options.CountHops() {
 			return fmt.Errorf("event names hop %d, expected %d to %d", event.Hop, request.Options.Hop, request.Options.CountHops()-1)
 		}
-		if err := request.OnEvent(event); err != nil {
-			return err
-		}
+		request.OnEvent(event)
 	}
 }
 

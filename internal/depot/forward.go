@@ -1,0 +1,63 @@
+package depot
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// A hop watches only its successor, and relays the events of all later hops.
+// If the successor fails or stalls, the hop says so and goes on with its own copy.
+
+func (h *storeHop) openNextHop(bodySize int64) {
+	if len(h.options.Next) == 0 {
+		return
+	}
+	options := h.options
+	options.Hop, options.Next = options.Hop+1, options.Next[1:]
+	h.transfer.setActivity(depotclient.ActivityForwarding)
+	var err error
+	h.next, err = h.server.peers.OpenStream(h.transfer.ctx, depotclient.StreamRequest{
+		Depot: h.options.Next[0], Options: options, BodySize: bodySize, OnEvent: h.sendEvent,
+	})
+	if err != nil {
+		h.sendFailure(options.Hop, err)
+	}
+}
+
+func (h *storeHop) forward(data []byte) {
+	if h.next == nil || len(data) == 0 {
+		return
+	}
+	h.transfer.setActivity(depotclient.ActivityForwarding)
+	if _, err := h.next.Write(data); err != nil {
+		h.waitForNextHop()
+	}
+}
+
+func (h *storeHop) waitForNextHop() {
+	if h.next == nil {
+		return
+	}
+	h.transfer.setActivity(depotclient.ActivityForwarding)
+	if err := h.next.Wait(); err != nil {
+		h.sendFailure(h.options.Hop+1, err)
+	}
+	h.next = nil
+}
+
+func (h *storeHop) abortNextHop() {
+	if h.next != nil {
+		h.next.Abort()
+	}
+}
+
+func (h *storeHop) sendFailure(failedHop int, err error) {
+	h.sendEvent(&pb.StoreEvent{Hop: uint32(failedHop), Failure: encodeFailure(err)})
+}
+
+func encodeFailure(err error) *pb.DepotFailure {
+	return &pb.DepotFailure{Message: strings.ToValidUTF8(err.Error(), "?"), Stalled: errors.Is(err, depotclient.ErrStalled)}
+}

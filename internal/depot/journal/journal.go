@@ -1,0 +1,172 @@
+// Package journal is a checksummed log that keeps working on a full disk.
+//
+// It alternates between two files of equal size whose blocks are written in
+// advance. Frames are appended to the active file until it is full; then the
+// owner writes a snapshot of its state to the other, which becomes active. Only
+// Resize needs free disk space.
+//
+// A file is a header and a sequence of frames, all integers big-endian:
+//
+//	header: magic[8] generation[8] crc32c[4], padded to 4096 bytes
+//	frame:  generation[8] length[4] crc32c[4] payload[length]
+//
+// The header is written after the snapshot is synced, so it is the commit point
+// of a rewrite. The generation is a counter followed by 32 random bits. It tells
+// current frames from leftovers, and lets replay find the frame after a damaged
+// one, so that one bad sector does not cost the rest of the log.
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/suvela/depotfs/internal/depot/platform"
+)
+
+var fileNames = [2]string{"journal.0", "journal.1"}
+
+// ErrNoSnapshot means that neither file has a valid header.
+var ErrNoSnapshot = errors.New("neither journal file has a valid header")
+
+// Journal is not safe for concurrent use.
+type Journal struct {
+	files      [2]*os.File
+	size       int64 // of each file
+	active     int
+	generation uint64
+	// end is the offset of the next frame. It is zero when the active file's
+	// content is uncertain: before the first Rewrite and after any failure.
+	end int64
+}
+
+// Open opens or creates the journal's files. The first write must be a Rewrite.
+func Open(directory string) (*Journal, error) {
+	journal := &Journal{}
+	var sizes [2]int64
+	for index, name := range fileNames {
+		file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
+		if err == nil {
+			journal.files[index] = file
+			sizes[index], err = file.Seek(0, io.SeekEnd)
+		}
+		if err != nil {
+			journal.Close()
+			return nil, err
+		}
+	}
+	journal.size = min(sizes[0], sizes[1])
+	return journal, nil
+}
+
+// Replay passes the payload of each intact frame to apply, in order, and returns
+// the number of damaged frames that it skipped. A torn last frame is one of them.
+func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, err error) {
+	for index, file := range j.files {
+		header := make([]byte, headerSize)
+		if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if generation := parseHeader(header); generation > j.generation {
+			j.active, j.generation = index, generation
+		}
+	}
+	if j.generation == 0 {
+		return 0, ErrNoSnapshot
+	}
+	content, err := os.ReadFile(j.files[j.active].Name())
+	if err != nil {
+		return 0, err
+	}
+	return scanFrames(content[min(headerSize, len(content)):], j.generation, apply)
+}
+
+// GetSize returns the size of each file.
+func (j *Journal) GetSize() int64 { return j.size }
+
+// CanAppend reports whether Append may be called with a payload of the given size.
+func (j *Journal) CanAppend(payloadSize int) bool {
+	return j.end > 0 && j.end+frameHeaderSize+int64(payloadSize) <= j.size
+}
+
+// Append durably adds one frame.
+func (j *Journal) Append(payload []byte) error {
+	var err error
+	j.end, err = j.writeFrames(j.files[j.active], j.end, [][]byte{payload})
+	return err
+}
+
+// Rewrite atomically and durably replaces all frames.
+func (j *Journal) Rewrite(payloads [][]byte) error {
+	j.end = 0
+	j.generation = (j.generation>>32+1)<<32 | uint64(rand.Uint32())
+	spare := j.files[1-j.active]
+	// A rewrite that reported failure may still have left the newest header here.
+	if err := writeHeader(spare, make([]byte, headerSize)); err != nil {
+		return err
+	}
+	end, err := j.writeFrames(spare, headerSize, payloads)
+	if err != nil {
+		return err
+	}
+	if err := writeHeader(spare, encodeHeader(j.generation)); err != nil {
+		return err
+	}
+	j.active, j.end = 1-j.active, end
+	return nil
+}
+
+// writeFrames returns the offset after the frames, or zero and an error.
+func (j *Journal) writeFrames(file *os.File, offset int64, payloads [][]byte) (int64, error) {
+	var frame []byte
+	for _, payload := range payloads {
+		frame = appendFrame(frame[:0], j.generation, payload)
+		if _, err := file.WriteAt(frame, offset); err != nil {
+			return 0, err
+		}
+		offset += int64(len(frame))
+	}
+	if err := platform.SyncData(file); err != nil {
+		return 0, err
+	}
+	return offset, nil
+}
+
+func writeHeader(file *os.File, header []byte) error {
+	if _, err := file.WriteAt(header, 0); err != nil {
+		return err
+	}
+	return platform.SyncData(file)
+}
+
+// Resize sets the size of both files. It never cuts off a current frame, provided
+// that it shrinks only after a successful write.
+func (j *Journal) Resize(size int64) error {
+	size = max(size, j.end)
+	// Real zeros, unlike fallocate, spare later appends a file system transaction.
+	zeros := make([]byte, min(size, 256<<10))
+	for _, file := range j.files {
+		offset, err := file.Seek(0, io.SeekEnd)
+		if err == nil && offset > size {
+			err = file.Truncate(size)
+		}
+		for ; err == nil && offset < size; offset += int64(len(zeros)) {
+			_, err = file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset)
+		}
+		if err != nil {
+			return fmt.Errorf("resize journal to %d bytes: %w", size, err)
+		}
+	}
+	j.size = size
+	return nil
+}
+
+// Close closes the files. Everything written is already durable.
+func (j *Journal) Close() {
+	for _, file := range j.files {
+		_ = file.Close()
+	}
+}

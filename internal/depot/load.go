@@ -1,0 +1,89 @@
+package depot
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/store"
+	"github.com/suvela/depotfs/internal/depot/wire"
+)
+
+const binaryContentType = "application/octet-stream"
+
+// serveLoad streams byte ranges. It does not verify them: the reader does, against a digest that it trusts.
+func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) error {
+	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxBatchItems*wire.LoadItemSize)
+	exchange := newExchange(writer, request)
+	body, err := io.ReadAll(exchange)
+	if err != nil {
+		return newInvalidArgumentError(err)
+	}
+	items, err := wire.ParseLoadItems(body)
+	if err != nil {
+		return newInvalidArgumentError(err)
+	}
+	load := loadResponse{
+		reader:   s.store.NewReader(),
+		output:   chunk.NewWriter(exchange),
+		transfer: s.traffic.beginTransfer(request.Context(), false, s.metrics.readBytes),
+	}
+	defer load.close()
+	writer.Header().Set("Content-Type", binaryContentType)
+	for _, item := range items {
+		if load.writeItem(item) != nil {
+			break // the caller is gone
+		}
+	}
+	return nil
+}
+
+type loadResponse struct {
+	reader   *store.Reader
+	output   chunk.Writer
+	transfer *transfer
+}
+
+func (l loadResponse) close() {
+	_ = l.output.Flush()
+	l.output.Release()
+	l.reader.Close()
+	l.transfer.end()
+}
+
+func (l loadResponse) writeItem(item wire.LoadItem) error {
+	content, itemErr := l.reader.Open(item.Key.AllocationID())
+	if itemErr == nil && content.Length != item.AllocationLength {
+		itemErr = depoterr.ErrConflict
+	}
+	if err := l.output.WriteByte(byte(wire.EncodeOutcome(itemErr))); err != nil || itemErr != nil {
+		return err
+	}
+	if item.WithHashes {
+		if err := l.writeSection(content.GetHashes()); err != nil {
+			return err
+		}
+	}
+	return l.writeSection(content.GetData(item.Offset, item.Length))
+}
+
+func (l loadResponse) writeSection(section *io.SectionReader) error {
+	for offset := int64(0); offset < section.Size(); {
+		data, err := l.output.ReserveBlocks(section.Size() - offset)
+		if err != nil {
+			return err
+		}
+		// Unreadable bytes are sent as zeros. The reader finds this item corrupt and still gets the others.
+		count, _ := section.ReadAt(data, offset)
+		clear(data[count:])
+		if _, err := l.output.Write(data); err != nil {
+			return err
+		}
+		if err := l.transfer.advance(len(data)); err != nil {
+			return err
+		}
+		offset += int64(len(data))
+	}
+	return nil
+}

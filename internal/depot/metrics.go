@@ -1,0 +1,37 @@
+package depot
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	receivedBytes      prometheus.Counter
+	readBytes          prometheus.Counter
+	refreshedLeases    prometheus.Counter
+	corruptAllocations prometheus.Counter
+}
+
+func (s *Server) registerMetrics() {
+	const prefix = "depotfs_depot_"
+	factory := promauto.With(s.config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGauge := func(name, help string, getValue func(Status) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
+	}
+	s.metrics = metrics{
+		receivedBytes:      newCounter("received_bytes_total", "Bytes received in store requests."),
+		readBytes:          newCounter("read_bytes_total", "Bytes read for loads, copies and verification."),
+		refreshedLeases:    newCounter("refreshed_leases_total", "Leases refreshed."),
+		corruptAllocations: newCounter("corrupt_allocations_total", "Verifications and copies that found a local allocation corrupt."),
+	}
+	addGauge("capacity_bytes", "Configured capacity.", func(status Status) int64 { return status.CapacityBytes })
+	addGauge("used_bytes", "Capacity in use.", func(status Status) int64 { return status.UsedBytes })
+	addGauge("free_bytes", "Space available to new allocations.", func(status Status) int64 { return status.FreeBytes })
+	addGauge("allocations", "Allocations held.", func(status Status) int64 { return status.AllocationCount })
+	addGauge("active_transfers", "Recent peak number of concurrent user transfers.", func(status Status) int64 { return int64(status.ActiveTransfers) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "expired_allocations_total", Help: "Allocations whose lease ended."},
+		func() float64 { return float64(s.store.GetUsage().ExpiredCount) })
+}

@@ -1,0 +1,28 @@
+// Package platform wraps the system calls of the depot that package os lacks.
+package platform
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// BootID identifies one boot of one machine. It is zero if the system does not say.
+type BootID [16]byte
+
+// SyncDirectory makes the names in a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+// GetFreeSpace returns the bytes available to an unprivileged user on the file system of path.
+func GetFreeSpace(path string) (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(path, &stat)
+	return int64(stat.Bavail * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
+}

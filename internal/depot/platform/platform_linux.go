@@ -1,0 +1,48 @@
+package platform
+
+import (
+	"crypto/sha256"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SyncData makes a file's content and size durable.
+func SyncData(file *os.File) error {
+	for {
+		if err := unix.Fdatasync(int(file.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
+		}
+	}
+}
+
+// StartWriteback hints that a range should go to disk now, so that a later sync has less to wait for.
+func StartWriteback(file *os.File, offset, length int64) {
+	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// DropCache hints that the next read of a range should come from the disk.
+func DropCache(file *os.File, offset, length int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
+}
+
+var readBootID = sync.OnceValue(func() BootID {
+	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return BootID{}
+	}
+	hash := sha256.Sum256(text)
+	return BootID(hash[:])
+})
+
+// ReadBootClock returns the current boot and the time since it, which no clock step affects.
+func ReadBootClock() (BootID, time.Duration) {
+	var uptime unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) != nil {
+		return BootID{}, 0
+	}
+	return readBootID(), time.Duration(uptime.Nano())
+}

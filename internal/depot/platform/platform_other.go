@@ -1,0 +1,20 @@
+//go:build !linux
+
+package platform
+
+import (
+	"os"
+	"time"
+)
+
+// SyncData makes a file's content and size durable.
+func SyncData(file *os.File) error { return file.Sync() }
+
+// StartWriteback is a hint that only Linux takes.
+func StartWriteback(*os.File, int64, int64) {}
+
+// DropCache is a hint that only Linux takes.
+func DropCache(*os.File, int64, int64) {}
+
+// ReadBootClock reports an unknown boot.
+func ReadBootClock() (BootID, time.Duration) { return BootID{}, 0 }

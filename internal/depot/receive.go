@@ -1,0 +1,145 @@
+package depot
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/store"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// serveStore is one hop of a chain: it stores the body's items and forwards the
+// body unchanged while it arrives.
+func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) error {
+	options, err := wire.ParseStoreOptions(request.URL.Query())
+	if err != nil {
+		return newInvalidArgumentError(err)
+	} else if request.ContentLength < 0 {
+		return newInvalidArgumentError(errors.New("header Content-Length is required"))
+	}
+	hop := &storeHop{
+		server: s, options: options, receivedAt: time.Now(), exchange: newExchange(writer, request),
+		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
+	}
+	defer hop.transfer.end()
+	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", binaryContentType)
+	stop := hop.transfer.reportProgress(func(progress *pb.DepotProgress) {
+		hop.sendEvent(&pb.StoreEvent{Hop: uint32(options.Hop), Progress: progress})
+	})
+	defer stop()
+
+	hop.openNextHop(request.ContentLength)
+	if err := hop.receiveItems(); err != nil {
+		s.config.Logger.Debug("store request ended early", "error", err)
+		hop.abortNextHop()
+		hop.sendFailure(options.Hop, err)
+		panic(http.ErrAbortHandler) // closes the connection, on which the rest of the body is unread
+	}
+	hop.waitForNextHop()
+	return nil
+}
+
+// storeHop is the state of one store request.
+type storeHop struct {
+	server     *Server
+	options    wire.StoreOptions
+	receivedAt time.Time
+	exchange   exchange
+	transfer   *transfer
+	next       *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
+	eventMutex sync.Mutex
+}
+
+// sendEvent ignores a failure, since that also ends the request's context and body.
+func (h *storeHop) sendEvent(event *pb.StoreEvent) {
+	h.eventMutex.Lock()
+	defer h.eventMutex.Unlock()
+	if _, err := protodelim.MarshalTo(h.exchange, event); err == nil {
+		_ = h.exchange.controller.Flush()
+	}
+}
+
+// Read fills buffer from the body and forwards it before it is stored, so that the hops work in parallel.
+func (h *storeHop) Read(buffer []byte) (total int, err error) {
+	h.transfer.setActivity(depotclient.ActivityReceiving)
+	for total < len(buffer) && err == nil {
+		var count int
+		count, err = h.exchange.Read(buffer[total:])
+		total, err = total+count, cmp.Or(err, h.transfer.advance(count))
+	}
+	h.forward(buffer[:total])
+	h.transfer.setActivity(depotclient.ActivityDisk)
+	return total, err
+}
+
+// receiveItems stores the body's items. One batch is synced while the next
+// arrives. Items that arrived whole are committed even if the body then fails.
+func (h *storeHop) receiveItems() (err error) {
+	body := itemSource{chunk.NewReader(h)}
+	defer body.Release()
+	var commit sync.WaitGroup
+	defer commit.Wait()
+	for err == nil {
+		batch := h.server.store.NewBatch()
+		err = h.fillBatch(batch, body)
+		commit.Wait()
+		commit.Go(func() { h.commitBatch(batch) })
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {
+	for !batch.IsFull() {
+		key, length, err := wire.ReadItemHeader(body.Reader.Reader, h.options)
+		if err != nil {
+			return err
+		}
+		if err := batch.Add(key.AllocationID(), length, body); err != nil {
+			return wire.RejectEOF(err)
+		}
+	}
+	return nil
+}
+
+func (h *storeHop) commitBatch(batch *store.Batch) {
+	results, deadline := batch.Commit(h.options.Lease)
+	if len(results) == 0 {
+		return
+	}
+	outcomes := make([]pb.ItemOutcome, len(results))
+	for index, err := range results {
+		outcomes[index] = wire.EncodeOutcome(err)
+	}
+	if index := slices.Index(outcomes, pb.ItemOutcome_ITEM_OUTCOME_IO_ERROR); index >= 0 {
+		h.server.config.Logger.Error("cannot store allocation", "error", results[index])
+	}
+	h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Outcomes: outcomes, LeaseNanos: encodeLease(deadline, h.receivedAt)})
+}
+
+// itemSource reads items from the body of a store request.
+type itemSource struct{ chunk.Reader }
+
+func (s itemSource) ReadDigest() (exnode.Digest, error) {
+	data, err := s.ReadBlocks(exnode.HashSize)
+	if err != nil {
+		return exnode.Digest{}, err
+	}
+	return exnode.Digest(data), nil
+}

@@ -1,0 +1,154 @@
+// Package depot serves leased, write-once byte arrays from a local store. A
+// depot knows nothing of files or of other replicas, and forgets an allocation
+// when its lease ends. docs/depot-protocol.md specifies the protocol.
+package depot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/clock"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/store"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Config describes a depot.
+type Config struct {
+	Directory string
+	Capacity  int64         // limit on the sum of the allocations' lengths
+	MaxLease  time.Duration // L
+	// Dialer holds the depot's credentials, for serving and for reaching other depots.
+	Dialer      transport.Dialer
+	Revocations *identity.Revocations
+	Registerer  prometheus.Registerer // optional
+	Logger      *slog.Logger          // defaults to slog.Default()
+}
+
+// Server is one depot.
+type Server struct {
+	config  Config
+	store   *store.Store
+	peers   *depotclient.Client
+	traffic trafficShaper
+	metrics metrics
+	mux     *http.ServeMux
+	// lifetime is held shared by each request, and exclusively from Close on.
+	lifetime sync.RWMutex
+}
+
+// Open opens the depot's directory. An empty or missing one becomes a new depot with a new ID.
+func Open(config Config) (*Server, error) {
+	// After a reboot the wall clock decides which leases have ended, and a date far ahead would end them all.
+	if now, notAfter := clock.Wall(), config.Dialer.Credentials.Certificate().Leaf.NotAfter; now.After(notAfter) {
+		return nil, fmt.Errorf("the system time %s is after the expiry of the depot's certificate at %s; correct the clock or join the cluster again",
+			now.Format(time.RFC3339), notAfter.Format(time.RFC3339))
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	allocations, err := store.Open(store.Config{Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger})
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, store: allocations, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
+	s.registerMetrics()
+	s.registerRoutes()
+	return s, nil
+}
+
+func (s *Server) registerRoutes() {
+	handleForMembers := func(pattern string, handler http.Handler) {
+		s.mux.Handle(pattern, transport.RequireRole(handler, identity.AllRoles...))
+	}
+	handleForMembers(pbconnect.NewDepotServiceHandler(controlService{s},
+		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithCompression("gzip", nil, nil)))
+	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
+	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
+	// A read key alone is enough to read.
+	s.mux.Handle("POST "+wire.LoadPath, newHandler(s.serveLoad))
+	s.mux.Handle("GET "+allocationPath, newHandler(s.serveGet))
+}
+
+// Handle adds an endpoint, such as health or metrics, to those that Serve serves.
+func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+// Serve answers requests until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := transport.Server{Credentials: s.config.Dialer.Credentials, Revocations: s.config.Revocations, Handler: newHandler(s.routeRequest)}
+	return server.Serve(ctx, listener)
+}
+
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) error {
+	if expected, actual := request.Header.Get(wire.DepotIDHeader), s.store.GetID().String(); expected != "" && expected != actual {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("request is for depot %s, this is depot %s", expected, actual))
+	}
+	if !s.lifetime.TryRLock() {
+		return connect.NewError(connect.CodeUnavailable, errors.New("depot is shutting down"))
+	}
+	defer s.lifetime.RUnlock()
+	s.mux.ServeHTTP(writer, request)
+	return nil
+}
+
+// LocateAllocation returns the file and offset of an allocation's bytes, for fault injection.
+func (s *Server) LocateAllocation(id exnode.AllocationID) (path string, offset int64, err error) {
+	return s.store.Locate(id)
+}
+
+// Close waits for the requests that Serve cut off, and releases the directory. Call it once, after Serve returns.
+func (s *Server) Close() {
+	s.lifetime.Lock()
+	s.peers.Close()
+	s.store.Close()
+}
+
+// Status is a snapshot of a depot's space and load.
+type Status struct {
+	ID              exnode.DepotID
+	CapacityBytes   int64
+	UsedBytes       int64 // including stores in progress
+	FreeBytes       int64 // also limited by the free space of the disk
+	AllocationCount int64
+	MaxLease        time.Duration
+	ActiveTransfers int // peak number of user transfers in the last few seconds
+}
+
+// GetStatus returns the current status. It does not wait for a disk write.
+func (s *Server) GetStatus() Status {
+	usage := s.store.GetUsage()
+	return Status{
+		ID:              s.store.GetID(),
+		CapacityBytes:   s.config.Capacity,
+		UsedBytes:       usage.UsedBytes,
+		FreeBytes:       usage.FreeBytes,
+		AllocationCount: usage.AllocationCount,
+		MaxLease:        s.config.MaxLease,
+		ActiveTransfers: s.traffic.getRecentUserCount(),
+	}
+}
+
+// newHandler adapts a function that either writes a response or returns an error.
+func newHandler(serve func(http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := serve(writer, request); err != nil {
+			transport.WriteError(writer, request, err)
+		}
+	})
+}
+
+func newInvalidArgumentError(err error) error {
+	return connect.NewError(connect.CodeInvalidArgument, err)
+}

@@ -1,0 +1,208 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depoterr"
+)
+
+// A batch is full at any of these limits. They bound its memory, its open
+// files, and the work that an interrupted request leaves unacknowledged.
+const (
+	maxBatchItems = 8192
+	maxBatchFiles = 16
+	maxBatchBytes = 32 << 20
+)
+
+// Source supplies the content of one allocation.
+type Source interface {
+	// ReadBlocks returns all of the next remaining bytes, or a whole number of blocks of them.
+	ReadBlocks(remaining int64) ([]byte, error)
+	// ReadDigest is called after the last byte. It returns the digest that the
+	// bytes must have, or zero to accept any.
+	ReadDigest() (exnode.Digest, error)
+}
+
+// Batch writes allocations that share one round of syncs. They are invisible
+// until Commit, which must be called exactly once. It is not safe for concurrent use.
+type Batch struct {
+	store     *Store
+	items     []*batchItem
+	segments  *segmentWriter // nil until the first small item
+	hashes    exnode.BlockHashes
+	syncs     sync.WaitGroup
+	fileCount int
+	byteCount int64
+}
+
+type batchItem struct {
+	entry
+	file          *fileWriter // nil for a small item
+	reservedBytes int64
+	hasClaim      bool
+	isListed      bool
+	err           error
+}
+
+// NewBatch returns an empty batch.
+func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
+
+// IsFull reports whether further items belong in a new batch.
+func (b *Batch) IsFull() bool {
+	return len(b.items) >= maxBatchItems || b.fileCount >= maxBatchFiles || b.byteCount >= maxBatchBytes
+}
+
+// Add consumes an allocation of 1 to exnode.MaxExtentSize bytes from source,
+// even one that cannot be stored; Commit gives its result. An error is the
+// source's, and leaves the item out of the batch.
+func (b *Batch) Add(id exnode.AllocationID, length int64, source Source) error {
+	item := &batchItem{entry: entry{id: id, length: uint32(length)}}
+	item.err = b.store.reserveSpace(item)
+	if err := b.receiveItem(item, source); err != nil {
+		b.store.releaseItems([]*batchItem{item})
+		return err
+	}
+	b.items, b.byteCount = append(b.items, item), b.byteCount+length
+	if item.file != nil && item.err == nil {
+		b.syncs.Go(func() { item.err = item.file.sync() })
+	}
+	return nil
+}
+
+func (b *Batch) receiveItem(item *batchItem, source Source) error {
+	write := b.openDestination(item)
+	b.hashes = b.hashes[:0]
+	for remaining := int64(item.length); remaining > 0; {
+		data, err := source.ReadBlocks(remaining)
+		if err != nil {
+			return err
+		}
+		b.hashes = b.hashes.AppendBlocks(data)
+		write(data)
+		remaining -= int64(len(data))
+	}
+	write(b.hashes)
+	item.digest = b.hashes.Digest()
+	expected, err := source.ReadDigest()
+	if item.err == nil && expected != item.digest && expected != (exnode.Digest{}) {
+		item.err = fmt.Errorf("%w: digest is %s, expected %s", depoterr.ErrCorrupt, item.digest, expected)
+	}
+	return err
+}
+
+func (b *Batch) openDestination(item *batchItem) (write func([]byte)) {
+	switch {
+	case item.err != nil:
+		return func([]byte) {}
+	case item.kind == inOwnFile:
+		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry))
+		b.fileCount++
+		return item.file.append
+	case b.segments == nil:
+		b.segments = newSegmentWriter(b.store)
+	}
+	b.segments.begin(&item.entry)
+	return b.segments.append
+}
+
+// Commit makes the items durable and visible. It returns one result per item,
+// and a deadline that every successful item reaches.
+func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time) {
+	if b.segments != nil {
+		defer b.segments.close()
+	}
+	defer b.store.releaseItems(b.items)
+	b.syncData()
+
+	s := b.store
+	journalErr := s.addEntries(len(b.items), func() {
+		now := s.clock.now()
+		end := s.computeDeadline(now, lease)
+		deadline = s.clock.toTime(end)
+		for _, item := range b.items {
+			s.releaseReservationLocked(item)
+			if item.err == nil {
+				item.deadline = end
+				item.err = s.mergeLocked(item.entry, now)
+				item.isListed = item.err == nil
+			}
+		}
+	})
+	results = make([]error, len(b.items))
+	for index, item := range b.items {
+		results[index] = classifyWriteError(cmp.Or(item.err, journalErr))
+	}
+	return results, deadline
+}
+
+// syncData waits until the items' bytes and file names are durable.
+func (b *Batch) syncData() {
+	var errorByKind [inSegment + 1]error
+	if b.segments != nil {
+		errorByKind[inSegment] = b.segments.sync()
+	}
+	if b.fileCount > 0 {
+		errorByKind[inOwnFile] = b.store.directory.syncSubdirectory(allocationsName)
+	}
+	b.syncs.Wait()
+	for _, item := range b.items {
+		item.err = cmp.Or(item.err, errorByKind[item.kind])
+	}
+}
+
+// reserveSpace sets capacity aside for an item, and names its file if it is large.
+// One store at a time may use the capacity of an allocation that is already listed.
+func (s *Store) reserveSpace(item *batchItem) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch _, existing := s.findLocked(item.id, s.clock.now()); {
+	case existing != nil && existing.length != item.length:
+		return depoterr.ErrConflict
+	case existing != nil && !s.claimed[item.id]:
+		s.claimed[item.id], item.hasClaim = true, true
+	case int64(item.length) > s.getFreeCapacityLocked():
+		return depoterr.ErrNoSpace
+	default:
+		item.reservedBytes = int64(item.length)
+		s.reservedBytes += item.reservedBytes
+	}
+	if item.length > maxSmallLength {
+		s.lastFileNumber++
+		item.location = location{kind: inOwnFile, number: s.lastFileNumber}
+	}
+	return nil
+}
+
+func (s *Store) releaseReservationLocked(item *batchItem) {
+	if item.hasClaim {
+		delete(s.claimed, item.id)
+	}
+	s.reservedBytes -= item.reservedBytes
+	item.reservedBytes, item.hasClaim = 0, false
+}
+
+func (s *Store) releaseItems(items []*batchItem) {
+	for _, item := range items {
+		if item.file != nil {
+			item.file.close(item.isListed)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, item := range items {
+		s.releaseReservationLocked(item)
+	}
+}
+
+func classifyWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", depoterr.ErrNoSpace, err)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// minPassInterval limits how often the index is scanned. It delays only the
+	// return of space: an allocation is unreadable from the instant it expires.
+	minPassInterval = 100 * time.Millisecond
+	// retryInterval follows a background pass that failed.
+	retryInterval = 10 * time.Second
+	idsPerLogLine = 1000
+)
+
+func notify(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// waitForWake waits until ctx ends, the timeout passes or wake, which may be nil, is notified.
+func waitForWake(ctx context.Context, wake chan struct{}, timeout time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-time.After(timeout):
+	}
+}
+
+// runMaintenance expires leases and deletes files. It does not poll while idle.
+func (s *Store) runMaintenance(ctx context.Context) {
+	for ctx.Err() == nil {
+		nextExpiry := s.expireLeases()
+		timeout := time.Duration(math.MaxInt64)
+		if err := s.deleteGarbage(); err != nil {
+			s.config.Logger.Error("cannot reclaim space", "error", err)
+			timeout = retryInterval
+		}
+		notify(s.wakeCompaction)
+		waitForWake(ctx, nil, minPassInterval)
+		waitForWake(ctx, s.wakeMaintenance, min(timeout, time.Duration(nextExpiry-s.clock.now())))
+	}
+}
+
+// expireLeases removes the allocations whose lease has ended, and returns when the next may end.
+func (s *Store) expireLeases() leaseTime {
+	s.mutex.Lock()
+	if now := s.clock.now(); s.nextExpiry <= now {
+		var expired []slot
+		s.nextExpiry = math.MaxInt64
+		for position, value := range s.index.all() {
+			if value.deadline <= now {
+				expired = append(expired, position)
+			} else {
+				s.nextExpiry = min(s.nextExpiry, value.deadline)
+			}
+		}
+		s.expireLocked(expired)
+	}
+	expiredIDs, nextExpiry := s.unloggedIDs, s.nextExpiry
+	s.unloggedIDs = nil
+	s.mutex.Unlock()
+
+	for ids := range slices.Chunk(expiredIDs, idsPerLogLine) {
+		s.config.Logger.Info("allocations expired", "allocations", ids)
+	}
+	return nextExpiry
+}
+
+// deleteGarbage deletes the files that the index has stopped referring to.
+func (s *Store) deleteGarbage() error {
+	s.mutex.Lock()
+	for _, number := range s.segments.removeEmpty() {
+		s.garbage = append(s.garbage, s.directory.getSegmentPath(number))
+	}
+	paths := s.garbage
+	s.garbage = nil
+	s.mutex.Unlock()
+
+	if err := s.syncJournal(); err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.garbage = append(s.garbage, paths...)
+		return err
+	}
+	s.deleteFiles(paths)
+	return s.shrinkJournal()
+}
+
+func (s *Store) deleteFiles(paths []string) {
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.config.Logger.Warn("cannot delete unused file", "error", err)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+// Package store keeps a depot's allocations on disk.
+//
+// The index of allocations lives in memory and is made durable by a journal.
+// A large allocation is a file; small ones share append-only segments. Three
+// ordering rules make a crash at any point safe:
+//
+//  1. Bytes and their file's name are synced before the record that lists them.
+//  2. A result that reports an allocation or a lease waits for the journal to be synced.
+//  3. A file is deleted only after the record that stops listing it is synced.
+//
+// So a crash leaves at worst unlisted files, which the next Open deletes.
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/journal"
+	"github.com/suvela/depotfs/internal/depot/platform"
+)
+
+const (
+	// maxLeaseLimit keeps deadline arithmetic far from overflow.
+	maxLeaseLimit = 100 * 365 * 24 * time.Hour
+	// maxAllocations bounds the memory that tiny allocations can take, at about 3.5 GiB.
+	maxAllocations = 1 << 25
+	// freedIDCount is how many freed IDs are remembered, to refuse stores that were overtaken by their Free.
+	freedIDCount = 4096
+)
+
+// Config describes a store.
+type Config struct {
+	Directory string
+	Capacity  int64 // limit on the sum of the allocations' lengths
+	MaxLease  time.Duration
+	Logger    *slog.Logger // defaults to slog.Default()
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config          Config
+	directory       *dataDirectory
+	clock           leaseClock
+	readMachineTime func() machineTime
+
+	// journalMutex serialises journal I/O. It is taken before mutex.
+	journalMutex sync.Mutex
+	journal      *journal.Journal
+	syncedCount  atomic.Uint64 // value of recordCount up to which records are durable
+
+	// mutex guards the fields below and is never held during I/O.
+	mutex          sync.Mutex
+	index          *index
+	segments       segmentTable
+	unwritten      []byte // records of changes to the index, in the order they were made
+	recordCount    uint64
+	entryLimit     int                          // entries that the journal has room for
+	usedBytes      int64                        // by listed allocations
+	reservedBytes  int64                        // by stores in progress
+	claimed        map[exnode.AllocationID]bool // listed allocations whose space a store in progress uses
+	freed          *simplelru.LRU[exnode.AllocationID, struct{}]
+	lastFileNumber uint32
+	nextExpiry     leaseTime             // no deadline is earlier
+	garbage        []string              // paths to delete after the next sync
+	unloggedIDs    []exnode.AllocationID // expired since the last maintenance pass
+	expiredCount   int64
+
+	wakeMaintenance chan struct{}
+	wakeCompaction  chan struct{}
+	stopBackground  context.CancelFunc
+	background      sync.WaitGroup
+}
+
+// Open opens the store in a directory, or creates one with a new ID if the directory has none.
+func Open(config Config) (*Store, error) { return openWithClock(config, readMachineTime) }
+
+func openWithClock(config Config, readMachineTime func() machineTime) (*Store, error) {
+	if config.Capacity <= 0 {
+		return nil, fmt.Errorf("capacity is %d bytes, expected a positive size", config.Capacity)
+	}
+	if config.MaxLease <= 0 || config.MaxLease > maxLeaseLimit {
+		return nil, fmt.Errorf("maximum lease is %v, expected a positive duration of at most %v", config.MaxLease, maxLeaseLimit)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Store{
+		config: config, readMachineTime: readMachineTime,
+		index: newIndex(), segments: newSegmentTable(config.Capacity), claimed: make(map[exnode.AllocationID]bool),
+		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
+	}
+	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
+	if err := s.recoverState(); err != nil {
+		s.closeFiles()
+		return nil, fmt.Errorf("open depot directory %s: %w", config.Directory, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopBackground = cancel
+	s.background.Go(func() { s.runMaintenance(ctx) })
+	s.background.Go(func() { s.runCompaction(ctx) })
+	return s, nil
+}
+
+// Close releases the directory. Operations that are still running fail.
+func (s *Store) Close() {
+	s.stopBackground()
+	s.background.Wait()
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	s.closeFiles()
+}
+
+func (s *Store) closeFiles() {
+	if s.journal != nil {
+		s.journal.Close()
+	}
+	if s.directory != nil {
+		s.directory.unlock()
+	}
+}
+
+// GetID returns the ID that was created with the directory.
+func (s *Store) GetID() exnode.DepotID { return s.directory.id }
+
+// Usage is a snapshot of a store's counters.
+type Usage struct {
+	UsedBytes       int64 // including stores in progress
+	FreeBytes       int64 // also limited by the free space of the disk
+	AllocationCount int64
+	ExpiredCount    int64 // since Open
+}
+
+// GetUsage returns the current counters. A disk that cannot be queried has no free space.
+func (s *Store) GetUsage() Usage {
+	diskFreeBytes, _ := platform.GetFreeSpace(s.config.Directory)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Usage{
+		UsedBytes:       s.usedBytes + s.reservedBytes,
+		FreeBytes:       max(0, min(s.getFreeCapacityLocked(), diskFreeBytes)),
+		AllocationCount: int64(len(s.index.slots)),
+		ExpiredCount:    s.expiredCount,
+	}
+}
+
+func (s *Store) getFreeCapacityLocked() int64 {
+	return s.config.Capacity - s.usedBytes - s.reservedBytes
+}
