@@ -31,6 +31,16 @@ type KeySeed [KeySize]byte
 // DepotID names a depot's data directory.
 type DepotID [KeySize]byte
 
+// DepotSecret is the preimage of a DepotID. A depot shows it to managers, so
+// that no other depot can claim its ID and with it the replicas listed there.
+type DepotSecret [KeySize]byte
+
+// NewDepotSecret returns a random secret for a new data directory.
+func NewDepotSecret() DepotSecret { return generateRandomKey() }
+
+// DepotID returns the ID of the depot that holds the secret.
+func (s DepotSecret) DepotID() DepotID { return hashToKey(s[:]) }
+
 // NewManageKey returns a random key for a new allocation.
 func NewManageKey() ManageKey { return generateRandomKey() }
 

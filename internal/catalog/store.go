@@ -23,6 +23,9 @@ type StoreConfig struct {
 	// OnReplicasAdded is called from Apply for each depot on which a command
 	// listed new replicas, before any view shows them. It must not block.
 	OnReplicasAdded func(depot Depot, revision Revision)
+	// OnReplicasLoaded is called instead when the store is opened or restored,
+	// with the last revision that listed a replica on the depot.
+	OnReplicasLoaded func(depot Depot, lastAdded Revision)
 }
 
 // Store is one manager's copy of the catalog.
@@ -106,6 +109,11 @@ func (s *Store) reloadState() error {
 		return err
 	}
 	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
+	if s.config.OnReplicasLoaded != nil {
+		for _, depot := range s.state.depots.List() {
+			s.config.OnReplicasLoaded(depot, s.state.GetDepotUsage(depot.Number).LastAdded)
+		}
+	}
 	s.publishView()
 	return nil
 }

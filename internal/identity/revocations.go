@@ -1,6 +1,9 @@
 package identity
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Revocations is the set of revoked node and user names. A revoked name is
 // never issued again, so the set only grows and a stale update is harmless.
@@ -20,4 +23,14 @@ func (r *Revocations) Add(names ...string) {
 func (r *Revocations) Contains(name string) bool {
 	_, isRevoked := r.names.Load(name)
 	return isRevoked
+}
+
+// List returns the revoked names in ascending order.
+func (r *Revocations) List() []string {
+	var names []string
+	for name := range r.names.Range {
+		names = append(names, name.(string))
+	}
+	slices.Sort(names)
+	return names
 }

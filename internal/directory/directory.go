@@ -1,0 +1,204 @@
+// Package directory tracks which depots are online and how much space they have.
+//
+// Each depot sends heartbeats to every manager ([Sender]), and each manager
+// keeps its own [Directory] in memory. The directory is a hint: no safety rule
+// depends on it, and renewal tries a depot whatever the directory says.
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// The heartbeat interval grows with the depot count, so that a manager
+	// receives at most 200 heartbeats a second from up to 1,000 depots.
+	intervalPerDepot     = 5 * time.Millisecond
+	minHeartbeatInterval = time.Second
+	maxHeartbeatInterval = 5 * time.Second
+	// heartbeatGracePeriod is added to two intervals to give the silence timeout.
+	heartbeatGracePeriod = 2 * time.Second
+	silenceTick          = 250 * time.Millisecond
+)
+
+// Status is a depot's report on itself.
+type Status struct {
+	CapacityBytes   int64
+	FreeBytes       int64
+	AllocationCount int64
+	MaxLease        time.Duration // L
+	ActiveTransfers int
+}
+
+// Entry is what one manager knows about a depot. For one silence timeout after
+// the manager starts, a depot without a heartbeat is neither online nor offline.
+type Entry struct {
+	// Depot, Status and StartedAt come from the last heartbeat, and are zero without one.
+	exnode.Depot
+	Status
+	StartedAt time.Time
+
+	Online bool
+	// OfflineSince is zero unless the depot is offline.
+	OfflineSince time.Time
+}
+
+// IsOffline reports whether the depot is known to be down.
+func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
+
+type record struct {
+	Entry
+	incarnation    uint64
+	heartbeatCount uint64
+	heardAt        time.Duration // in Directory.runningTime
+	renewalFailing bool
+}
+
+// Directory is one manager's list of depots. It is safe for concurrent use.
+type Directory struct {
+	logger    *slog.Logger
+	startedAt time.Time
+
+	mutex   sync.RWMutex
+	records map[exnode.DepotID]*record
+	// runningTime counts ticks instead of reading a clock, so that a manager
+	// that was paused or starved does not blame the depots for the silence.
+	runningTime time.Duration
+}
+
+// New returns an empty directory.
+func New(logger *slog.Logger) *Directory {
+	return &Directory{logger: logger, startedAt: time.Now(), records: make(map[exnode.DepotID]*record)}
+}
+
+// Get returns the entry of a depot.
+func (d *Directory) Get(id exnode.DepotID) Entry {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if record, found := d.records[id]; found {
+		return record.Entry
+	}
+	if d.runningTime > d.getSilenceTimeout() {
+		return Entry{OfflineSince: d.startedAt}
+	}
+	return Entry{}
+}
+
+// ListOnline returns the entries of the online depots, in no particular order.
+func (d *Directory) ListOnline() []Entry {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	entries := make([]Entry, 0, len(d.records))
+	for _, record := range d.records {
+		if record.Online {
+			entries = append(entries, record.Entry)
+		}
+	}
+	return entries
+}
+
+// ReportUnreachable marks a depot offline until its next heartbeat. Call it
+// when a request to the depot has failed for a reason other than slowness.
+func (d *Directory) ReportUnreachable(id exnode.DepotID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.markOffline(id, "a request failed")
+}
+
+// SetRenewalFailing keeps a depot offline, despite its heartbeats, while no
+// manager can renew its leases, so that repair starts before they end.
+func (d *Directory) SetRenewalFailing(id exnode.DepotID, failing bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ensureRecord(id).renewalFailing = failing
+	if failing {
+		d.markOffline(id, "no manager can renew its leases")
+	}
+}
+
+// Run marks silent depots offline until ctx ends.
+func (d *Directory) Run(ctx context.Context) {
+	ticks := time.Tick(silenceTick)
+	for {
+		select {
+		case <-ticks:
+			d.advanceTick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *Directory) advanceTick() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.runningTime += silenceTick
+	for id, record := range d.records {
+		if d.runningTime-record.heardAt > d.getSilenceTimeout() {
+			d.markOffline(id, "heartbeat timeout")
+		}
+	}
+}
+
+// heartbeat is a validated HeartbeatRequest.
+type heartbeat struct {
+	depot       exnode.Depot
+	status      Status
+	incarnation uint64
+	uptime      time.Duration
+}
+
+// recordHeartbeat returns the heartbeat's number and the time until the next is due.
+func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := d.ensureRecord(beat.depot.ID)
+	record.Depot, record.Status, record.heardAt = beat.depot, beat.status, d.runningTime
+	record.heartbeatCount++
+	if record.incarnation != beat.incarnation {
+		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
+	}
+	if !record.renewalFailing {
+		if record.IsOffline() {
+			d.logger.Info("depot is online again", "depot", beat.depot.ID, "address", beat.depot.Address)
+		}
+		record.Online, record.OfflineSince = true, time.Time{}
+	}
+	return record.heartbeatCount, d.getHeartbeatInterval()
+}
+
+// recordDisconnect marks a depot offline, unless a later heartbeat has arrived
+// on another connection.
+func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.records[id].heartbeatCount == heartbeatNumber {
+		d.markOffline(id, "the heartbeat connection closed")
+	}
+}
+
+func (d *Directory) markOffline(id exnode.DepotID, reason string) {
+	if record := d.ensureRecord(id); !record.IsOffline() {
+		record.Online, record.OfflineSince = false, time.Now()
+		d.logger.Warn("depot is offline", "depot", id, "address", record.Address, "reason", reason)
+	}
+}
+
+func (d *Directory) ensureRecord(id exnode.DepotID) *record {
+	if d.records[id] == nil {
+		d.records[id] = &record{}
+	}
+	return d.records[id]
+}
+
+func (d *Directory) getHeartbeatInterval() time.Duration {
+	return min(max(time.Duration(len(d.records))*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
+}
+
+func (d *Directory) getSilenceTimeout() time.Duration {
+	return 2*d.getHeartbeatInterval() + heartbeatGracePeriod
+}

@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Service receives heartbeats. The caller must restrict it to depots.
+type Service struct {
+	Directory *Directory
+	// ListManagers returns the address of every manager.
+	ListManagers func() []string
+	Revocations  *identity.Revocations
+	// Stopping is closed when the manager stops, which releases the held requests.
+	Stopping <-chan struct{}
+}
+
+var _ pbconnect.DirectoryServiceHandler = (*Service)(nil)
+
+// Heartbeat records a depot's status, and holds the request until the next
+// heartbeat is due. A killed depot closes the connection, so it is noticed at
+// once however long the interval is.
+func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	beat, err := decodeHeartbeat(request, transport.GetPeer(ctx).Site)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	number, interval := s.Directory.recordHeartbeat(beat)
+	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
+		return &pb.HeartbeatResponse{Cluster: cluster}, nil
+	}
+	select {
+	case <-time.After(interval):
+		return &pb.HeartbeatResponse{}, nil
+	case <-s.Stopping:
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))
+	case <-ctx.Done():
+		s.Directory.recordDisconnect(beat.depot.ID, number)
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Service) describeCluster() *pb.ClusterInfo {
+	managers, revoked := s.ListManagers(), s.Revocations.List()
+	digest := sha256.Sum256(fmt.Append(nil, managers, revoked))
+	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked}
+}
+
+func decodeHeartbeat(request *pb.HeartbeatRequest, site exnode.Site) (heartbeat, error) {
+	secret, err := exnode.ParseBytes[exnode.DepotSecret](request.GetDepotSecret())
+	if err != nil {
+		return heartbeat{}, fmt.Errorf("depot_secret: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(request.GetAddress()); err != nil {
+		return heartbeat{}, fmt.Errorf("address: %w", err)
+	}
+	status := Status{
+		CapacityBytes:   request.GetCapacityBytes(),
+		FreeBytes:       request.GetFreeBytes(),
+		AllocationCount: request.GetAllocationCount(),
+		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
+		ActiveTransfers: int(request.GetActiveTransfers()),
+	}
+	if status.MaxLease <= 0 || status.FreeBytes < 0 || status.FreeBytes > status.CapacityBytes {
+		return heartbeat{}, fmt.Errorf("invalid status %+v: expected MaxLease > 0 and 0 <= FreeBytes <= CapacityBytes", status)
+	}
+	return heartbeat{
+		depot:       exnode.Depot{ID: secret.DepotID(), Site: site, Address: request.GetAddress()},
+		status:      status,
+		incarnation: request.GetIncarnation(),
+		uptime:      max(0, time.Duration(request.GetUptimeNanos())),
+	}, nil
+}

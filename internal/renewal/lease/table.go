@@ -1,0 +1,135 @@
+// Package lease holds what one manager knows about the leases of listed
+// replicas. The knowledge is soft state: it is never written to disk or to the
+// Raft log, and its size depends on the depot count, not the replica count.
+//
+// Every deadline is a lower bound on this process's monotonic clock. A passed
+// deadline does not prove expiry, because an unreachable manager may have
+// renewed the lease since.
+package lease
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Sweep is the result of refreshing every replica that the catalog listed on
+// one depot at one revision.
+type Sweep struct {
+	Revision  exnode.Version
+	StartedAt time.Time
+	// Deadline bounds the lease of every such replica that is not in Absent.
+	// It is zero if no lease was granted.
+	Deadline time.Time
+	// Absent lists the allocations that the depot no longer holds.
+	Absent []exnode.ManageKey
+}
+
+// Status is what is known about the lease of one replica.
+type Status struct {
+	// Deadline is zero if the lease is unknown or the replica is absent.
+	Deadline time.Time
+	Absent   bool
+}
+
+// IsKnown reports whether a sweep or a confirmation covers the replica.
+func (s Status) IsKnown() bool { return s.Absent || !s.Deadline.IsZero() }
+
+// Coverage summarises the leases of all replicas that the local catalog copy
+// lists on one depot.
+type Coverage struct {
+	// EarliestDeadline is the minimum over the known leases, or zero if there is none.
+	EarliestDeadline time.Time
+	// SweptAt is the start of the covering sweep, or zero if there is none.
+	SweptAt time.Time
+	// UnknownSince is when the oldest replica with an unknown lease was listed,
+	// or zero if every lease is known.
+	UnknownSince time.Time
+	// AdditionCount is the number of revisions that added replicas after the sweep.
+	AdditionCount int
+}
+
+// Table maps a depot and the revision that added a replica to a lease
+// deadline. It is safe for concurrent use.
+type Table struct {
+	mutex  sync.RWMutex
+	depots map[exnode.DepotID]*depotLeases
+	// sequence numbers the local observations for ListObservations.
+	sequence uint64
+}
+
+// NewTable returns a table for an empty catalog.
+func NewTable() *Table {
+	return &Table{depots: make(map[exnode.DepotID]*depotLeases)}
+}
+
+// ObserveLoad tells the table that the catalog was opened or restored, and may
+// list replicas on depot from any revision up to lastAdded.
+func (t *Table) ObserveLoad(depot exnode.DepotID, lastAdded exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ensureDepot(depot).loaded = addition{revision: lastAdded, listedAt: time.Now()}
+}
+
+// ObserveAddition tells the table that revision lists new replicas on depot.
+// Their lease is unknown until a confirmation or a sweep covers them.
+func (t *Table) ObserveAddition(depot exnode.DepotID, revision exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ensureDepot(depot).addListing(revision)
+}
+
+// RecordConfirmation records that every replica that revision added on depot
+// has a lease that lasts at least until deadline.
+func (t *Table) RecordConfirmation(depot exnode.DepotID, revision exnode.Version, deadline time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sequence++
+	t.ensureDepot(depot).addConfirmation(revision, deadline, t.sequence)
+}
+
+// RecordSweep records a complete sweep of depot by this manager. It takes
+// ownership of sweep.Absent.
+func (t *Table) RecordSweep(depot exnode.DepotID, sweep Sweep) {
+	slices.SortFunc(sweep.Absent, compareKeys)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sequence++
+	t.ensureDepot(depot).addSweep(sweep, t.sequence)
+}
+
+// GetStatus returns the lease of the replica with the given key, which
+// addedRevision listed on depot.
+func (t *Table) GetStatus(depot exnode.DepotID, addedRevision exnode.Version, key exnode.ManageKey) Status {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findDepot(depot).getStatus(addedRevision, key)
+}
+
+// GetCoverage summarises the leases on depot.
+func (t *Table) GetCoverage(depot exnode.DepotID) Coverage {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findDepot(depot).getCoverage()
+}
+
+func (t *Table) findDepot(depot exnode.DepotID) *depotLeases {
+	if leases, found := t.depots[depot]; found {
+		return leases
+	}
+	return &depotLeases{}
+}
+
+func (t *Table) ensureDepot(depot exnode.DepotID) *depotLeases {
+	leases, found := t.depots[depot]
+	if !found {
+		leases = &depotLeases{}
+		t.depots[depot] = leases
+	}
+	return leases
+}
+
+func compareKeys(a, b exnode.ManageKey) int { return bytes.Compare(a[:], b[:]) }

@@ -1,0 +1,129 @@
+package renewal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/renewal/lease"
+)
+
+// awaitLeasesTimeout bounds AwaitLeases when the manager that knows a lease is down.
+const awaitLeasesTimeout = time.Second
+
+// Resolver joins catalog records with this manager's soft state: the
+// reachability of depots and the leases of replicas.
+type Resolver struct {
+	Directory *directory.Directory
+	Leases    *lease.Table
+	// Gossip may be nil if there are no other managers.
+	Gossip *Gossip
+}
+
+// ResolveExtent returns an extent with the effective state and lease of each
+// replica, in the stored order. It does no I/O.
+func (r *Resolver) ResolveExtent(view *catalog.View, stored catalog.Extent) exnode.Extent {
+	now := time.Now()
+	replicas := make([]exnode.Replica, len(stored.Replicas))
+	for index, replica := range stored.Replicas {
+		depot, _ := view.Depots().Get(replica.Depot)
+		status := r.Leases.GetStatus(depot.ID, replica.Added, replica.Key)
+		replicas[index] = exnode.Replica{
+			Depot:   depot.Depot,
+			ReadKey: replica.Key.ReadKey(),
+			State:   resolveState(replica.State, r.Directory.Get(depot.ID), status, now),
+		}
+		if replicas[index].State != exnode.StateAbsent {
+			replicas[index].LeaseRemaining = max(0, status.Deadline.Sub(now))
+		}
+	}
+	return exnode.Extent{Offset: stored.Offset, Length: stored.Length, Digest: stored.Digest, Replicas: replicas}
+}
+
+// resolveState never infers absence: only a depot's answer proves it.
+func resolveState(stored exnode.ReplicaState, entry directory.Entry, status lease.Status, now time.Time) exnode.ReplicaState {
+	switch {
+	case status.Absent:
+		return exnode.StateAbsent
+	case stored == exnode.StateAbsent || stored == exnode.StateCorrupt:
+		return stored
+	case entry.IsOffline():
+		return exnode.StateUnreachable
+	case status.Deadline.After(now):
+		return stored
+	case entry.Online && !status.IsKnown():
+		// Another manager has just confirmed the replica, or this one has just started.
+		return stored
+	default:
+		return exnode.StateUnknown
+	}
+}
+
+// AwaitLeases fetches from the other managers any lease of the extents that
+// this one does not know yet, such as one confirmed a moment ago. It usually
+// returns at once, and otherwise within awaitLeasesTimeout.
+func (r *Resolver) AwaitLeases(ctx context.Context, view *catalog.View, extents ...catalog.Extent) {
+	var timeout <-chan time.Time
+	for r.Gossip != nil {
+		index := slices.IndexFunc(extents, func(extent catalog.Extent) bool { return r.hasUnknownLease(view, extent) })
+		if index < 0 {
+			return
+		}
+		extents = extents[index:]
+		if timeout == nil {
+			timeout = time.After(awaitLeasesTimeout)
+		}
+		select {
+		case <-r.Gossip.requestPoll():
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Resolver) hasUnknownLease(view *catalog.View, extent catalog.Extent) bool {
+	return slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool {
+		depot, _ := view.Depots().Get(replica.Depot)
+		return replica.State == exnode.StateVerified &&
+			!r.Leases.GetStatus(depot.ID, replica.Added, replica.Key).IsKnown() &&
+			!r.Directory.Get(depot.ID).IsOffline()
+	})
+}
+
+// ListDepots describes every registered depot, in order of number.
+func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
+	depots := view.Depots().List()
+	infos := make([]*pb.DepotInfo, len(depots))
+	for index, depot := range depots {
+		entry := r.Directory.Get(depot.ID)
+		infos[index] = &pb.DepotInfo{
+			Depot:           depot.Encode(),
+			Online:          entry.Online,
+			Draining:        depot.Draining,
+			CapacityBytes:   entry.CapacityBytes,
+			FreeBytes:       entry.FreeBytes,
+			MaxLeaseNanos:   int64(depot.MaxLease),
+			AllocationCount: entry.AllocationCount,
+			ActiveTransfers: uint32(entry.ActiveTransfers),
+		}
+		if remaining, known := getLeaseRemaining(r.Leases, view, depot); known {
+			infos[index].MinLeaseRemainingNanos = new(int64(remaining))
+		}
+	}
+	return infos
+}
+
+// getLeaseRemaining returns the least known lease of the replicas listed on a depot.
+func getLeaseRemaining(leases *lease.Table, view *catalog.View, depot catalog.Depot) (remaining time.Duration, known bool) {
+	if view.GetDepotUsage(depot.Number).Replicas == 0 {
+		return 0, false
+	}
+	deadline := leases.GetCoverage(depot.ID).EarliestDeadline
+	return max(0, time.Until(deadline)), !deadline.IsZero()
+}
