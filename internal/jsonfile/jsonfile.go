@@ -47,3 +47,15 @@ func Write(path string, value any) error {
 	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o600)
 }
+
+// ReadVersioned is like [Read], but first checks the file's "version" field.
+func ReadVersioned(path string, expectedVersion int, value any) error {
+	var fields map[string]any
+	if err := Read(path, &fields); err != nil {
+		return err
+	}
+	if version := fields["version"]; version != float64(expectedVersion) {
+		return fmt.Errorf(`%s: "version" is %v, expected %d`, path, version, expectedVersion)
+	}
+	return Read(path, value)
+}
