@@ -27,6 +27,8 @@ type Membership struct {
 	Bundle      []byte
 	Credentials *identity.Credentials
 	Managers    []managerclient.Manager
+	// AuthorityBundle is the certificate authority, private key included. Only a new manager receives it.
+	AuthorityBundle []byte
 }
 
 // Enrollment describes a principal that joins a cluster.
@@ -54,11 +56,11 @@ func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	})
 }
 
-// Renew returns a new key and certificate for the identity that service authenticates with.
+// RenewCertificate returns a new key and certificate for the connection's identity.
 // address is the host:port of a node, and empty for a user.
-func Renew(ctx context.Context, service pbconnect.AccessServiceClient, authority *x509.Certificate, address string) (Membership, error) {
-	return obtainCertificate(authority, address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
-		return service.RenewCertificate(ctx, request)
+func (c *Connection) RenewCertificate(ctx context.Context, address string) (Membership, error) {
+	return obtainCertificate(c.Dialer.Credentials.Authority, address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+		return c.Service.RenewCertificate(ctx, request)
 	})
 }
 
@@ -105,7 +107,7 @@ func obtainCertificate(authority *x509.Certificate, address string, sendRequest 
 	if err != nil {
 		return Membership{}, fmt.Errorf("parse issued certificate: %w", err)
 	}
-	membership := Membership{Managers: decodeManagers(response.GetManagers())}
+	membership := Membership{Managers: decodeManagers(response.GetManagers()), AuthorityBundle: response.GetAuthorityBundle()}
 	if membership.Bundle, err = identity.EncodeBundle(key, certificate, authority); err != nil {
 		return Membership{}, err
 	}

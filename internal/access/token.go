@@ -17,7 +17,6 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
 )
 
 const (
@@ -36,15 +35,15 @@ type Token struct {
 	managers  []*pb.ManagerEndpoint
 }
 
-// CreateToken registers a new token with the cluster whose certificate authority is given.
-func CreateToken(ctx context.Context, service pbconnect.AccessServiceClient, authority *x509.Certificate, grant *pb.Grant, validity time.Duration) (Token, error) {
+// CreateToken registers a new token that expires after validity.
+func (c *Connection) CreateToken(ctx context.Context, grant *pb.Grant, validity time.Duration) (Token, error) {
 	secret := make([]byte, secretSize)
 	rand.Read(secret)
-	response, err := service.CreateToken(ctx, &pb.CreateTokenRequest{SecretHash: HashSecret(secret), Grant: grant, ValidityNanos: int64(validity)})
+	response, err := c.Service.CreateToken(ctx, &pb.CreateTokenRequest{SecretHash: HashSecret(secret), Grant: grant, ValidityNanos: int64(validity)})
 	if err != nil {
 		return Token{}, err
 	}
-	return Token{secret: secret, authority: authority, managers: response.GetManagers()}, nil
+	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers()}, nil
 }
 
 // HashSecret returns the value under which the catalog records a token.

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/localcluster"
 )
 
 const configVariable = "DEPOTFS_CONFIG"
@@ -38,7 +40,7 @@ func (a *app) findConfigPath() (string, error) {
 	if path := a.getExplicitConfigPath(); path != "" {
 		return path, nil
 	}
-	for _, path := range []string{getDefaultConfigPath(), filepath.Join(getDefaultClusterDirectory(), "config.json")} {
+	for _, path := range []string{getDefaultConfigPath(), localcluster.GetAdminConfigPath(getDefaultClusterDirectory())} {
 		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 			return path, nil
 		}
@@ -72,5 +74,21 @@ func (a *app) withClient(run func(ctx context.Context, c *client.Client, argumen
 		}
 		defer c.Close()
 		return run(command.Context(), c, arguments)
+	}
+}
+
+// withConnection is like withClient, for a command that calls the managers directly.
+func (a *app) withConnection(run func(ctx context.Context, connection *access.Connection, arguments []string) error) runFunc {
+	return func(command *cobra.Command, arguments []string) error {
+		config, err := a.loadConfig()
+		if err != nil {
+			return err
+		}
+		connection, err := access.Connect(config)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		return run(command.Context(), connection, arguments)
 	}
 }

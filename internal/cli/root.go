@@ -95,7 +95,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Replicas and health") // reconcile: augment, trim, refresh, verify, status, depots, drain
 
-	addCommandGroup(root, "Local cluster")
+	addCommandGroup(root, "Local cluster", a.newClusterCommand())
 	addCommandGroup(root, "Deployment")
 	root.AddCommand(a.newVersionCommand())
 	return root

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+// clusterReport is the JSON form of a local cluster.
+type clusterReport struct {
+	ClientConfigs map[exnode.Site]string `json:"client_configs"`
+	Nodes         []nodeReport           `json:"nodes"`
+}
+
+type nodeReport struct {
+	localcluster.Node
+	PID           int    `json:"pid"`
+	Running       bool   `json:"running"`
+	DataDirectory string `json:"data_dir"`
+	Log           string `json:"log"`
+}
+
+// clusterCommands holds the flags shared by the subcommands of "cluster".
+type clusterCommands struct {
+	*app
+	directory string
+}
+
+func (a *app) newClusterCommand() *cobra.Command {
+	c := &clusterCommands{app: a}
+	command := newParentCommand("cluster", "Run a cluster on this machine, one process per node",
+		c.newUpCommand(),
+		&cobra.Command{
+			Use:   "status",
+			Short: "List the nodes and their processes",
+			Args:  cobra.NoArgs,
+			RunE: c.withCluster(func(_ context.Context, cluster *localcluster.Cluster, _ []string) error {
+				return c.printNodes(cluster)
+			}),
+		},
+		&cobra.Command{
+			Use:     "start NODE...",
+			Short:   "Start stopped nodes, or resume paused ones",
+			Example: "  depotfs cluster start depot-003 manager-02",
+			Args:    cobra.MinimumNArgs(1),
+			RunE:    c.withCluster(c.startNodes),
+		},
+		&cobra.Command{
+			Use:   "down",
+			Short: "Stop every node; the data stays, and its leases keep running out",
+			Args:  cobra.NoArgs,
+			RunE: c.withCluster(func(_ context.Context, cluster *localcluster.Cluster, _ []string) error {
+				if err := cluster.Down(); err != nil {
+					return err
+				}
+				return c.printChange(cluster, "Stopped the cluster in %s", cluster.Directory())
+			}),
+		},
+	)
+	command.PersistentFlags().StringVar(&c.directory, "dir", getDefaultClusterDirectory(), "cluster `directory`")
+	return command
+}
+
+func (c *clusterCommands) getOptions() localcluster.Options {
+	return localcluster.Options{Directory: c.directory, Timeout: time.Duration(c.timeout)}
+}
+
+func (c *clusterCommands) withCluster(run func(ctx context.Context, cluster *localcluster.Cluster, arguments []string) error) runFunc {
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := localcluster.Open(c.getOptions())
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf(`cluster %w in %s; create one with "depotfs cluster up"`, client.ErrNotFound, c.directory)
+		}
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), cluster, arguments)
+	}
+}
+
+func (c *clusterCommands) startNodes(ctx context.Context, cluster *localcluster.Cluster, names []string) error {
+	nodes := cluster.SelectNodes(func(member localcluster.Node) bool { return slices.Contains(names, member.Name) })
+	for _, name := range names {
+		if !slices.ContainsFunc(nodes, func(member localcluster.Node) bool { return member.Name == name }) {
+			return fmt.Errorf(`node %q %w; "depotfs cluster status" lists the nodes`, name, client.ErrNotFound)
+		}
+	}
+	if err := cluster.Start(ctx, nodes...); err != nil {
+		return err
+	}
+	return c.printChange(cluster, "Started %s", terminal.FormatCount(len(nodes), "node"))
+}
+
+// printChange prints the cluster's new state with --json, and otherwise one formatted line.
+func (c *clusterCommands) printChange(cluster *localcluster.Cluster, format string, values ...any) error {
+	report, err := newClusterReport(cluster)
+	if err != nil {
+		return err
+	}
+	return c.printResult(report, format, values...)
+}
+
+func (c *clusterCommands) printNodes(cluster *localcluster.Cluster) error {
+	report, err := newClusterReport(cluster)
+	if err != nil {
+		return err
+	}
+	if c.json {
+		return c.printJSON(report)
+	}
+	table := terminal.NewTable(c.stdout, "NODE", "SITE", "ADDRESS", "STATE", "PID", "LOG")
+	for _, member := range report.Nodes {
+		state, pid := "stopped", any("-")
+		if member.Running {
+			state, pid = "running", member.PID
+		}
+		table.AddRow(member.Name, member.Site, member.Address, state, pid, member.Log)
+	}
+	return table.Flush()
+}
+
+func newClusterReport(cluster *localcluster.Cluster) (clusterReport, error) {
+	report := clusterReport{ClientConfigs: map[exnode.Site]string{}}
+	for _, site := range cluster.Sites() {
+		report.ClientConfigs[site] = cluster.ClientConfigPath(site)
+	}
+	for _, member := range cluster.Nodes() {
+		process, err := member.Directory.InspectProcess()
+		if err != nil {
+			return clusterReport{}, err
+		}
+		report.Nodes = append(report.Nodes, nodeReport{
+			Node: member, PID: process.PID, Running: process.Running, DataDirectory: member.DataDirectory(), Log: member.LogPath(),
+		})
+	}
+	return report, nil
+}

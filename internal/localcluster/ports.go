@@ -1,0 +1,101 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+)
+
+// A stopped node must get its port back. Ports therefore lie below the kernel's
+// ephemeral range, and clusters reserve them in blocks: a block's reservation
+// is a symbolic link to its cluster's lock file, and lapses when that is deleted.
+const (
+	firstPort     = 10240
+	portCount     = 32768 - firstPort
+	portBlockSize = 32
+)
+
+// portAllocator assigns ports to the nodes of one cluster.
+type portAllocator struct {
+	registry   string // the directory of reservations
+	owner      string // the target of this cluster's reservations
+	candidates []int  // the blocks that have not been tried
+	reserved   []int  // the blocks that other clusters have reserved
+	ports      []uint16
+}
+
+func newPortAllocator(registry, owner string) *portAllocator {
+	_ = os.MkdirAll(registry, 0o700) // without a registry, every block counts as reserved
+	return &portAllocator{registry: registry, owner: owner, candidates: rand.Perm(portCount / portBlockSize)}
+}
+
+func getPortRegistry() string {
+	return filepath.Join(os.TempDir(), fmt.Sprintf("depotfs-ports-%d", os.Getuid()))
+}
+
+// allocateAddress returns a free host:port.
+func (a *portAllocator) allocateAddress(host netip.Addr) (string, error) {
+	if err := probeAddress(netip.AddrPortFrom(host, 0)); err != nil {
+		return "", err
+	}
+	for {
+		for len(a.ports) > 0 {
+			address := netip.AddrPortFrom(host, a.ports[0])
+			a.ports = a.ports[1:]
+			if probeAddress(address) == nil {
+				return address.String(), nil
+			}
+		}
+		block, found := a.takeBlock()
+		if !found {
+			return "", fmt.Errorf("no free port on %s between %d and %d", host, firstPort, firstPort+portCount-1)
+		}
+		for offset := range portBlockSize {
+			a.ports = append(a.ports, uint16(firstPort+block*portBlockSize+offset))
+		}
+	}
+}
+
+// takeBlock reserves a block. If none is left, it shares one with another cluster, which may be stopped.
+func (a *portAllocator) takeBlock() (block int, found bool) {
+	for len(a.candidates) > 0 {
+		block, a.candidates = a.candidates[0], a.candidates[1:]
+		if a.reserveBlock(block) {
+			return block, true
+		}
+		a.reserved = append(a.reserved, block)
+	}
+	if len(a.reserved) == 0 {
+		return 0, false
+	}
+	block, a.reserved = a.reserved[0], a.reserved[1:]
+	return block, true
+}
+
+func (a *portAllocator) reserveBlock(block int) bool {
+	lock := flock.New(filepath.Join(a.registry, "lock"))
+	if lock.Lock() != nil {
+		return false
+	}
+	defer lock.Close()
+	link := filepath.Join(a.registry, strconv.Itoa(block))
+	if _, err := os.Stat(link); err == nil {
+		return false
+	}
+	return renameio.Symlink(a.owner, link) == nil
+}
+
+func probeAddress(address netip.AddrPort) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}

@@ -1,0 +1,125 @@
+// Package node sets up and runs a depot or manager process.
+//
+// A node directory holds the node's configuration and credentials. The data
+// directory is separate, so a node keeps its identity when its data is lost.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/jsonfile"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+// The files of a node directory.
+const (
+	configFile      = "node.json"
+	credentialsFile = "credentials.pem"
+	lockFile        = "node.pid"
+	authorityFile   = "authority.pem" // managers only
+	membershipFile  = "membership"    // managers only
+	peersFile       = "peers.json"    // depots only
+)
+
+const (
+	formatVersion = 1
+	// DefaultMaxLease is a depot's maximum lease unless its owner sets one.
+	DefaultMaxLease = units.Duration(72 * time.Hour)
+	// DefaultDataDirectory is relative to the node directory.
+	DefaultDataDirectory = "data"
+	shortestMaxLease     = units.Duration(time.Second)
+)
+
+// Directory is the path of a node directory.
+type Directory string
+
+// Config is the content of node.json. An operator may edit it while the node is stopped.
+type Config struct {
+	Version int           `json:"version"`
+	Role    identity.Role `json:"role"`
+	// Address is the host:port at which other sites reach the node.
+	Address string `json:"address"`
+	// ListenAddress, if set, is bound instead of Address.
+	ListenAddress string `json:"listen_address,omitempty"`
+	// SourceAddress, if set, is the local address that connections are made from.
+	SourceAddress netip.Addr `json:"source_address,omitzero"`
+	// DataDirectory is absolute, or relative to the node directory.
+	DataDirectory string `json:"data_dir"`
+	// Capacity and MaxLease are set for depots only.
+	Capacity units.Size     `json:"capacity,omitempty"`
+	MaxLease units.Duration `json:"max_lease,omitempty"`
+}
+
+// Validate checks the settings that a person chooses.
+func (c Config) Validate() error {
+	if _, err := access.ParseHost(c.Address); err != nil {
+		return err
+	}
+	switch {
+	case !c.Role.IsNode():
+		return fmt.Errorf("role is %q, expected depot or manager", c.Role)
+	case c.Role == identity.RoleDepot:
+		return ValidateDepotLimits(c.Capacity, c.MaxLease)
+	default:
+		return nil
+	}
+}
+
+// ValidateDepotLimits checks a depot's capacity and maximum lease.
+func ValidateDepotLimits(capacity units.Size, maxLease units.Duration) error {
+	switch {
+	case capacity <= 0:
+		return errors.New("a depot's capacity must be positive")
+	case maxLease < shortestMaxLease:
+		return fmt.Errorf("maximum lease is %v, expected at least %v", maxLease, shortestMaxLease)
+	default:
+		return nil
+	}
+}
+
+func (c Config) getListenAddress() string { return cmp.Or(c.ListenAddress, c.Address) }
+
+// LoadConfig reads node.json. The error matches [os.ErrNotExist] if the node has not joined a cluster.
+func (d Directory) LoadConfig() (Config, error) {
+	var config Config
+	if err := jsonfile.ReadVersioned(d.resolvePath(configFile), formatVersion, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.Validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", d.resolvePath(configFile), err)
+	}
+	return config, nil
+}
+
+// SaveConfig replaces node.json.
+func (d Directory) SaveConfig(config Config) error {
+	config.Version = formatVersion
+	return jsonfile.Write(d.resolvePath(configFile), config)
+}
+
+// CredentialsPath returns the path of the node's key and certificates.
+func (d Directory) CredentialsPath() string { return d.resolvePath(credentialsFile) }
+
+func (d Directory) resolveDataDirectory(config Config) string {
+	return d.resolvePath(cmp.Or(config.DataDirectory, DefaultDataDirectory))
+}
+
+func (d Directory) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(string(d), path)
+}
+
+func (d Directory) writeSecret(name string, data []byte) error {
+	return renameio.WriteFile(d.resolvePath(name), data, 0o600)
+}

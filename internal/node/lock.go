@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A node's process holds POSIX record locks on two bytes of its PID file. The
+// kernel releases them when the process exits and reports their holder, so a
+// stale file or a reused PID is never mistaken for a running node.
+const (
+	runningByte = iota
+	servingByte
+)
+
+// Process is the state of a node's process.
+type Process struct {
+	// PID is that of the running process, else of the last one, else zero.
+	PID     int
+	Running bool
+	// Serving means that the process has loaded its data and accepts connections.
+	Serving bool
+}
+
+// InspectProcess returns the state of the node's process. That process must not
+// call it: closing any descriptor of a file releases the caller's locks on it.
+func (d Directory) InspectProcess() (Process, error) {
+	file, err := os.Open(d.resolvePath(lockFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return Process{}, nil
+	}
+	if err != nil {
+		return Process{}, err
+	}
+	defer file.Close()
+	running, serving := describeLock(runningByte), describeLock(servingByte)
+	if err := errors.Join(unix.FcntlFlock(file.Fd(), unix.F_GETLK, serving), unix.FcntlFlock(file.Fd(), unix.F_GETLK, running)); err != nil {
+		return Process{}, fmt.Errorf("query locks of %s: %w", file.Name(), err)
+	}
+	if running.Type != unix.F_UNLCK {
+		return Process{PID: int(running.Pid), Running: true, Serving: serving.Type != unix.F_UNLCK}, nil
+	}
+	var process Process
+	_, _ = fmt.Fscan(file, &process.PID) // the file is empty if no process has written it
+	return process, nil
+}
+
+// lockDirectory excludes other processes from the node until the returned file is closed.
+func (d Directory) lockDirectory() (*os.File, error) {
+	file, err := os.OpenFile(d.resolvePath(lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, describeLock(runningByte)); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("another process is using the node directory %s: %w", d, err)
+	}
+	// The content is informational: a node must start even if its disk is full.
+	fmt.Fprintf(file, "%10d\n", os.Getpid())
+	return file, nil
+}
+
+func describeLock(offset int64) *unix.Flock_t {
+	return &unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
+}
+
+// announcingListener takes the serving lock when the server first accepts connections.
+type announcingListener struct {
+	net.Listener
+	lockServingByte func() error
+}
+
+func newAnnouncingListener(listener net.Listener, lock *os.File) net.Listener {
+	return announcingListener{listener, sync.OnceValue(func() error {
+		return unix.FcntlFlock(lock.Fd(), unix.F_SETLK, describeLock(servingByte))
+	})}
+}
+
+func (l announcingListener) Accept() (net.Conn, error) {
+	if err := l.lockServingByte(); err != nil {
+		return nil, err
+	}
+	return l.Listener.Accept()
+}

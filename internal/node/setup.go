@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/managerclient"
+)
+
+// firstAdminName is the name of the admin that Init creates.
+const firstAdminName = "admin"
+
+// InitOptions describe a new cluster and its first manager.
+type InitOptions struct {
+	Name     string
+	Site     exnode.Site
+	Config   Config
+	Settings Settings
+	// AdminConfigPath is where the first admin's client configuration is written.
+	AdminConfigPath string
+}
+
+// Init creates a cluster: its certificate authority, an admin, and a catalog whose
+// only member is the manager in this directory. It does not start that manager.
+func (d Directory) Init(options InitOptions) error {
+	if options.Name == firstAdminName {
+		return fmt.Errorf("the name %q is reserved for the first admin", firstAdminName)
+	}
+	if err := d.prepareDirectories(options.Config); err != nil {
+		return err
+	}
+	authority, err := d.createAuthority()
+	if err != nil {
+		return err
+	}
+	host, err := access.ParseHost(options.Config.Address)
+	if err != nil {
+		return err
+	}
+	self := identity.Identity{Role: identity.RoleManager, Name: options.Name, Site: options.Site}
+	bundle, err := authority.IssueCredentials(self, []string{host}, access.CertificateValidity)
+	if err != nil {
+		return err
+	}
+	if err := d.writeSecret(credentialsFile, bundle); err != nil {
+		return err
+	}
+	admin := identity.Identity{Role: identity.RoleAdmin, Name: firstAdminName, Site: options.Site}
+	membership := access.Membership{Managers: []managerclient.Manager{{Address: options.Config.Address, Site: options.Site}}}
+	if membership.Bundle, err = authority.IssueCredentials(admin, nil, access.CertificateValidity); err != nil {
+		return err
+	}
+	if err := membership.SaveClientConfig(options.AdminConfigPath); err != nil {
+		return err
+	}
+	return d.SaveConfig(options.Config)
+}
+
+func (d Directory) createAuthority() (*identity.Authority, error) {
+	authority, err := identity.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := authority.EncodePEM()
+	if err != nil {
+		return nil, err
+	}
+	return authority, d.writeSecret(authorityFile, encoded)
+}
+
+// JoinOptions describe a node that joins an existing cluster.
+type JoinOptions struct {
+	Token access.Token
+	// Name is used unless the token names the node.
+	Name    string
+	Config  Config
+	Timeout time.Duration
+}
+
+// Join obtains the node's credentials and writes its configuration. It does not start the node.
+func (d Directory) Join(ctx context.Context, options JoinOptions) error {
+	config := options.Config
+	if err := d.prepareDirectories(config); err != nil {
+		return err
+	}
+	membership, err := access.Enroll(ctx, access.Enrollment{
+		Token: options.Token, ExpectedRoles: []identity.Role{config.Role}, Name: options.Name,
+		Address: config.Address, SourceAddress: config.SourceAddress, Timeout: options.Timeout,
+	})
+	if err != nil {
+		return fmt.Errorf("join the cluster: %w", err)
+	}
+	if config.Role == identity.RoleManager {
+		err = d.writeSecret(authorityFile, membership.AuthorityBundle)
+	} else {
+		err = d.savePeers(peers{Managers: membership.Managers})
+	}
+	if err := errors.Join(err, d.writeSecret(credentialsFile, membership.Bundle)); err != nil {
+		return err
+	}
+	return d.SaveConfig(config) // last, because it marks the node as set up
+}
+
+// prepareDirectories finds local mistakes before a token is used up or a cluster is created.
+func (d Directory) prepareDirectories(config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if _, err := d.LoadConfig(); !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s already holds a node", d)
+	}
+	listener, err := net.Listen("tcp", config.getListenAddress())
+	if err != nil {
+		return err
+	}
+	dataDirectory := d.resolveDataDirectory(config)
+	if err := errors.Join(listener.Close(), os.MkdirAll(string(d), 0o700), os.MkdirAll(dataDirectory, 0o700)); err != nil {
+		return err
+	}
+	// A depot may join again with its data. A catalog belongs to the manager that wrote it.
+	if entries, _ := os.ReadDir(dataDirectory); config.Role == identity.RoleManager && slices.ContainsFunc(entries, isData) {
+		return fmt.Errorf("the data directory %s of a new manager must be empty", dataDirectory)
+	}
+	return nil
+}
+
+func isData(entry os.DirEntry) bool { return entry.Name() != "lost+found" }
