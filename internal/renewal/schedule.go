@@ -47,6 +47,10 @@ func (t timing) getPollInterval() time.Duration {
 	return min(max(t.minLease/30, minPollInterval), maxPollInterval)
 }
 
+// getTailInterval returns how often the unapplied log entries are renewed. A
+// replica has at least T left when its entry is proposed.
+func (t timing) getTailInterval() time.Duration { return max(t.minLease/4, minPollInterval) }
+
 // schedule holds every input of one manager's decision about one depot.
 type schedule struct {
 	timing

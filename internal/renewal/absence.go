@@ -1,0 +1,89 @@
+package renewal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// absence is a listed replica that its depot no longer holds.
+type absence struct {
+	catalog.IndexRow
+	// lapsed means that no known lease rules out expiry as the cause.
+	lapsed bool
+}
+
+// absenceQueue holds the absences that the catalog has not recorded yet. A later
+// sweep replaces its depot's list, so the queue stays bounded without a quorum.
+type absenceQueue struct {
+	byDepot sync.Map // catalog.DepotNumber to *[]absence
+}
+
+// queueAbsences classifies and queues the rows that a sweep found absent.
+func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) error {
+	// The current view omits most replicas that were delisted and freed during the sweep.
+	view := r.config.Catalog.OpenLocalView()
+	defer view.Close()
+	var absences []absence
+	var newCount, lapsedCount int
+	for _, row := range rows {
+		_, extent, _, err := view.GetLiveExtent(row.ExtentID)
+		if err != nil {
+			return fmt.Errorf("read the extent of an absent replica: %w", err)
+		}
+		index := extent.FindReplica(depot.Number, row.Key)
+		if index < 0 {
+			continue
+		}
+		replica := extent.Replicas[index]
+		status := r.config.Leases.GetStatus(depot.ID, replica.Added, replica.Key)
+		lapsed := replica.State == exnode.StateVerified && !status.Deadline.After(time.Now())
+		absences = append(absences, absence{row, lapsed})
+		if !status.Absent {
+			newCount++
+			if lapsed {
+				lapsedCount++
+			}
+		}
+	}
+	if newCount > 0 {
+		r.metrics.lapsedLeases.Add(float64(lapsedCount))
+		r.config.Logger.Warn("listed replicas are absent", "depot", depot.ID, "absent_count", newCount, "lapsed_count", lapsedCount)
+	}
+	if len(absences) > 0 {
+		r.absences.byDepot.Store(depot.Number, &absences)
+	}
+	return nil
+}
+
+// proposeAbsences records the queued absences in the catalog. It runs apart
+// from the sweeps, because it is the only part of renewal that needs a quorum.
+func (r *Renewer) proposeAbsences(ctx context.Context) {
+	for depot, absences := range r.absences.byDepot.Range {
+		for batch := range slices.Chunk(*absences.(*[]absence), catalog.BatchLimit) {
+			if _, err := r.config.Catalog.Propose(ctx, encodeAbsences(depot.(catalog.DepotNumber), batch)); err != nil {
+				r.config.Logger.Debug("recording absent replicas failed", "depot_number", depot, "error", err)
+				return
+			}
+		}
+		r.absences.byDepot.CompareAndDelete(depot, absences)
+	}
+}
+
+func encodeAbsences(depot catalog.DepotNumber, absences []absence) *pb.Command {
+	command := &pb.MarkReplicasCommand{}
+	for _, absent := range absences {
+		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
+			Replica: absent.EncodeReplicaReference(depot, absent.Key),
+			State:   pb.ReplicaState_REPLICA_STATE_ABSENT,
+			Lapsed:  absent.lapsed,
+		})
+	}
+	return &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}}
+}
