@@ -33,9 +33,7 @@ type eventLoop struct {
 	// startTask runs a background task, which Run waits for. Its error stops the node.
 	startTask func(func(context.Context) error) context.CancelFunc
 
-	logTasks   *workQueue[logTask]
-	applyTasks *workQueue[applyTask]
-	reads      readBatcher
+	reads readBatcher
 
 	// newestMembership is the newest committed membership heard of, which selects the
 	// peers. It is ahead of Raft's own configuration while this node catches up.
@@ -56,7 +54,7 @@ type eventLoop struct {
 	lastLeaderTick int
 	// leaderContactTick is when the last append or heartbeat of the current term arrived.
 	leaderContactTick int
-	leader             leaderState
+	leader            leaderState
 	// recentProposals holds the term in which this node, as the leader, appended each proposal.
 	recentProposals *simplelru.LRU[requestID, uint64]
 }
@@ -74,8 +72,6 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 		node:              node,
 		config:            node.config,
 		selfID:            selfID,
-		logTasks:          newWorkQueue[logTask](),
-		applyTasks:        newWorkQueue[applyTask](),
 		reads:             readBatcher{inFlight: map[string]readBatch{}},
 		peers:             map[uint64]*peer{},
 		sessions:          newSessionTable(selfID, node.incarnation),
@@ -264,16 +260,17 @@ func (l *eventLoop) dispatchOutput() error {
 func (l *eventLoop) dispatchMessage(message *raftpb.Message) error {
 	switch message.GetTo() {
 	case raft.LocalAppendThread:
-		task := logTask{message: message}
+		var snapshot *spooledSnapshot
 		if message.GetSnapshot() != nil {
-			task.snapshot, l.offeredSnapshot = l.offeredSnapshot, nil
+			snapshot, l.offeredSnapshot = l.offeredSnapshot, nil
 		}
-		l.logTasks.push(task)
+		write := func(ctx context.Context) error { return l.node.writeAppendMessage(ctx, message, snapshot) }
+		l.node.logTasks.push(logTask{write: write, responses: message.GetResponses()})
 	case raft.LocalApplyThread:
 		if err := l.applyConfChanges(message.GetEntries()); err != nil {
 			return err
 		}
-		l.applyTasks.push(applyTask{message: message})
+		l.node.applyTasks.push(applyTask{message: message})
 	default:
 		l.sendMessage(message)
 	}

@@ -37,6 +37,8 @@ type Node struct {
 	log         *raftlog.Log
 	loop        *eventLoop
 	events      chan func(*eventLoop)
+	logTasks    *workQueue[logTask]
+	applyTasks  *workQueue[applyTask]
 	stopped     chan struct{} // closed when the event loop has ended
 
 	// stateMutex is held exclusively to restore the state machine, and shared to sync it or read a snapshot.
@@ -68,6 +70,8 @@ func Open(config Config) (*Node, error) {
 		incarnation: newNonce(),
 		log:         log,
 		events:      make(chan func(*eventLoop), eventQueueLength),
+		logTasks:    newWorkQueue[logTask](),
+		applyTasks:  newWorkQueue[applyTask](),
 		stopped:     make(chan struct{}),
 	}
 	node.loop, err = newEventLoop(node, applied)
@@ -83,8 +87,8 @@ func Open(config Config) (*Node, error) {
 // ended, and does not use the state machine after it has returned.
 func (n *Node) Run(ctx context.Context) error {
 	group, workerCtx := errgroup.WithContext(context.WithoutCancel(ctx))
-	group.Go(func() error { return n.loop.logTasks.processBatches(workerCtx, n.processLogTasks) })
-	group.Go(func() error { return n.loop.applyTasks.processBatches(workerCtx, n.processApplyTasks) })
+	group.Go(func() error { return n.logTasks.processBatches(workerCtx, n.processLogTasks) })
+	group.Go(func() error { return n.applyTasks.processBatches(workerCtx, n.processApplyTasks) })
 	group.Go(func() error {
 		defer close(n.stopped)
 		return n.loop.run(workerCtx, group, ctx.Done())

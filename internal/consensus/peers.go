@@ -55,7 +55,7 @@ func (l *eventLoop) adoptMembership(membership *pb.RaftMembership) {
 		}
 	}
 	l.newestMembership = membership
-	l.logTasks.push(logTask{membership: membership})
+	l.node.logTasks.push(logTask{write: func(context.Context) error { return saveMembership(l.config.MembershipPath, membership) }})
 	l.node.members.store(decodeMembers(membership))
 	l.updatePeers()
 	l.publishStatus()

@@ -56,11 +56,34 @@ func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
 	if len(command) > MaxCommandBytes {
 		return Result{}, fmt.Errorf("command has %d bytes, the maximum is %d", len(command), MaxCommandBytes)
 	}
+	for {
+		if result, err := n.proposeOnce(ctx, command); err != nil || result.Index > 0 {
+			return result, err
+		}
+	}
+}
+
+// proposeOnce returns the zero Result if abandonProposals ends the wait.
+func (n *Node) proposeOnce(ctx context.Context, command []byte) (Result, error) {
 	id, result := n.newRequestID(), make(chan Result, 1)
 	n.proposals.Store(id, result)
 	defer n.proposals.Delete(id)
 	data := slices.Concat(id[:], command)
 	return sendToLeader(ctx, n, result, func(loop *eventLoop) { loop.proposeEntry(&raftpb.Entry{Data: data}) })
+}
+
+func (n *Node) completeProposal(id requestID, result Result) {
+	if waiter, isAwaited := n.proposals.LoadAndDelete(id); isAwaited {
+		waiter.(chan Result) <- result
+	}
+}
+
+// abandonProposals makes every waiting Propose start over. A snapshot may
+// include their entries, in which case this node never computes their results.
+func (n *Node) abandonProposals() {
+	for id := range n.proposals.Range {
+		n.completeProposal(id.(requestID), Result{})
+	}
 }
 
 // ReadBarrier returns once the local state machine reflects every command that

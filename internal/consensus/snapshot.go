@@ -141,7 +141,7 @@ func (l *eventLoop) removeSpoolFile(path string) {
 func (n *Node) installSnapshot(ctx context.Context, snapshot *spooledSnapshot) error {
 	defer os.Remove(snapshot.path)
 	barrier := make(chan struct{})
-	n.loop.applyTasks.push(applyTask{barrier: barrier})
+	n.applyTasks.push(applyTask{barrier: barrier})
 	select {
 	case <-barrier:
 	case <-ctx.Done():
@@ -161,6 +161,7 @@ func (n *Node) installSnapshot(ctx context.Context, snapshot *spooledSnapshot) e
 	}); err != nil {
 		return fmt.Errorf("install snapshot at index %d: %w", position.GetIndex(), err)
 	}
+	n.abandonProposals()
 	n.config.Logger.Info("snapshot installed", "index", position.GetIndex())
 	return n.postEvent(func(loop *eventLoop) { loop.setApplied(position) })
 }

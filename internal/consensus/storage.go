@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -39,11 +40,10 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(firstIndex - 1)}}, err
 }
 
-// logTask is a MsgStorageAppend, with its snapshot if it has one, or a membership to record.
+// logTask is a write, and the messages that may be sent once it is durable.
 type logTask struct {
-	message    *raftpb.Message
-	snapshot   *spooledSnapshot
-	membership *pb.RaftMembership
+	write     func(context.Context) error
+	responses []*raftpb.Message
 }
 
 // applyTask is a MsgStorageApply, or a barrier that is closed once all earlier tasks are complete.
@@ -56,10 +56,10 @@ type applyTask struct {
 func (n *Node) processLogTasks(ctx context.Context, tasks []logTask) error {
 	var responses []*raftpb.Message
 	for _, task := range tasks {
-		if err := n.writeLogTask(ctx, task); err != nil {
+		if err := task.write(ctx); err != nil {
 			return fmt.Errorf("write Raft state: %w", err)
 		}
-		responses = append(responses, task.message.GetResponses()...)
+		responses = append(responses, task.responses...)
 	}
 	if err := n.log.Sync(); err != nil {
 		return fmt.Errorf("sync Raft log: %w", err)
@@ -67,20 +67,18 @@ func (n *Node) processLogTasks(ctx context.Context, tasks []logTask) error {
 	return n.postEvent(func(loop *eventLoop) { loop.deliverResponses(responses) })
 }
 
-func (n *Node) writeLogTask(ctx context.Context, task logTask) error {
-	if task.membership != nil {
-		return saveMembership(n.config.MembershipPath, task.membership)
-	}
-	if task.snapshot != nil {
-		if err := n.installSnapshot(ctx, task.snapshot); err != nil {
+// writeAppendMessage carries out a MsgStorageAppend. snapshot is nil unless message has one.
+func (n *Node) writeAppendMessage(ctx context.Context, message *raftpb.Message, snapshot *spooledSnapshot) error {
+	if snapshot != nil {
+		if err := n.installSnapshot(ctx, snapshot); err != nil {
 			return err
 		}
 	}
 	var hardState *raftpb.HardState
-	if message := task.message; message.Term != nil {
+	if message.Term != nil {
 		hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 	}
-	return n.log.Append(hardState, task.message.GetEntries())
+	return n.log.Append(hardState, message.GetEntries())
 }
 
 func (n *Node) processApplyTasks(_ context.Context, tasks []applyTask) error {
@@ -120,9 +118,7 @@ func (n *Node) applyEntries(logEntries []*raftpb.Entry) error {
 		return fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, entries[len(entries)-1].Index, err)
 	}
 	for i, id := range ids {
-		if result, isAwaited := n.proposals.LoadAndDelete(id); isAwaited {
-			result.(chan Result) <- Result{Index: entries[i].Index, Value: values[i]}
-		}
+		n.completeProposal(id, Result{Index: entries[i].Index, Value: values[i]})
 	}
 	return nil
 }
@@ -143,10 +139,13 @@ func (l *eventLoop) compactLog() {
 	}
 	l.isCompacting = true
 	l.startTask(func(context.Context) error {
-		if err := l.node.truncateLog(index); err != nil {
-			return fmt.Errorf("compact Raft log to index %d: %w", index, err)
+		if err := l.node.syncStateMachine(); err != nil {
+			return fmt.Errorf("sync state machine before compacting the log to index %d: %w", index, err)
 		}
-		return l.node.postEvent(func(loop *eventLoop) { loop.isCompacting = false })
+		l.node.logTasks.push(logTask{write: func(context.Context) error {
+			return cmp.Or(log.Compact(index), l.node.postEvent(func(loop *eventLoop) { loop.isCompacting = false }))
+		}})
+		return nil
 	})
 }
 
@@ -165,11 +164,8 @@ func (l *eventLoop) findReplicatedIndex() uint64 {
 	return index
 }
 
-func (n *Node) truncateLog(index uint64) error {
+func (n *Node) syncStateMachine() error {
 	n.stateMutex.RLock()
 	defer n.stateMutex.RUnlock()
-	if err := n.config.StateMachine.Sync(); err != nil {
-		return err
-	}
-	return n.log.Compact(index)
+	return n.config.StateMachine.Sync()
 }

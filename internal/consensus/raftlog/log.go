@@ -30,15 +30,13 @@ const (
 	formatVersionKey     = "version"
 )
 
-// Log is a durable Raft log. It is safe for concurrent use, and reads never
-// wait for a sync.
+// Log is a durable Raft log. One goroutine at a time may write to it. Any number
+// may read concurrently, and reads never wait for a sync.
 type Log struct {
-	db *pebble.DB
+	db        *pebble.DB
+	needsSync bool
 
-	writeMutex sync.Mutex // serializes writers and guards needsSync
-	needsSync  bool
-
-	mutex     sync.Mutex // guards the fields below; writers hold both mutexes to change them
+	mutex     sync.Mutex // held by readers of the fields below, and by the writer to change them
 	hardState *raftpb.HardState
 	index     entryIndex
 }
@@ -100,8 +98,6 @@ func (l *Log) load(appliedIndex uint64) error {
 // Append stores consecutive entries, replacing any from the first one's index
 // on, and hardState unless it is nil. They are durable after Sync.
 func (l *Log) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
 	batch := l.db.NewBatch()
 	defer batch.Close()
 
@@ -141,8 +137,6 @@ func (l *Log) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error
 // Sync makes appended entries, the term and the vote durable. A change of the
 // commit index alone costs no fsync, because the leader repeats it.
 func (l *Log) Sync() error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
 	if !l.needsSync {
 		return nil
 	}
@@ -153,8 +147,6 @@ func (l *Log) Sync() error {
 // Compact discards the entries up to and including index, whose effects the
 // state machine must have synced.
 func (l *Log) Compact(index uint64) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
 	if index <= l.index.getCheckpointIndex() {
 		return nil
 	}
@@ -186,8 +178,6 @@ func (l *Log) InstallCheckpoint(checkpoint *pb.RaftCheckpoint, restore func() er
 
 // Reset durably replaces every entry with checkpoint. The term and vote remain.
 func (l *Log) Reset(checkpoint *pb.RaftCheckpoint) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	l.index = entryIndex{checkpoint: checkpoint}
 	l.hardState = &raftpb.HardState{Term: l.hardState.Term, Vote: l.hardState.Vote, Commit: new(checkpoint.GetPosition().GetIndex())}

@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+)
+
+// testState is an append-only list of distinct commands.
+type testState struct {
+	Index    uint64
+	Commands []string
+}
+
+func (s testState) AppliedIndex() uint64 { return s.Index }
+func (s testState) Close() error         { return nil }
+
+func (s testState) WriteTo(destination io.Writer) (int64, error) {
+	return 0, json.NewEncoder(destination).Encode(s)
+}
+
+// testStateMachine returns each command's offset in the list.
+type testStateMachine struct {
+	mutex           sync.Mutex
+	current, synced testState
+}
+
+func (m *testStateMachine) getState() testState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.current
+}
+
+// cloneSynced returns what a power loss would leave.
+func (m *testStateMachine) cloneSynced() *testStateMachine {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := testState{Index: m.synced.Index, Commands: slices.Clone(m.synced.Commands)}
+	return &testStateMachine{current: state, synced: state}
+}
+
+func (m *testStateMachine) AppliedIndex() uint64        { return m.getState().Index }
+func (m *testStateMachine) Snapshot() (Snapshot, error) { return m.getState(), nil }
+
+func (m *testStateMachine) Apply(entries []Entry) ([]any, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		m.current.Index = entry.Index
+		command := string(entry.Command)
+		if command != "" && !slices.Contains(m.current.Commands, command) {
+			m.current.Commands = append(m.current.Commands, command)
+		}
+		results[i] = slices.Index(m.current.Commands, command)
+	}
+	return results, nil
+}
+
+func (m *testStateMachine) Sync() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.synced = m.current
+	return nil
+}
+
+func (m *testStateMachine) Restore(source io.Reader) error {
+	var state testState
+	if err := json.NewDecoder(source).Decode(&state); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.current, m.synced = state, state
+	return nil
+}
