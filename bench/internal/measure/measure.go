@@ -1,0 +1,60 @@
+// Package measure has the instruments that the benchmarks share.
+package measure
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// SumCPUTime returns the user and system time that the processes have used so far.
+func SumCPUTime(pids []int) (time.Duration, error) {
+	var seconds float64
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		seconds += stat.CPUTime()
+	}
+	return time.Duration(seconds * float64(time.Second)), nil
+}
+
+// Percentile returns the nearest-rank percentile of values, which must not be empty.
+func Percentile[T cmp.Ordered](values []T, percent float64) T {
+	rank := int(math.Ceil(percent / 100 * float64(len(values))))
+	return slices.Sorted(slices.Values(values))[max(rank, 1)-1]
+}
+
+// WarmMemory touches and releases size bytes. A virtual machine that has
+// returned free pages to its host is many times slower on their next use,
+// which would otherwise dominate a transfer that starts right afterwards.
+func WarmMemory(size int64) error {
+	if size == 0 {
+		return nil
+	}
+	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(memory, 256<<20) {
+		group.Go(func() {
+			for offset := 0; offset < len(chunk); offset += os.Getpagesize() {
+				chunk[offset] = 1
+			}
+		})
+	}
+	group.Wait()
+	return unix.Munmap(memory)
+}
