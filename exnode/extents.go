@@ -51,3 +51,14 @@ func FindExtent(extents []Extent, offset int64) (Extent, bool) {
 	}
 	return extents[index], true
 }
+
+// IterateExtents returns extents as the Extents of an [ExNode].
+func IterateExtents(extents []Extent) iter.Seq2[Extent, error] {
+	return func(yield func(Extent, error) bool) {
+		for _, extent := range extents {
+			if !yield(extent, nil) {
+				return
+			}
+		}
+	}
+}

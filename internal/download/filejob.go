@@ -71,14 +71,15 @@ func (j *fileJob) planFile(ctx context.Context) error {
 	if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
 		return err
 	}
+	partial := j.transfer.tree.NewPartial(j.localName)
+	if err := partial.Resume(); err != nil {
+		return err
+	}
+	if partial.IsOpen() || j.node.ExtentCount > 1 || j.node.Size > fetch.MaxRequestBytes {
+		j.partial = partial
+	}
 	if j.node.Size == 0 {
 		return j.writeData(0, nil)
-	}
-	if j.node.ExtentCount != 1 || j.node.Size > fetch.MaxRequestBytes {
-		j.partial = j.transfer.tree.NewPartial(j.localName)
-		if err := j.partial.Resume(); err != nil {
-			return err
-		}
 	}
 	return j.planExtents(ctx, j.node.CheckedExtents())
 }

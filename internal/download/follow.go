@@ -32,7 +32,8 @@ func newFollower(engine *Engine, t *transfer, linger time.Duration) *follower {
 
 func (f *follower) run(ctx context.Context) (err error) {
 	defer func() { f.mirror.close(err != nil) }()
-	quietSince, wasActive, isDrained := time.Now(), false, false
+	var previous *pb.ListChangesResponse
+	quietSince, isDrained := time.Now(), false
 	for wait := time.Duration(0); ; {
 		changeCount := f.mirror.changeCount
 		uploads, err := f.pollChanges(ctx, wait)
@@ -40,10 +41,11 @@ func (f *follower) run(ctx context.Context) (err error) {
 			return err
 		}
 		isActive := uploads.GetActiveUploads() > 0
-		if isActive || wasActive || f.mirror.changeCount != changeCount {
+		haveUploadsChanged := previous.GetActiveUploads() > 0 || previous.GetInterruptedUploads() != uploads.GetInterruptedUploads()
+		if isActive || haveUploadsChanged || f.mirror.changeCount != changeCount {
 			quietSince, isDrained = time.Now(), false
 		}
-		if wasActive = isActive; isActive {
+		if previous = uploads; isActive {
 			wait = maxPollWait
 			continue
 		}

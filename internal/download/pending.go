@@ -63,11 +63,7 @@ func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, av
 		p.prefetches.Done()
 	})
 	job.partial = p.partial
-	job.startPlanner(func() error {
-		return job.planExtents(ctx, func(yield func(exnode.Extent, error) bool) {
-			slices.Values(extents)(func(extent exnode.Extent) bool { return yield(extent, nil) })
-		})
-	})
+	job.startPlanner(func() error { return job.planExtents(ctx, exnode.IterateExtents(extents)) })
 }
 
 // startCompletion fetches the rest of the saved file and publishes it. No prefetch may start afterwards.

@@ -143,8 +143,7 @@ func (c *segmentCache) ensureEntry(offset, maxEnd int64, run *sequentialRun, isO
 func (c *segmentCache) evictEntries() {
 	var keptRuns []*sequentialRun
 	var unbudgetedBytes int64
-	for index := len(c.entries) - 1; index >= 0; index-- {
-		entry := c.entries[index]
+	for index, entry := range slices.Backward(c.entries) {
 		length := entry.end - entry.offset
 		isEvicted := len(c.entries)-index > maxCachedSegments
 		if entry.consumedBytes >= length {

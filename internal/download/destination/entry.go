@@ -22,10 +22,17 @@ type entry struct {
 	name   string
 }
 
+func (t *Tree) validateName(name string) error {
+	if !filepath.IsLocal(name) {
+		return fmt.Errorf("name %q is outside the destination %s", name, t.root.Name())
+	}
+	return nil
+}
+
 // openEntry requires the parent directory of name to exist.
 func (t *Tree) openEntry(name string) (entry, error) {
-	if !filepath.IsLocal(name) {
-		return entry{}, fmt.Errorf("name %q is outside the destination %s", name, t.root.Name())
+	if err := t.validateName(name); err != nil {
+		return entry{}, err
 	}
 	parent, err := t.root.OpenFile(path.Dir(name), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
 	return entry{parent: parent, name: path.Base(name)}, err

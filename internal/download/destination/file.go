@@ -23,6 +23,9 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		return err
 	}
 	return t.withEntry(name, func(final entry) error {
+		if target, err := t.root.Readlink(name); err == nil && target == attributes.LinkTarget {
+			return final.updateAttributes(attributes)
+		}
 		partial := final.getPartialEntry()
 		partial.name += "-symlink"
 		_ = partial.remove() // left by a killed download, if it exists

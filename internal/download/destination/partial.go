@@ -46,6 +46,9 @@ func (p *Partial) Resume() error {
 	return nil
 }
 
+// IsOpen reports whether the file was resumed or written.
+func (p *Partial) IsOpen() bool { return p.file != nil }
+
 // MayContain reports, without reading, whether the resumed file is long enough to hold the extent.
 func (p *Partial) MayContain(extent exnode.Extent) bool { return extent.End() <= p.resumableSize }
 

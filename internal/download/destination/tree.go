@@ -103,6 +103,9 @@ func (t *Tree) createDirectories(name string) error {
 	if state.exists {
 		return nil
 	}
+	if err := t.validateName(name); err != nil {
+		return err
+	}
 	if err := t.createDirectories(path.Dir(name)); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-// maxDuplicateBytes is how long an attempt may trail another one before it is dropped.
+// maxDuplicateBytes is how much an attempt may repeat of another before it is cancelled.
 const maxDuplicateBytes = 8 * exnode.BlockSize
 
 // errRedundant ends an attempt whose bytes are not needed any more.
@@ -28,14 +28,15 @@ type attempt struct {
 	requests []*replicaRequest
 	cancel   context.CancelCauseFunc
 
-	startedAt, lastBlockAt time.Time
-	longestSilence         time.Duration
-	remainingBlocks        int
-	receivedBytes          int64
-	duplicateBytes         int // since the last new byte
+	startedAt, lastBlockAt         time.Time
+	longestSilence                 time.Duration
+	expectedBlocks, receivedBlocks int
+	receivedBytes                  int64
+	duplicateBytes                 int
 
 	pace          pace
 	needsHedge    bool
+	isCancelled   bool
 	hasHedgeToken bool // from scoreboard.slowHedges
 
 	// Set when the attempt is sent to job.finishedAttempts.
@@ -54,7 +55,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 			Key: request.replica.ReadKey, Length: extent.Length, Digest: extent.Digest,
 			FirstBlock: firstBlock, BlockCount: exnode.CountBlocks(end) - firstBlock, Hashes: a.job.hashes.get(extent),
 		}
-		a.remainingBlocks += items[index].BlockCount
+		a.expectedBlocks += items[index].BlockCount
 	}
 	a.startedAt, a.lastBlockAt = now, now
 	ctx, a.cancel = context.WithCancelCause(ctx)
@@ -71,9 +72,13 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	if a.receivedBytes == 0 {
 		a.job.scores.recordFirstBlock(a.depot, now.Sub(a.startedAt))
 	}
+	if a.pace == paceStalled {
+		a.pace = paceSlow
+		a.job.scores.recordFalseStall(now.Sub(a.lastBlockAt))
+	}
 	a.longestSilence, a.lastBlockAt = max(a.longestSilence, now.Sub(a.lastBlockAt)), now
 	a.receivedBytes += int64(len(block))
-	a.remainingBlocks--
+	a.receivedBlocks++
 	if a.requests[itemIndex].task.acceptBlock(offset, block) {
 		a.duplicateBytes, a.job.idleTime = 0, 0
 	} else {
@@ -85,7 +90,7 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 // review decides whether a running attempt needs a hedge, and cancels it if it is redundant.
 func (a *attempt) review(baseline baseline, now time.Time) {
 	scores := a.job.scores
-	a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBytes)
+	a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks)
 	if a.pace == paceSlow && !a.hasHedgeToken {
 		a.hasHedgeToken = scores.slowHedges.TryAcquire(1)
 	}
@@ -93,16 +98,17 @@ func (a *attempt) review(baseline baseline, now time.Time) {
 	a.needsHedge = a.pace == paceStalled || a.pace == paceSlow && (a.hasHedgeToken || scores.hasFailedRecently(a.depot, now))
 
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
-	if (a.remainingBlocks > 0 || a.pace == paceStalled) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
+	if (a.receivedBlocks < a.expectedBlocks || a.pace == paceStalled) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
+		a.isCancelled = true
 		a.cancel(errRedundant)
 	}
 }
 
-func (a *attempt) isTrailing() bool { return a.duplicateBytes > maxDuplicateBytes }
-
 func (a *attempt) isNeededFor(request *replicaRequest) bool {
-	isLeading := func(other *attempt) bool { return !other.isTrailing() && other.pace != paceStalled }
-	return !request.task.isFinished() && (!a.isTrailing() || !request.task.hasRunningAttempt(isLeading))
+	isLeading := func(other *attempt) bool {
+		return other != a && !other.isCancelled && other.pace != paceStalled && other.duplicateBytes <= a.duplicateBytes
+	}
+	return !request.task.isFinished() && (a.duplicateBytes <= maxDuplicateBytes || !request.task.hasRunningAttempt(isLeading))
 }
 
 // finish applies the results of an attempt that has ended.

@@ -134,6 +134,9 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		request := &replicaRequest{task: choice.task, attempt: started, replica: choice.replicas[index]}
 		choice.task.requests, started.requests = append(choice.task.requests, request), append(started.requests, request)
 		byteCount += len(choice.task.Buffer)
+		if !choice.task.isRetrying {
+			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
+		}
 	}
 	started.start(ctx, now)
 	j.attempts = append(j.attempts, started)

@@ -3,12 +3,17 @@ package fetch
 import (
 	"cmp"
 	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// The bounds of [Fetcher.GetStreamLimit].
+const (
+	MinStreams = 16
+	MaxStreams = 64
 )
 
 const (
-	// MinStreams and MaxStreams bound the result of GetStreamLimit.
-	MinStreams = 16
-	MaxStreams = 64
 	// latencyPerStream is the round-trip time that calls for one more stream.
 	// A stream carries about one 2 MiB window per round trip, which is 1.6 ms
 	// of a 10 Gbit/s link.
@@ -43,6 +48,7 @@ func smooth[T time.Duration | float64](average, sample T) T {
 }
 
 func (b *baseline) addSilenceSample(sample time.Duration) {
+	sample = min(sample, 2*b.getStallTimeout()) // one long pause must not blind the next detection
 	b.silenceDeviation = smooth(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
 	b.silence = smooth(b.silence, sample)
 }
@@ -68,11 +74,12 @@ const (
 	paceStalled      // it has delivered nothing for the stall timeout
 )
 
-func (b baseline) classifyPace(age, silence time.Duration, receivedBytes int64) pace {
+// classifyPace counts a short block as a full one, since each may cost the depot a seek.
+func (b baseline) classifyPace(age, silence time.Duration, blockCount int) pace {
 	switch stallTimeout := b.getStallTimeout(); {
 	case silence >= stallTimeout:
 		return paceStalled
-	case age >= stallTimeout+slowRateRatio*estimateTransferTime(receivedBytes, b.streamRate):
+	case age >= stallTimeout+slowRateRatio*estimateTransferTime(int64(blockCount)*exnode.BlockSize, b.streamRate):
 		return paceSlow
 	default:
 		return paceNormal

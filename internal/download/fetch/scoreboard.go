@@ -166,6 +166,13 @@ func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration)
 	})
 }
 
+// recordFalseStall raises the stall timeout at once, since on a slow link no request completes for a long time.
+func (s *scoreboard) recordFalseStall(silence time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.baseline.addSilenceSample(silence)
+}
+
 func (s *scoreboard) recordSuccess(depot exnode.Depot, byteCount int64, duration, longestSilence time.Duration) {
 	s.withScore(depot, func(score *depotScore) {
 		score.failureCount, score.suspectUntil = 0, time.Time{}

@@ -18,6 +18,8 @@ type task struct {
 	filled int
 	// requests has one element for each replica that is being read or has failed.
 	requests []*replicaRequest
+	// isRetrying means that a failed replica has been made untried again.
+	isRetrying bool
 }
 
 // replicaRequest is one task's part in one attempt.
@@ -67,7 +69,9 @@ func (t *task) listUntriedReplicas() []exnode.Replica {
 
 // forgetTransientFailures makes the replicas that might do better next time untried again.
 func (t *task) forgetTransientFailures() {
+	requestCount := len(t.requests)
 	t.requests = slices.DeleteFunc(t.requests, func(r *replicaRequest) bool { return r.err != nil && !r.hasFailedPermanently() })
+	t.isRetrying = t.isRetrying || len(t.requests) < requestCount
 }
 
 // hasFailedPermanently is false for a corrupt replica once another has supplied the bad block.

@@ -1,0 +1,90 @@
+package destination
+
+import (
+	"io/fs"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+var fileAttributes = exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: time.Unix(1e9, 0)}
+
+func openTestTree(t *testing.T, localPath string) *Tree {
+	tree, err := OpenTree(localPath)
+	require.NoError(t, err)
+	return tree
+}
+
+func requireContent(t *testing.T, localPath, expected string) {
+	t.Helper()
+	actual, err := os.ReadFile(localPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func TestNothingIsWrittenOutsideTheTree(t *testing.T) {
+	root, outside := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(outside+"/file", []byte("original"), 0o600))
+	require.NoError(t, os.Symlink(outside, root+"/directory"))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/file"))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/"+entry{name: "resumed"}.getPartialEntry().name))
+
+	tree := openTestTree(t, root)
+	require.NoError(t, tree.WriteFile("directory/file", []byte("new"), fileAttributes))
+	require.NoError(t, tree.WriteFile("file", []byte("new"), fileAttributes))
+	require.Error(t, tree.NewPartial("resumed").Write(0, []byte("new")))
+	require.Error(t, tree.WriteFile("../file", []byte("new"), fileAttributes))
+	require.Error(t, tree.WriteFile(outside+"/file", []byte("new"), fileAttributes))
+	require.NoError(t, tree.Finish())
+	requireContent(t, outside+"/file", "original")
+	requireContent(t, root+"/directory/file", "new")
+}
+
+func TestEntriesOfAnotherTypeAreNotDeleted(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Mkdir(root+"/directory", 0o700))
+	require.NoError(t, os.WriteFile(root+"/file", []byte("original"), 0o600))
+	tree := openTestTree(t, root)
+	require.Error(t, tree.WriteFile("directory", nil, fileAttributes))
+	require.Error(t, tree.MakeSymlink("directory", exnode.Attributes{LinkTarget: "x"}))
+	require.ErrorContains(t, tree.MakeDirectory("file"), "not a directory")
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/file", "original")
+}
+
+func TestTwoDownloadsCannotShareAPartialFile(t *testing.T) {
+	root := t.TempDir()
+	tree := openTestTree(t, root)
+	first := tree.NewPartial("a")
+	require.NoError(t, first.Write(0, []byte("first")))
+	require.ErrorIs(t, tree.NewPartial("a").Write(0, []byte("other")), ErrBusy)
+	require.ErrorIs(t, tree.NewPartial("a").Resume(), ErrBusy)
+	require.NoError(t, first.Publish(5, fileAttributes))
+	first.Close()
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/a", "first")
+}
+
+func TestReadOnlyDirectoryAcceptsARerunAndAnExistingRootKeepsItsMode(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Chmod(root, 0o710))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(root+"/sub", 0o700)) })
+	for _, content := range []string{"first", "second"} {
+		tree := openTestTree(t, root)
+		for _, name := range []string{RootName, "sub"} {
+			require.NoError(t, tree.DeclareDirectory(name, exnode.Attributes{Mode: 0o500, ModTime: time.Unix(1, 0)}))
+		}
+		require.NoError(t, tree.WriteFile("sub/a", []byte(content), fileAttributes))
+		require.NoError(t, tree.Finish())
+		requireContent(t, root+"/sub/a", content)
+	}
+	for localPath, expected := range map[string]fs.FileMode{root: 0o710, root + "/sub": 0o500} {
+		info, err := os.Stat(localPath)
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode().Perm())
+	}
+}
