@@ -1,0 +1,123 @@
+// Command deliver measures the main job. It starts a cluster, saves a newly
+// generated tree, downloads it at other sites, checks every byte, and prints
+// the figures. Given an S3 endpoint, it alternates with the same work there.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+type options struct {
+	workload       string
+	size           units.Size
+	readerCount    int
+	runCount       int
+	follow         bool
+	pauseDuring    string
+	clientPrefix   string
+	warmMemory     units.Size
+	binary         string
+	scratchRoot    string
+	depotRoot      string
+	s3Endpoint     string
+	s3Bucket       string
+	s3PIDFilesGlob string
+}
+
+func parseOptions() options {
+	o := options{size: 4 << 30}
+	flag.StringVar(&o.workload, "workload", "run", "run (mixed sizes, uneven demand), large (one file) or small (64 KiB files)")
+	flag.Var(&o.size, "size", "total size of the tree")
+	flag.IntVar(&o.readerCount, "readers", 0, "readers, each at another site (default 3 for run, otherwise 1)")
+	flag.IntVar(&o.runCount, "runs", 3, "repetitions, each on new data")
+	flag.BoolVar(&o.follow, "follow", false, "start the readers with the upload, using get --follow")
+	flag.StringVar(&o.pauseDuring, "pause", "", "pause the busiest depot during the put or the get")
+	flag.StringVar(&o.clientPrefix, "client-prefix", "", "command that runs each client, such as 'taskset -c 0-3'")
+	flag.Var(&o.warmMemory, "warm-memory", "memory to touch before each transfer, on a virtual machine that returns free pages")
+	flag.StringVar(&o.binary, "binary", "", "depotfs binary (default: build this checkout)")
+	flag.StringVar(&o.scratchRoot, "scratch", os.TempDir(), "directory for the source and the downloads")
+	flag.StringVar(&o.depotRoot, "depots", "", "directory for the cluster (default: as -scratch)")
+	flag.StringVar(&o.s3Endpoint, "s3-endpoint", "", "URL of an S3 peer, driven by s5cmd with the AWS_* variables")
+	flag.StringVar(&o.s3Bucket, "s3-bucket", "bench", "existing bucket of the S3 peer")
+	flag.StringVar(&o.s3PIDFilesGlob, "s3-pid-files", "", "glob of files with the peer's process IDs, to count their CPU time")
+	flag.Parse()
+	return o
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runBenchmark(ctx, parseOptions())
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "deliver:", err)
+		os.Exit(1)
+	}
+}
+
+func runBenchmark(ctx context.Context, o options) (err error) {
+	cluster, err := startCluster(ctx, o, cmp.Or(o.depotRoot, o.scratchRoot))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	systems := []system{cluster}
+	if o.s3Endpoint != "" {
+		systems = append(systems, s3Peer{o})
+	}
+
+	reports := make([]report, len(systems))
+	for range o.runCount {
+		if err := runOnce(ctx, o, systems, reports); err != nil {
+			return err
+		}
+	}
+	for index, report := range reports {
+		report.printSummary(systems[index].Name())
+	}
+	return nil
+}
+
+// runOnce delivers one new tree through each system, and adds the figures to its report.
+func runOnce(ctx context.Context, o options, systems []system, reports []report) error {
+	directory, err := os.MkdirTemp(o.scratchRoot, "depotfs-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+
+	seed := rand.Uint64()
+	d := delivery{options: o, name: fmt.Sprintf("run-%x", seed), source: filepath.Join(directory, "source"), subtrees: []string{""}}
+	switch o.workload {
+	case "run":
+		d.files = sampledata.PlanRun(int64(o.size), seed)
+		d.subtrees = []string{"", sampledata.Plots, sampledata.Diagnostics}
+	case "large":
+		d.files = sampledata.PlanUniform(1, int64(o.size))
+	case "small":
+		d.files = sampledata.PlanUniform(int(o.size>>16), 1<<16)
+	default:
+		return fmt.Errorf("unknown workload %q: expected run, large or small", o.workload)
+	}
+	d.readerCount = cmp.Or(o.readerCount, len(d.subtrees))
+	if err := sampledata.Generate(d.source, d.files, seed); err != nil {
+		return err
+	}
+	for index, system := range systems {
+		if err := d.measure(ctx, system, &reports[index]); err != nil {
+			return fmt.Errorf("%s: %w", system.Name(), err)
+		}
+	}
+	return nil
+}
