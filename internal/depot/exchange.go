@@ -12,13 +12,13 @@ const peerIdleTimeout = 2 * time.Minute
 
 // exchange reads a request's body and writes its response, each under peerIdleTimeout.
 type exchange struct {
+	http.ResponseWriter
 	body       io.Reader
-	writer     http.ResponseWriter
 	controller *http.ResponseController
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request) exchange {
-	return exchange{body: request.Body, writer: writer, controller: http.NewResponseController(writer)}
+	return exchange{ResponseWriter: writer, body: request.Body, controller: http.NewResponseController(writer)}
 }
 
 func (e exchange) Read(buffer []byte) (int, error) {
@@ -33,5 +33,5 @@ func (e exchange) Read(buffer []byte) (int, error) {
 
 func (e exchange) Write(data []byte) (int, error) {
 	_ = e.controller.SetWriteDeadline(time.Now().Add(peerIdleTimeout))
-	return e.writer.Write(data)
+	return e.ResponseWriter.Write(data)
 }

@@ -95,7 +95,7 @@ func (s *Server) serveGet(writer http.ResponseWriter, request *http.Request) err
 	writer.Header().Set("Content-Type", binaryContentType)
 	writer.Header().Set("ETag", `"`+content.Digest.String()+`"`)
 	data := content.GetData(0, content.Length)
-	http.ServeContent(writer, request, "", time.Time{}, struct {
+	http.ServeContent(newExchange(writer, request), request, "", time.Time{}, struct {
 		io.Reader
 		io.Seeker
 	}{io.TeeReader(data, progressWriter{transfer}), data})
