@@ -42,6 +42,7 @@ type Config struct {
 // Server is one depot.
 type Server struct {
 	config  Config
+	id      exnode.DepotID
 	store   *store.Store
 	peers   *depotclient.Client
 	traffic trafficShaper
@@ -63,7 +64,7 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, store: allocations, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
+	s := &Server{config: config, id: allocations.GetSecret().DepotID(), store: allocations, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil
@@ -92,7 +93,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) error {
-	if expected, actual := request.Header.Get(wire.DepotIDHeader), s.store.GetID().String(); expected != "" && expected != actual {
+	if expected, actual := request.Header.Get(wire.DepotIDHeader), s.id.String(); expected != "" && expected != actual {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("request is for depot %s, this is depot %s", expected, actual))
 	}
 	if !s.lifetime.TryRLock() {
@@ -102,6 +103,9 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 	s.mux.ServeHTTP(writer, request)
 	return nil
 }
+
+// GetSecret returns the secret with which heartbeats prove the depot's ID.
+func (s *Server) GetSecret() exnode.DepotSecret { return s.store.GetSecret() }
 
 // LocateAllocation returns the file and offset of an allocation's bytes, for fault injection.
 func (s *Server) LocateAllocation(id exnode.AllocationID) (path string, offset int64, err error) {
@@ -130,7 +134,7 @@ type Status struct {
 func (s *Server) GetStatus() Status {
 	usage := s.store.GetUsage()
 	return Status{
-		ID:              s.store.GetID(),
+		ID:              s.id,
 		CapacityBytes:   s.config.Capacity,
 		UsedBytes:       usage.UsedBytes,
 		FreeBytes:       usage.FreeBytes,

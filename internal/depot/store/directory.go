@@ -27,13 +27,14 @@ const (
 // manifest is written last when a directory is initialised, so its presence marks a complete one.
 type manifest struct {
 	Format int            `json:"format"`
-	ID     exnode.DepotID `json:"id"`
+	ID     exnode.DepotID `json:"id"` // derived from Secret
+	Secret string         `json:"secret"`
 }
 
 // dataDirectory knows the names of a store's files and holds the lock on them.
 type dataDirectory struct {
 	path     string
-	id       exnode.DepotID // zero until the directory is initialised
+	secret   exnode.DepotSecret // zero until the directory is initialised
 	lock     *flock.Flock
 	lockInfo fs.FileInfo
 }
@@ -69,10 +70,12 @@ func (d *dataDirectory) readManifest() error {
 	} else if err != nil {
 		return err
 	}
-	if content.Format != formatVersion || content.ID == (exnode.DepotID{}) {
-		return fmt.Errorf("%s has format %d and ID %s, expected format %d and a non-zero ID", manifestName, content.Format, content.ID, formatVersion)
+	if content.Format != formatVersion {
+		return fmt.Errorf("%s has format %d, expected %d", manifestName, content.Format, formatVersion)
 	}
-	d.id = content.ID
+	if d.secret, err = exnode.ParseHex[exnode.DepotSecret](content.Secret); err != nil || d.secret.DepotID() != content.ID {
+		return fmt.Errorf("%s is damaged: its secret does not match ID %s", manifestName, content.ID)
+	}
 	return nil
 }
 
@@ -85,15 +88,15 @@ func (d *dataDirectory) checkUnused() error {
 	return err
 }
 
-func (d *dataDirectory) isInitialised() bool { return d.id != exnode.DepotID{} }
+func (d *dataDirectory) isInitialised() bool { return d.secret != exnode.DepotSecret{} }
 
 func (d *dataDirectory) initialise() error {
-	d.id = exnode.NewDepotID()
+	d.secret = exnode.NewDepotSecret()
 	// The journal's names must be durable before the manifest's.
 	if err := platform.SyncDirectory(d.path); err != nil {
 		return err
 	}
-	if err := jsonfile.Write(filepath.Join(d.path, manifestName), manifest{Format: formatVersion, ID: d.id}); err != nil {
+	if err := jsonfile.Write(filepath.Join(d.path, manifestName), manifest{Format: formatVersion, ID: d.secret.DepotID(), Secret: exnode.FormatHex(d.secret)}); err != nil {
 		return err
 	}
 	if err := platform.SyncDirectory(filepath.Join(d.path, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {

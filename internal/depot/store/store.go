@@ -125,8 +125,8 @@ func (s *Store) closeFiles() {
 	}
 }
 
-// GetID returns the ID that was created with the directory.
-func (s *Store) GetID() exnode.DepotID { return s.directory.id }
+// GetSecret returns the secret, and so the depot ID, that was created with the directory.
+func (s *Store) GetSecret() exnode.DepotSecret { return s.directory.secret }
 
 // Usage is a snapshot of a store's counters.
 type Usage struct {
