@@ -62,12 +62,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) { return f.cursor.S
 // ReadAt implements [io.ReaderAt]. It fetches only the 64 KiB blocks that
 // overlap the range, and reads ahead once consecutive calls are sequential.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.ReadAtContext(f.ctx, buffer, offset)
-}
-
-// ReadAtContext is ReadAt, and also returns when ctx ends.
-func (f *File) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	length, err := f.reader.ReadAt(ctx, buffer, offset)
+	length, err := f.reader.ReadAt(f.ctx, buffer, offset)
 	return length, classifyError(err)
 }
 

@@ -85,6 +85,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newGetCommand(),
 		a.newCatCommand(),
 		a.newExportCommand(),
+		a.newMountCommand(),
 	)
 	addCommandGroup(root, "Files",
 		a.newListCommand(),

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/mount"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+func (a *app) newMountCommand() *cobra.Command {
+	config := mount.Config{Logger: slog.New(slog.NewTextHandler(a.stderr, nil))}
+	command := &cobra.Command{
+		Use:   "mount REMOTE DIRECTORY",
+		Short: "Mount a remote directory, read-only",
+		Long: `Mount a remote directory, read-only, until interrupted. This needs FUSE.
+
+Programs fetch only the parts of files that they read, verified. A missing extent
+is an I/O error, and is named on standard error.`,
+		Example: `  depotfs mount /runs/42 ~/run-42 &
+  h5ls ~/run-42/chk_0001`,
+		Args: cobra.ExactArgs(2),
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			config.Client, config.RemotePath, config.Directory = c, arguments[0], arguments[1]
+			return mount.Run(ctx, config)
+		}),
+	}
+	// A name cache saves one catalog request per stat or open. It is off because it lets a reader open
+	// a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
+	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "reuse file name lookups for this long; faster, but changes appear that much later")
+	return command
+}

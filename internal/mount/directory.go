@@ -1,0 +1,78 @@
+package mount
+
+import (
+	"context"
+	"iter"
+	"path"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/suvela/depotfs/client"
+)
+
+// directoryHandle lists a directory one page at a time. go-fuse serializes its calls.
+type directoryHandle struct {
+	node *node
+	next func() (client.Entry, error, bool)
+	stop func()
+	last client.Entry
+	// errno repeats a failure, so that an incomplete listing never appears to end normally.
+	errno syscall.Errno
+}
+
+var _ interface {
+	fs.FileReaddirenter
+	fs.FileLookuper
+	fs.FileSeekdirer
+	fs.FileReleasedirer
+} = (*directoryHandle)(nil)
+
+func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	handle := &directoryHandle{node: n}
+	handle.startListing()
+	return handle, 0, fs.OK
+}
+
+func (h *directoryHandle) startListing() {
+	fileSystem := h.node.fileSystem
+	h.next, h.stop = iter.Pull2(fileSystem.Client.List(fileSystem.ctx, h.node.entry.Load().Path, client.ListOptions{}))
+	h.errno = fs.OK
+}
+
+func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
+	entry, err, ok := h.next()
+	if directoryPath := h.node.entry.Load().Path; err != nil {
+		h.errno = h.node.fileSystem.convertError("list", directoryPath, err)
+	} else if entry.Path == directoryPath {
+		h.errno = syscall.ENOTDIR // a file has replaced the directory
+	}
+	if !ok || h.errno != fs.OK {
+		return nil, h.errno
+	}
+	h.last = entry
+	identity := getIdentity(entry)
+	return &fuse.DirEntry{Name: path.Base(entry.Path), Mode: identity.Mode, Ino: identity.Ino}, fs.OK
+}
+
+// Lookup answers READDIRPLUS from the listing, which spares a request per entry.
+func (h *directoryHandle) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	if name != path.Base(h.last.Path) { // go-fuse is replaying an interrupted read
+		return h.node.Lookup(ctx, name, out)
+	}
+	return h.node.getChildInode(ctx, h.last, out), fs.OK
+}
+
+func (h *directoryHandle) Seekdir(ctx context.Context, entryIndex uint64) syscall.Errno {
+	h.stop()
+	h.startListing()
+	for range entryIndex {
+		if entry, _ := h.Readdirent(ctx); entry == nil {
+			break
+		}
+	}
+	return h.errno
+}
+
+func (h *directoryHandle) Releasedir(context.Context, uint32) { h.stop() }

@@ -1,0 +1,98 @@
+// Package mount serves a remote directory as a read-only FUSE file system. It
+// has no transfer logic: reads, verification and read-ahead are those of
+// [client.File], and the cache is the kernel's page cache.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	maxReadSize          = 1 << 20
+	unmountRetryInterval = time.Second
+)
+
+// Config configures a mount.
+type Config struct {
+	Client     *client.Client
+	RemotePath string
+	Directory  string
+	// NameCacheTime is how long the kernel may reuse the result of looking up a
+	// file name. With zero, every open sees the latest acknowledged content.
+	NameCacheTime time.Duration
+	// Logger gets the cause of each EIO, such as the missing extents.
+	Logger *slog.Logger
+}
+
+// fileSystem is the state that all nodes share.
+type fileSystem struct {
+	Config
+	ctx context.Context // ends after the unmount
+}
+
+// Run mounts the file system, and serves it until ctx ends or it is unmounted.
+// While a process still uses the mount, it goes on serving and retries the unmount.
+func Run(ctx context.Context, config Config) error {
+	entry, err := config.Client.Stat(ctx, config.RemotePath)
+	if err != nil {
+		return err
+	}
+	if entry.Type != exnode.TypeDirectory {
+		return fmt.Errorf("%q is a %s; only a directory can be mounted", entry.Path, entry.Type)
+	}
+	if _, err := os.Stat(config.Directory + "/"); err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	server, err := fs.Mount(config.Directory, newNode(&fileSystem{Config: config, ctx: serveCtx}, entry), &fs.Options{
+		MountOptions: fuse.MountOptions{
+			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
+			MaxWrite: maxReadSize, DisableXAttrs: true, ExplicitDataCacheControl: true,
+		},
+		NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
+	})
+	if err != nil {
+		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %w", config.Directory, err)
+	}
+	config.Logger.Info("mounted", "remote", entry.Path, "directory", config.Directory)
+	defer context.AfterFunc(ctx, func() { unmountWhenIdle(serveCtx, server, config.Logger) })()
+	server.Wait()
+	return nil
+}
+
+func unmountWhenIdle(ctx context.Context, server *fuse.Server, logger *slog.Logger) {
+	err := server.Unmount()
+	if err != nil {
+		logger.Warn("waiting for the mount to become idle", "error", err)
+	}
+	for ; err != nil && ctx.Err() == nil; err = server.Unmount() {
+		time.Sleep(unmountRetryInterval)
+	}
+}
+
+// convertError logs what an error number cannot express.
+func (f *fileSystem) convertError(operation, remotePath string, err error) syscall.Errno {
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return syscall.ENOENT
+	case errors.Is(err, client.ErrInvalid):
+		return syscall.ENAMETOOLONG
+	case errors.Is(err, context.Canceled):
+		return syscall.EINTR
+	}
+	f.Logger.Error(operation+" failed", "path", remotePath, "error", err)
+	return syscall.EIO
+}
