@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+// SetDraining starts or stops moving every replica off a depot, given by its
+// ID, or off all the depots of a site. It needs the admin role. Each replica is
+// copied before it is removed, so no extent drops below k.
+func (c *Client) SetDraining(ctx context.Context, depotOrSite string, draining bool) error {
+	_, err := c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{
+		RequestId: managerclient.NewRequestID(), Depots: parseDepotSelection(depotOrSite), Draining: draining,
+	})
+	return classifyError(err)
+}
+
+// WaitUntilDrained returns once no replica is listed on a depot or site.
+// onProgress, if set, receives the number that remain whenever it changes.
+func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onProgress func(replicaCount int64)) error {
+	var replicaCount int64
+	for progressAt := time.Now(); time.Since(progressAt) < c.config.Timeout; {
+		response, err := c.maintenance.GetDrainProgress(ctx, &pb.GetDrainProgressRequest{Depots: parseDepotSelection(depotOrSite)})
+		if err != nil || response.GetReplicas() == 0 {
+			return classifyError(err)
+		}
+		if response.GetReplicas() != replicaCount {
+			replicaCount, progressAt = response.GetReplicas(), time.Now()
+			if onProgress != nil {
+				onProgress(replicaCount)
+			}
+		}
+		select {
+		case <-time.After(drainPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return fmt.Errorf("%d replicas on %s did not move for %v; draining continues, and needs other sites with free space", replicaCount, depotOrSite, c.config.Timeout)
+}
+
+func parseDepotSelection(depotOrSite string) *pb.DepotSelection {
+	if id, err := exnode.ParseHex[exnode.DepotID](depotOrSite); err == nil {
+		return &pb.DepotSelection{DepotId: id[:]}
+	}
+	return &pb.DepotSelection{Site: depotOrSite}
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+// surveyTime is the extra time allowed for a manager to count the damaged
+// extents, of which a lost site can leave millions.
+const surveyTime = 2 * time.Minute
+
+// ClusterStatus is one manager's summary of the cluster.
+type ClusterStatus struct {
+	DefaultReplicas int           // k
+	MinLease        time.Duration // T
+	RepairWindow    time.Duration // W
+
+	Files, Allocations       int64
+	Depots, OnlineDepots     int64
+	CapacityBytes, FreeBytes int64 // of the online depots
+
+	UnderReplicatedExtents int64 // with verified replicas at fewer than k sites, lost ones included
+	LostExtents            int64 // with no verified replica on a reachable depot
+	RepairBacklogBytes     int64 // to copy until every readable extent is at k
+	DamagedFiles           []DamagedFile
+
+	LapsedLeases int64 // replicas ever lost to an expired lease
+	// MinLeaseRemaining is how long every replica on an online depot would last
+	// if all managers stopped. It is zero if no lease is known.
+	MinLeaseRemaining time.Duration
+
+	// Stale means that the catalog had no quorum, so the figures may be out of date.
+	Stale bool
+}
+
+// DamagedFile is one of the first few files that have under-replicated extents.
+type DamagedFile struct {
+	Path                   string
+	UnderReplicatedExtents int64
+	LostExtents            int64
+}
+
+// GetStatus summarises the cluster from the catalog and the directory, without contacting depots.
+func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	response, err := c.maintenance.GetStatus(managerclient.WithServerTime(ctx, surveyTime), &pb.GetStatusRequest{})
+	if err != nil {
+		return ClusterStatus{}, classifyError(err)
+	}
+	status := ClusterStatus{
+		DefaultReplicas:        int(response.GetSettings().GetDefaultReplicas()),
+		MinLease:               time.Duration(response.GetSettings().GetMinLeaseNanos()),
+		RepairWindow:           time.Duration(response.GetSettings().GetRepairWindowNanos()),
+		Files:                  response.GetFiles(),
+		Allocations:            response.GetAllocations(),
+		Depots:                 response.GetDepots(),
+		OnlineDepots:           response.GetOnlineDepots(),
+		CapacityBytes:          response.GetCapacityBytes(),
+		FreeBytes:              response.GetFreeBytes(),
+		UnderReplicatedExtents: response.GetUnderReplicatedExtents(),
+		LostExtents:            response.GetLostExtents(),
+		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
+		LapsedLeases:           response.GetLapsedLeases(),
+		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
+		Stale:                  response.GetStale(),
+	}
+	for _, file := range response.GetDamagedFiles() {
+		status.DamagedFiles = append(status.DamagedFiles, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents()})
+	}
+	return status, nil
+}
+
+// DepotStatus is a depot's entry in one manager's directory.
+type DepotStatus struct {
+	exnode.Depot
+	Online, Draining         bool
+	CapacityBytes, FreeBytes int64
+	Allocations              int64
+	MaxLease                 time.Duration // L
+	MinLeaseRemaining        time.Duration // over its listed replicas; zero if no lease is known
+}
+
+// ListDepots returns every depot that has joined the cluster.
+func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
+	response, err := c.maintenance.ListDepots(ctx, &pb.ListDepotsRequest{})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	depots := make([]DepotStatus, len(response.GetDepots()))
+	for index, info := range response.GetDepots() {
+		depot, err := pbconv.DecodeDepot(info.GetDepot())
+		if err != nil {
+			return nil, err
+		}
+		depots[index] = DepotStatus{
+			Depot:             depot,
+			Online:            info.GetOnline(),
+			Draining:          info.GetDraining(),
+			CapacityBytes:     info.GetCapacityBytes(),
+			FreeBytes:         info.GetFreeBytes(),
+			Allocations:       info.GetAllocationCount(),
+			MaxLease:          time.Duration(info.GetMaxLeaseNanos()),
+			MinLeaseRemaining: time.Duration(info.GetMinLeaseRemainingNanos()),
+		}
+	}
+	return depots, nil
+}

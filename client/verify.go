@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// checkPageTime is the extra time allowed for depots to read one page of replicas.
+const checkPageTime = 2 * time.Minute
+
+// CheckResult is the depots' own account of the replicas of a file or tree.
+type CheckResult struct {
+	Files, Extents, Bytes  int64
+	UnderReplicatedExtents int64 // with good replicas at fewer than k sites, lost ones included
+	LostExtents            int64 // with no good replica on a reachable depot
+	// MinLeaseRemaining is the least lease that a good replica had when it was
+	// checked, or zero if there is none.
+	MinLeaseRemaining time.Duration
+}
+
+// Verify has every replica of a file or tree re-read on its depot. Damaged
+// replicas are then replaced in the background. If an extent has no good
+// replica, the result is complete and the error is a [*MissingExtentsError].
+// onProgress, if set, receives the running totals.
+func (c *Client) Verify(ctx context.Context, remotePath string, onProgress func(CheckResult)) (CheckResult, error) {
+	return checkFiles(ctx, c.maintenance.VerifyFiles, remotePath, onProgress)
+}
+
+// Refresh renews every lease of a file or tree now, which managers also do
+// unasked. It reports like [Client.Verify], but no replica is re-read.
+func (c *Client) Refresh(ctx context.Context, remotePath string, onProgress func(CheckResult)) (CheckResult, error) {
+	return checkFiles(ctx, c.maintenance.RefreshFiles, remotePath, onProgress)
+}
+
+type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
+
+func checkFiles(ctx context.Context, checkPage checkPageFunc, remotePath string, onProgress func(CheckResult)) (result CheckResult, err error) {
+	if remotePath, err = cleanPath(remotePath); err != nil {
+		return result, err
+	}
+	var missing []MissingExtent
+	for cursor := (&pb.ExtentCursor{}); cursor != nil; {
+		page, err := checkPage(managerclient.WithServerTime(ctx, checkPageTime), &pb.CheckFilesRequest{Path: []byte(remotePath), Cursor: cursor})
+		if err != nil {
+			return result, classifyError(err)
+		}
+		result.addPage(page)
+		for _, lost := range page.GetLostExtents() {
+			missing = append(missing, MissingExtent{Path: string(lost.GetPath()), Offset: lost.GetOffset(), Length: lost.GetLength()})
+		}
+		if onProgress != nil {
+			onProgress(result)
+		}
+		cursor = page.GetNextCursor()
+	}
+	if len(missing) > 0 {
+		return result, &MissingExtentsError{Extents: missing}
+	}
+	return result, nil
+}
+
+func (r *CheckResult) addPage(page *pb.CheckFilesResponse) {
+	r.Files += page.GetFiles()
+	r.Extents += page.GetExtents()
+	r.Bytes += page.GetBytes()
+	r.UnderReplicatedExtents += page.GetUnderReplicatedExtents()
+	r.LostExtents += int64(len(page.GetLostExtents()))
+	if lease := time.Duration(page.GetMinLeaseRemainingNanos()); lease > 0 && (r.MinLeaseRemaining == 0 || lease < r.MinLeaseRemaining) {
+		r.MinLeaseRemaining = lease
+	}
+}

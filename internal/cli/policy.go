@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+func (a *app) newAugmentCommand() *cobra.Command {
+	return a.newPolicyCommand((*client.Client).Augment, "Augmented", "keep a replica at this `site` (repeatable)", &cobra.Command{
+		Use:   "augment REMOTE",
+		Short: "Add replicas to a file or tree",
+		Long: `Add replicas to a file or tree, by depot-to-depot copy, and wait for them.
+
+With no flag, one replica is added. The copying continues if the command is interrupted.`,
+		Example: "  depotfs augment /runs/42 --replicas 5\n  depotfs augment /runs/42 --site site-04",
+	})
+}
+
+func (a *app) newTrimCommand() *cobra.Command {
+	return a.newPolicyCommand((*client.Client).Trim, "Trimmed", "keep no replica at this `site` (repeatable)", &cobra.Command{
+		Use:   "trim REMOTE",
+		Short: "Remove replicas from a file or tree, never below k",
+		Long: `Remove replicas from a file or tree, after re-reading those that remain.
+
+With no flag, the file returns to the k replicas that it was saved with. A replica
+that is needed for k is moved to another site instead of being removed.`,
+		Example: "  depotfs trim /runs/42\n  depotfs trim /runs/42 --site site-04",
+	})
+}
+
+type policyFunc func(*client.Client, context.Context, string, client.PolicyOptions) (client.PolicyResult, error)
+
+type policyReport struct {
+	Files   int64          `json:"files"`
+	Bytes   int64          `json:"bytes"`
+	Version exnode.Version `json:"version,omitempty"`
+}
+
+func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage string, command *cobra.Command) *cobra.Command {
+	flags := command.Flags()
+	replicaCount := flags.Int("replicas", 0, "the target replica `count`")
+	sites := flags.StringArray("site", nil, siteUsage)
+	ifVersion := flags.Uint64("if-version", 0, "fail if the content or policy changed after this `version`")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if flags.Changed("replicas") && *replicaCount < 1 {
+			return newUsageError("--replicas is %d, expected at least 1", *replicaCount)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		bar := a.startProgressBar(command.Name())
+		options := client.PolicyOptions{
+			Replicas:   *replicaCount,
+			Sites:      pbconv.ConvertStrings[exnode.Site](*sites),
+			OnProgress: func(doneBytes, totalBytes int64) { bar.Update(terminal.Progress{Bytes: doneBytes, TotalBytes: totalBytes}) },
+		}
+		if flags.Changed("if-version") {
+			options.IfVersion = (*exnode.Version)(ifVersion)
+		}
+		result, err := changePolicy(c, ctx, arguments[0], options)
+		bar.Stop()
+		if err != nil {
+			return err
+		}
+		return a.printResult(policyReport(result), "%s %s, %s", resultVerb, terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
+	})
+	return command
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+func (a *app) newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show space, lease margin, damaged files and repair progress",
+		Example: "  depotfs status",
+		Args:    cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			status, err := c.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(newStatusReport(status))
+			}
+			return a.printStatus(status)
+		}),
+	}
+}
+
+type statusReport struct {
+	Files                    int64               `json:"files"`
+	Allocations              int64               `json:"allocations"`
+	Depots                   int64               `json:"depots"`
+	OnlineDepots             int64               `json:"online_depots"`
+	CapacityBytes            int64               `json:"capacity_bytes"`
+	FreeBytes                int64               `json:"free_bytes"`
+	UnderReplicatedExtents   int64               `json:"under_replicated_extents"`
+	LostExtents              int64               `json:"lost_extents"`
+	RepairBacklogBytes       int64               `json:"repair_backlog_bytes"`
+	LapsedLeases             int64               `json:"lapsed_leases"`
+	MinLeaseRemainingSeconds float64             `json:"min_lease_remaining_seconds"`
+	Stale                    bool                `json:"stale"`
+	DamagedFiles             []damagedFileReport `json:"damaged_files,omitempty"`
+}
+
+type damagedFileReport struct {
+	Path                   string `json:"path"`
+	UnderReplicatedExtents int64  `json:"under_replicated_extents"`
+	LostExtents            int64  `json:"lost_extents"`
+}
+
+func newStatusReport(status client.ClusterStatus) statusReport {
+	report := statusReport{
+		Files:                    status.Files,
+		Allocations:              status.Allocations,
+		Depots:                   status.Depots,
+		OnlineDepots:             status.OnlineDepots,
+		CapacityBytes:            status.CapacityBytes,
+		FreeBytes:                status.FreeBytes,
+		UnderReplicatedExtents:   status.UnderReplicatedExtents,
+		LostExtents:              status.LostExtents,
+		RepairBacklogBytes:       status.RepairBacklogBytes,
+		LapsedLeases:             status.LapsedLeases,
+		MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(),
+		Stale:                    status.Stale,
+	}
+	for _, file := range status.DamagedFiles {
+		report.DamagedFiles = append(report.DamagedFiles, damagedFileReport(file))
+	}
+	return report
+}
+
+func (a *app) printStatus(status client.ClusterStatus) error {
+	table := terminal.NewTable(a.stdout)
+	addRow := func(label, format string, values ...any) { table.AddRow(label, fmt.Sprintf(format, values...)) }
+	if status.Stale {
+		addRow("Warning:", "the catalog has no quorum, so these figures may be out of date")
+	}
+	addRow("Files:", "%d, in %s", status.Files, terminal.FormatCount(status.Allocations, "allocation"))
+	addRow("Depots:", "%d of %d online, %s free of %s", status.OnlineDepots, status.Depots, terminal.FormatSize(status.FreeBytes), terminal.FormatSize(status.CapacityBytes))
+	addRow("Policy:", "%s, minimum lease %s, repair window %s", terminal.FormatCount(status.DefaultReplicas, "replica"),
+		terminal.FormatDuration(status.MinLease), terminal.FormatDuration(status.RepairWindow))
+	if status.MinLeaseRemaining > 0 {
+		addRow("Leases:", "%d lapsed; the first would end in %s if every manager stopped", status.LapsedLeases, terminal.FormatDuration(status.MinLeaseRemaining))
+	} else {
+		addRow("Leases:", "%d lapsed", status.LapsedLeases)
+	}
+	addRow("Extents:", "%d under-replicated, %d lost", status.UnderReplicatedExtents, status.LostExtents)
+	addRow("Repair:", "%s left to copy", terminal.FormatSize(status.RepairBacklogBytes))
+	for _, file := range status.DamagedFiles {
+		addRow("Damaged:", "%s (%d under-replicated, %d lost)", file.Path, file.UnderReplicatedExtents, file.LostExtents)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/terminal"
+)
+
+const checkExitHelp = "The exit code is 5 if an extent has no good replica, and 1 if one has fewer than k."
+
+func (a *app) newVerifyCommand() *cobra.Command {
+	return a.newCheckCommand((*client.Client).Verify, "Verified", &cobra.Command{
+		Use:     "verify REMOTE",
+		Short:   "Re-read every replica of a file or tree on its depot",
+		Long:    "Re-read every replica of a file or tree on its depot. Damaged ones are then replaced.\n\n" + checkExitHelp,
+		Example: "  depotfs verify /runs/42",
+	})
+}
+
+func (a *app) newRefreshCommand() *cobra.Command {
+	return a.newCheckCommand((*client.Client).Refresh, "Refreshed", &cobra.Command{
+		Use:     "refresh REMOTE",
+		Short:   "Renew every lease of a file or tree now",
+		Long:    "Renew every lease of a file or tree now. Managers also do this unasked.\n\n" + checkExitHelp,
+		Example: "  depotfs refresh /    # before stopping every manager",
+	})
+}
+
+type checkFunc func(*client.Client, context.Context, string, func(client.CheckResult)) (client.CheckResult, error)
+
+type checkReport struct {
+	Files                    int64   `json:"files"`
+	Extents                  int64   `json:"extents"`
+	UnderReplicatedExtents   int64   `json:"under_replicated_extents"`
+	LostExtents              int64   `json:"lost_extents"`
+	MinLeaseRemainingSeconds float64 `json:"min_lease_remaining_seconds"`
+	*errorReport
+}
+
+func (a *app) newCheckCommand(checkFiles checkFunc, resultVerb string, command *cobra.Command) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		bar := a.startProgressBar(command.Name())
+		result, err := checkFiles(c, ctx, arguments[0], func(totals client.CheckResult) {
+			bar.Update(terminal.Progress{Files: totals.Files, Bytes: totals.Bytes})
+		})
+		bar.Stop()
+		return a.printCheckResult(resultVerb, result, err)
+	})
+	return command
+}
+
+// printCheckResult prints the totals and returns the command's error. With
+// --json, one last line holds both.
+func (a *app) printCheckResult(resultVerb string, result client.CheckResult, err error) error {
+	if _, isMissing := errors.AsType[*client.MissingExtentsError](err); err != nil && !isMissing && !a.json {
+		return err // the totals are incomplete
+	}
+	if err == nil && result.UnderReplicatedExtents > 0 {
+		err = fmt.Errorf("%d of %d extents have good replicas at fewer than k sites", result.UnderReplicatedExtents, result.Extents)
+	}
+	report := checkReport{result.Files, result.Extents, result.UnderReplicatedExtents, result.LostExtents, result.MinLeaseRemaining.Seconds(), nil}
+	if err != nil {
+		report.errorReport, err = new(newErrorReport(err)), resultPrintedError{err}
+	}
+	printErr := a.printResult(report, "%s %s, %s: %d under-replicated, %d lost, least lease left %s",
+		resultVerb, terminal.FormatCount(result.Files, "file"), terminal.FormatCount(result.Extents, "extent"),
+		result.UnderReplicatedExtents, result.LostExtents, terminal.FormatDuration(result.MinLeaseRemaining))
+	return cmp.Or(err, printErr)
+}
