@@ -45,6 +45,14 @@ type errorReport struct {
 	MissingExtents []client.MissingExtent `json:"missing_extents,omitempty"`
 }
 
+func newErrorReport(err error) errorReport {
+	report := errorReport{Error: err.Error()}
+	if missing, ok := errors.AsType[*client.MissingExtentsError](err); ok {
+		report.MissingExtents = missing.Extents
+	}
+	return report
+}
+
 // resultPrintedError marks a failure whose JSON result must stay the last line of stdout.
 type resultPrintedError struct{ error }
 
@@ -79,11 +87,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun %q for details.\n", command.UseLine(), command.CommandPath()+" --help")
 	}
 	if a.json && !errors.As(err, &resultPrintedError{}) {
-		report := errorReport{Error: err.Error()}
-		if missing, ok := errors.AsType[*client.MissingExtentsError](err); ok {
-			report.MissingExtents = missing.Extents
-		}
-		_ = a.printJSON(report) // stderr already has the error
+		_ = a.printJSON(newErrorReport(err)) // stderr already has the error
 	}
 	return exitCode
 }

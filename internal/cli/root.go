@@ -94,7 +94,15 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newMoveCommand(),
 		a.newRemoveCommand(),
 	)
-	addCommandGroup(root, "Replicas and health") // reconcile: augment, trim, refresh, verify, status, depots, drain
+	addCommandGroup(root, "Replicas and health",
+		a.newStatusCommand(),
+		a.newDepotsCommand(),
+		a.newVerifyCommand(),
+		a.newRefreshCommand(),
+		a.newAugmentCommand(),
+		a.newTrimCommand(),
+		a.newDrainCommand(),
+	)
 
 	addCommandGroup(root, "Local cluster", a.newClusterCommand())
 	addCommandGroup(root, "Deployment")
