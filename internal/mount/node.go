@@ -2,8 +2,10 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"path"
 	"sync/atomic"
 	"syscall"
@@ -119,7 +121,7 @@ var _ interface {
 // It never returns a short read before the end, which the kernel would fill with zeros.
 func (h *fileHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	length, err := h.file.ReadAt(buffer, offset)
-	if length < len(buffer) && offset+int64(length) < h.file.Entry().Size {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, h.fileSystem.convertError("read", h.file.Entry().Path, err)
 	}
 	return fuse.ReadResultData(buffer[:length]), fs.OK
