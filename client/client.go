@@ -14,6 +14,8 @@ import (
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/upload"
+	"github.com/suvela/depotfs/internal/upload/session"
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use, and
@@ -26,6 +28,7 @@ type Client struct {
 	maintenance pbconnect.MaintenanceServiceClient
 	depots      *depotclient.Client
 	downloads   *download.Engine
+	uploads     *upload.Engine
 }
 
 // New returns a client. It connects on first use.
@@ -45,11 +48,16 @@ func New(config Config) (*Client, error) {
 	c.downloads = download.NewEngine(download.Config{
 		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
+	c.uploads = upload.NewEngine(session.Cluster{
+		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient),
+		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+	})
 	return c, nil
 }
 
 // Close releases the client's connections.
 func (c *Client) Close() error {
+	c.uploads.Close()
 	c.downloads.Close()
 	c.depots.Close()
 	c.managers.Close()

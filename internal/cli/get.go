@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,17 +64,10 @@ func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, optio
 	// A configuration is optional, and only says which site is nearest.
 	config, _ := a.loadConfig()
 	config.Timeout = time.Duration(a.timeout)
-	file, err := os.Open(exNodePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	portable, err := exnode.OpenPortable(file)
-	if err != nil {
-		return fmt.Errorf("%s: %w", exNodePath, err)
-	}
-	return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
-		return client.GetExNode(ctx, config, portable, localPath, options)
+	return withPortable(exNodePath, func(portable *exnode.Portable) error {
+		return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
+			return client.GetExNode(ctx, config, portable, localPath, options)
+		})
 	})
 }
 

@@ -81,10 +81,11 @@ func (a *app) newRootCommand() *cobra.Command {
 	flags.Var(&a.timeout, "timeout", "fail after this long without progress")
 
 	addCommandGroup(root, "Transfers",
-		// upload: put, import
+		a.newPutCommand(),
 		a.newGetCommand(),
 		a.newCatCommand(),
 		a.newExportCommand(),
+		a.newImportCommand(),
 		a.newMountCommand(),
 	)
 	addCommandGroup(root, "Files",

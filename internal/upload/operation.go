@@ -1,0 +1,164 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/download"
+	"github.com/suvela/depotfs/internal/upload/replicate"
+	"github.com/suvela/depotfs/internal/upload/session"
+)
+
+const (
+	maxFilesInFlight  = 8192
+	maxReportedErrors = 20
+)
+
+// sourceFile is one entry to save.
+type sourceFile struct {
+	path       string
+	attributes exnode.Attributes
+	size       int64
+	// keptContent, if set, is the saved content that only gets new attributes.
+	keptContent exnode.ContentID
+	// extents, if set, yields what the catalog does not list yet, in order of offset.
+	extents     iter.Seq2[*replicate.Extent, error]
+	data        io.ReaderAt
+	checkSource func() error
+}
+
+// operation saves many files in one session. A file that fails does not stop the others, unless
+// they would fail for the same reason.
+type operation struct {
+	reporter
+	root    string
+	session *session.Session
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	commits errgroup.Group
+
+	resultMutex sync.Mutex
+	result      Result
+	errs        []error
+	errorCount  int
+	missing     []download.MissingExtent
+}
+
+// runOperation opens a session, lets saveFiles queue its files, and waits for them.
+func (e *Engine) runOperation(ctx context.Context, upload session.Options, options Options, saveFiles func(*operation) error) (Result, error) {
+	o := &operation{reporter: reporter{options: options}, root: upload.Root}
+	o.ctx, o.cancel = context.WithCancelCause(ctx)
+	defer o.cancel(nil)
+	o.commits.SetLimit(maxFilesInFlight)
+	upload.Policy, upload.OnWait = options.getPolicy(), o.reportWait
+	var err error
+	if o.session, err = session.Open(o.ctx, e.cluster, upload); err != nil {
+		return Result{}, err
+	}
+	if err := saveFiles(o); err != nil {
+		o.cancel(err)
+	}
+	_ = o.commits.Wait() // the commits record their own errors
+	fatalErr := o.session.Err()
+	o.session.Close(fatalErr != nil)
+
+	o.result.TransferredBytes = o.session.GetSentBytes()
+	if omittedCount := o.errorCount - len(o.errs); omittedCount > 0 {
+		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
+	}
+	if len(o.missing) > 0 {
+		slices.SortFunc(o.missing, func(a, b download.MissingExtent) int { return cmp.Compare(a.Path, b.Path) })
+		o.errs = append(o.errs, &download.MissingExtentsError{Extents: o.missing})
+	}
+	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
+}
+
+// saveFile queues a file's extents, and commits it in the background. Calls come from one
+// goroutine, so files are sent one after another and each is saved as early as possible.
+func (o *operation) saveFile(source sourceFile) {
+	file := o.session.NewFile(o.ctx, source.path, source.data)
+	if source.extents != nil {
+		if err := o.addExtents(file, source.extents); err != nil {
+			file.Abort()
+			o.recordFileError(source.path, err)
+			return
+		}
+	}
+	o.commits.Go(func() error {
+		commit := o.options.newCommit(source.attributes, source.size)
+		commit.KeepContentId = uint64(source.keptContent)
+		if saved, err := file.Commit(commit, source.checkSource); err != nil {
+			o.recordFileError(source.path, err)
+		} else {
+			o.recordSaved(source, saved)
+		}
+		return nil
+	})
+}
+
+func (o *operation) addExtents(file *session.File, extents iter.Seq2[*replicate.Extent, error]) error {
+	batch, byteCount := session.Batch{OnRegistered: o.addBytes}, int64(0)
+	for extent, err := range extents {
+		if err != nil {
+			return err
+		}
+		if len(batch.Extents) == replicate.MaxBatchExtents || byteCount > 0 && byteCount+extent.Length > replicate.MaxBatchBytes {
+			if err := file.Add(batch); err != nil {
+				return err
+			}
+			batch.Extents, byteCount = nil, 0
+		}
+		batch.Extents, byteCount = append(batch.Extents, extent), byteCount+extent.Length
+	}
+	return file.AddLast(batch)
+}
+
+func (o *operation) recordSaved(source sourceFile, saved session.Saved) {
+	if source.attributes.Type != exnode.TypeFile {
+		return
+	}
+	o.addProgress(Progress{Files: 1})
+	o.resultMutex.Lock()
+	defer o.resultMutex.Unlock()
+	o.result.Files++
+	o.result.Bytes += source.size
+	if source.path == o.root {
+		o.result.Version, o.result.Content = saved.Version, saved.Content
+	}
+}
+
+// recordFileError records why a file was not saved. Of a file with missing extents it names the first found.
+func (o *operation) recordFileError(path string, err error) {
+	missing, isMissing := errors.AsType[*replicate.NoSourceError](err)
+	if !isMissing {
+		o.recordError(fmt.Errorf("saving %s: %w", path, err))
+		return
+	}
+	o.resultMutex.Lock()
+	defer o.resultMutex.Unlock()
+	o.missing = append(o.missing, download.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
+}
+
+func (o *operation) recordError(err error) {
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		o.cancel(err)
+	}
+	if o.session.Err() != nil {
+		return // that error explains this one
+	}
+	o.resultMutex.Lock()
+	defer o.resultMutex.Unlock()
+	if o.errorCount++; o.errorCount <= maxReportedErrors {
+		o.errs = append(o.errs, err)
+	}
+}

@@ -1,0 +1,160 @@
+package upload
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/listing"
+	"github.com/suvela/depotfs/internal/upload/localsource"
+	"github.com/suvela/depotfs/internal/upload/session"
+)
+
+// treeUpload is the state of one Put.
+type treeUpload struct {
+	*operation
+	reader  listing.Reader
+	tree    *localsource.Tree
+	saved   map[entryKey]savedEntry // what the destination already has
+	resumed map[string]resumedFile  // by relative path
+}
+
+// Put saves a local file or tree. It sends only what the destination lacks, and continues an
+// interrupted Put of the same source. The Result is meaningful with an error too.
+func (e *Engine) Put(ctx context.Context, localPath string, destination Destination, options Options) (Result, error) {
+	tree, err := localsource.OpenTree(localPath)
+	if err != nil {
+		return Result{}, err
+	}
+	root, exists, err := e.resolveRoot(ctx, destination, filepath.Base(localPath), tree.Root.IsDir(), options)
+	if err != nil {
+		return Result{}, err
+	}
+	upload := session.Options{Root: root, Source: identifySource(localPath)}
+	totals := measureFiles(ctx, tree.Entries(), (*localsource.Entry).Size)
+	if !exists {
+		upload.ExpectedBytes = totals.TotalBytes
+	}
+	return e.runOperation(ctx, upload, options, func(o *operation) error {
+		o.addProgress(totals)
+		u := &treeUpload{operation: o, reader: e.reader, tree: tree}
+		return u.run(exists, totals.TotalBytes)
+	})
+}
+
+// identifySource returns the value by which a repeated Put finds its interrupted upload. It need
+// not be exact: every resumed extent is compared with the local data.
+func identifySource(localPath string) []byte {
+	hostname, _ := os.Hostname()
+	absolutePath, _ := filepath.Abs(localPath)
+	sum := sha256.Sum256([]byte(hostname + "\x00" + absolutePath))
+	return sum[:]
+}
+
+// measureFiles counts the regular files among entries, and sums getByteCount over them.
+func measureFiles(ctx context.Context, entries iter.Seq2[*localsource.Entry, error], getByteCount func(*localsource.Entry) int64) (totals Progress) {
+	for entry, err := range entries {
+		if ctx.Err() != nil {
+			break
+		}
+		if err == nil && entry.Mode().IsRegular() {
+			totals.TotalFiles++
+			totals.TotalBytes += getByteCount(entry)
+		}
+	}
+	return totals
+}
+
+func (u *treeUpload) run(destinationExists bool, unsentBytes int64) (err error) {
+	if destinationExists {
+		if u.saved, err = u.findSavedEntries(); err != nil {
+			return err
+		}
+	}
+	if u.resumed, err = u.resumePendingFiles(); err != nil {
+		return err
+	}
+	if len(u.saved)+len(u.resumed) > 0 {
+		unsentBytes = measureFiles(u.ctx, u.tree.Entries(), u.countUnsentBytes).TotalBytes
+	}
+	if err := u.session.Reserve(u.ctx, unsentBytes); err != nil {
+		return err
+	}
+	for entry, err := range u.tree.Entries() {
+		if err == nil {
+			err = u.saveEntry(entry)
+		}
+		if err != nil {
+			u.recordError(err)
+		}
+		if err := u.session.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findUnsentRanges returns the parts of a regular file that the cluster does not have.
+func (u *treeUpload) findUnsentRanges(entry *localsource.Entry) []byteRange {
+	if _, isSaved := u.saved[newEntryKey(entry)]; isSaved {
+		return nil
+	}
+	if file, isResumed := u.resumed[entry.RelativePath]; isResumed {
+		return file.missing
+	}
+	return []byteRange{{0, entry.Size()}}
+}
+
+func (u *treeUpload) countUnsentBytes(entry *localsource.Entry) int64 {
+	return sumLengths(u.findUnsentRanges(entry))
+}
+
+func (u *treeUpload) saveEntry(entry *localsource.Entry) error {
+	if file, isResumed := u.resumed[entry.RelativePath]; isResumed {
+		entry = file.entry // no other version may supply the rest
+	}
+	attributes, err := readAttributes(entry)
+	if err != nil {
+		return err
+	}
+	source := sourceFile{path: path.Join(u.root, entry.RelativePath), attributes: attributes}
+	switch attributes.Type {
+	case "":
+		u.sendNotice(fmt.Sprintf("skipped %s: not a regular file, directory or symbolic link", entry.Path))
+		return nil
+	case exnode.TypeFile:
+		unsent := u.findUnsentRanges(entry)
+		source.size, source.data, source.checkSource = entry.Size(), entry, entry.CheckUnchanged
+		source.extents = cutExtents(entry, unsent, u.options.chooseExtentSize(entry.Size(), u.session.TypicalFreeBytes))
+		u.addBytes(entry.Size() - sumLengths(unsent))
+	}
+	saved, isSaved := u.saved[newEntryKey(entry)]
+	if isSaved && !saved.needsCommit {
+		u.recordSaved(source, saved.Saved)
+		return nil
+	}
+	source.keptContent = saved.Content
+	u.saveFile(source)
+	return nil
+}
+
+// readAttributes returns attributes with no Type for an entry that cannot be saved, such as a socket.
+func readAttributes(entry *localsource.Entry) (attributes exnode.Attributes, err error) {
+	attributes = exnode.Attributes{Mode: entry.Mode().Perm(), ModTime: entry.ModTime()}
+	switch entry.Mode().Type() {
+	case 0:
+		attributes.Type, attributes.SourceFingerprint = exnode.TypeFile, entry.Fingerprint()
+	case fs.ModeDir:
+		attributes.Type = exnode.TypeDirectory
+	case fs.ModeSymlink:
+		attributes.Type = exnode.TypeSymlink
+		attributes.LinkTarget, err = os.Readlink(entry.Path)
+	}
+	return attributes, err
+}

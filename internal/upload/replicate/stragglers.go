@@ -1,0 +1,81 @@
+package replicate
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+const (
+	// stragglerFactor is how many times slower than its peers a transfer must be to be replaced.
+	stragglerFactor = 8
+	// initialRateFloor is in bytes per second.
+	initialRateFloor = 512 << 10
+	recentRateCount  = 15
+)
+
+var errTooSlow = errors.New("transfer was much slower than the others")
+
+// stragglerDetector recognises a transfer that makes progress, and so never stalls, but too slowly.
+type stragglerDetector struct {
+	recentRates []float64 // of successful transfers, oldest first
+	// A transfer below rateFloor is replaced even with no faster peer, because all may share one slow
+	// depot. The floor falls each time, so a slow link costs only a few such experiments.
+	rateFloor float64
+}
+
+func newStragglerDetector() stragglerDetector { return stragglerDetector{rateFloor: initialRateFloor} }
+
+func (d *stragglerDetector) recordRate(rate float64) {
+	d.recentRates = append(d.recentRates[max(0, len(d.recentRates)+1-recentRateCount):], rate)
+}
+
+// shouldReplace reports whether to replace a transfer that has delivered deliveredBytes of totalBytes in elapsed.
+func (d *stragglerDetector) shouldReplace(deliveredBytes, totalBytes int64, elapsed time.Duration) bool {
+	if deliveredBytes >= totalBytes {
+		return false
+	}
+	// A replacement starts from the first byte, so it must beat this rate to finish sooner.
+	breakEvenRate := computeRate(deliveredBytes, elapsed) * float64(totalBytes) / float64(totalBytes-deliveredBytes)
+	if rates := slices.Sorted(slices.Values(d.recentRates)); len(rates) > 0 && breakEvenRate*stragglerFactor < rates[len(rates)/2] {
+		return true
+	}
+	if breakEvenRate < d.rateFloor {
+		d.rateFloor = breakEvenRate / stragglerFactor
+		return true
+	}
+	return false
+}
+
+// findBottleneck returns the first hop that still lacks bytes and is not waiting for the next hop.
+func findBottleneck(hops []depotclient.HopProgress, totalBytes int64) int {
+	for hop, progress := range hops {
+		if progress.ReceivedBytes < totalBytes && progress.Activity != depotclient.ActivityForwarding {
+			return hop
+		}
+	}
+	return len(hops) - 1
+}
+
+// cancelStragglers ends the transfers that are worth repeating elsewhere. It requires s.mutex.
+func (s *Scheduler) cancelStragglers() {
+	for t := range s.transfers {
+		elapsed := time.Since(t.startedAt)
+		if !t.isReplaceable || elapsed < 2*t.stallTimeout {
+			continue
+		}
+		hops := t.getProgress()
+		hop := findBottleneck(hops, t.byteCount)
+		if !s.stragglers.shouldReplace(hops[hop].ReceivedBytes, t.byteCount, elapsed) {
+			continue
+		}
+		s.config.Detector.markSlow(t.chain.depots[hop].Depot)
+		if t.route.method == methodCopy {
+			s.config.Detector.markSlow(t.route.source) // either end may be the cause
+		}
+		t.isReplaceable = false
+		t.cancel(errTooSlow)
+	}
+}

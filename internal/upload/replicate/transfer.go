@@ -1,0 +1,159 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// transfer is one store or copy request. Its methods do the I/O and leave the extents unchanged.
+type transfer struct {
+	route         route
+	chain         *chain
+	extents       []*Extent
+	byteCount     int64
+	stallTimeout  time.Duration
+	startedAt     time.Time
+	cancel        context.CancelCauseFunc
+	isReplaceable bool // guarded by the scheduler's mutex
+
+	progressMutex sync.Mutex
+	progress      []depotclient.HopProgress
+	progressedAt  time.Time
+}
+
+// outcome is what a transfer did for one extent.
+type outcome struct {
+	replicas  []Replica // one per hop, of which only those without an error in hops exist
+	hops      []depotclient.HopResult
+	digest    exnode.Digest
+	readBytes int64
+	dataErr   error // from the extent's Data
+	sourceErr error // from the source depot of a copy
+}
+
+func (t *transfer) recordProgress(progress depotclient.HopProgress) {
+	t.progressMutex.Lock()
+	defer t.progressMutex.Unlock()
+	if progress.ReceivedBytes > t.progress[progress.Hop].ReceivedBytes {
+		t.progressedAt = time.Now()
+	}
+	t.progress[progress.Hop] = progress
+}
+
+func (t *transfer) getProgress() []depotclient.HopProgress {
+	t.progressMutex.Lock()
+	defer t.progressMutex.Unlock()
+	return slices.Clone(t.progress)
+}
+
+// run returns one outcome per extent. Every attempt has new keys, so that a delayed request of an
+// earlier attempt cannot affect its allocations.
+func (t *transfer) run(ctx context.Context, client DepotClient, epoch uint64) []outcome {
+	outcomes := make([]outcome, len(t.extents))
+	for index, extent := range t.extents {
+		replicas := make([]Replica, len(t.chain.depots))
+		for hop := range replicas {
+			seed := exnode.NewKeySeed()
+			replicas[hop] = Replica{Depot: &t.chain.depots[hop], Seed: seed, Key: seed.DeriveManageKey(epoch, extent.job.Path, extent.Offset)}
+		}
+		outcomes[index].replicas = replicas
+	}
+	if t.route.method == methodStore {
+		t.storeExtents(ctx, client, outcomes)
+	} else {
+		t.copyExtents(ctx, client, outcomes)
+	}
+	return outcomes
+}
+
+func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcomes []outcome) {
+	request := depotclient.StoreRequest{
+		Items: make([]depotclient.StoreItem, len(t.extents)),
+		Lease: depotclient.LongestLease, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
+	}
+	for _, depot := range t.chain.depots {
+		request.Chain = append(request.Chain, depot.Depot)
+	}
+	for index, extent := range t.extents {
+		keys := make([]exnode.WriteKey, len(request.Chain))
+		for hop, replica := range outcomes[index].replicas {
+			keys[hop] = replica.Key.WriteKey()
+		}
+		body := &bodyReader{extent: extent, outcome: &outcomes[index], padsOnError: len(t.extents) > 1}
+		request.Items[index] = depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: body, ExpectedDigest: extent.Digest}
+	}
+	// The call's error is that of ctx or of a body, and the results are complete even then.
+	results, _ := client.Store(ctx, request)
+	for index, result := range results {
+		outcome, expected := &outcomes[index], t.extents[index].Digest
+		outcome.hops, outcome.digest = result.Hops, result.Digest
+		if expected != (exnode.Digest{}) && cmp.Or(result.Digest, expected) != expected {
+			outcome.dataErr = cmp.Or(outcome.dataErr, ErrDataChanged)
+		}
+	}
+}
+
+// bodyReader reads an extent's Data and records the result in an outcome.
+type bodyReader struct {
+	extent  *Extent
+	outcome *outcome
+	// padsOnError supplies zeros after an error, so that one unreadable file does not abort the
+	// request that it shares with others. Its allocations are freed, never registered.
+	padsOnError bool
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	remaining := r.extent.Length - r.outcome.readBytes
+	if remaining == 0 {
+		return 0, io.EOF
+	}
+	buffer = buffer[:min(int64(len(buffer)), remaining)]
+	if r.outcome.dataErr == nil {
+		if byteCount, err := r.extent.Data.ReadAt(buffer, r.extent.Offset+r.outcome.readBytes); byteCount < len(buffer) {
+			r.outcome.dataErr = cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	if r.outcome.dataErr != nil {
+		if !r.padsOnError {
+			return 0, r.outcome.dataErr
+		}
+		clear(buffer)
+	}
+	r.outcome.readBytes += int64(len(buffer))
+	return len(buffer), nil
+}
+
+func (t *transfer) copyExtents(ctx context.Context, client DepotClient, outcomes []outcome) {
+	request := depotclient.CopyRequest{Source: t.route.source, Target: t.chain.depots[0].Depot, Lease: depotclient.LongestLease}
+	request.StallTimeout = t.stallTimeout
+	request.OnProgress = func(processedBytes int64) { t.recordProgress(depotclient.HopProgress{ReceivedBytes: processedBytes}) }
+	for index, extent := range t.extents {
+		request.Items = append(request.Items, depotclient.CopyItem{
+			SourceKey: extent.Sources[t.findSource(extent)].ReadKey, TargetKey: outcomes[index].replicas[0].Key.WriteKey(), Digest: extent.Digest,
+		})
+	}
+	results, err := client.Copy(ctx, request)
+	if err != nil {
+		results = slices.Repeat([]depotclient.CopyResult{{SourceErr: err}}, len(outcomes))
+	}
+	for index, result := range results {
+		if result.SourceErr != nil {
+			result.TargetErr = depotclient.ErrUnknown
+		}
+		outcome := &outcomes[index]
+		outcome.digest, outcome.sourceErr = t.extents[index].Digest, result.SourceErr
+		outcome.hops = []depotclient.HopResult{{Err: result.TargetErr, Deadline: result.Deadline}}
+	}
+}
+
+// findSource returns the index in extent.Sources of the replica that a copy reads.
+func (t *transfer) findSource(extent *Extent) int {
+	return slices.IndexFunc(extent.Sources, func(source exnode.Replica) bool { return source.Depot == t.route.source })
+}

@@ -1,0 +1,159 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/upload/replicate"
+)
+
+// A manager waits this long for a depot to confirm a replica. The timeout doubles with each
+// attempt, so a dead depot is replaced early and a slow one is waited for in the end.
+const (
+	baseConfirmTimeout = time.Second
+	maxConfirmTimeout  = 16 * time.Second
+)
+
+// registerBatch lists the replicas of a stored batch in the catalog, and commits the file if commit
+// is set. It replaces the replicas that the manager cannot confirm, until none is deficient.
+func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (saveReply, error) {
+	s, job := f.session, &batch.job
+	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
+	for attempt := 0; ; attempt++ {
+		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
+		confirmTimeout := replicate.ComputeBackoff(baseConfirmTimeout, attempt, min(maxConfirmTimeout, s.cluster.Timeout/2))
+		reply, err := s.saveUpdate(f.ctx, update, confirmTimeout)
+		// Even after an error the replicas may be listed, so they must not be freed.
+		s.scheduler.Release(job)
+		if err != nil {
+			return saveReply{}, err
+		}
+		deficient, err := reply.depots.DecodeExtents(reply.GetDeficientExtents())
+		if err != nil {
+			return saveReply{}, err
+		}
+		if len(deficient) == 0 {
+			if batch.OnRegistered != nil {
+				batch.OnRegistered(batch.byteCount)
+			}
+			return reply, nil
+		}
+
+		// The list may be truncated, so progress is either fewer extents or later ones.
+		if len(deficient) < leastDeficientCount || deficient[0].Offset > furthestOffset {
+			progressedAt = time.Now()
+			leastDeficientCount, furthestOffset = min(leastDeficientCount, len(deficient)), max(furthestOffset, deficient[0].Offset)
+		} else if time.Since(progressedAt) > s.cluster.Timeout {
+			return saveReply{}, s.newDeficiencyError(deficient[0])
+		}
+		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
+			// There is no other depot to use, so the only way on is for a silent one to answer.
+			job, err = &replicate.Job{}, sleep(f.ctx, replicate.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
+		}
+		if err != nil {
+			return saveReply{}, err
+		}
+	}
+}
+
+func (s *Session) newDeficiencyError(extent exnode.Extent) error {
+	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v: the extent at offset %d is confirmed at %d of %d sites",
+		s.cluster.Timeout, extent.Offset, len(exnode.AssessHealth(extent.Replicas, s.minLease).Sites), s.Policy.MinReplicas))
+}
+
+// replaceReplicas stores the missing replicas of deficient extents. Those in readable, which is in
+// order of offset, still have their Data.
+func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.Extent) (*replicate.Job, error) {
+	job := &replicate.Job{Path: f.path, FailFast: true}
+	for _, listed := range deficient {
+		extent := &replicate.Extent{
+			Offset: listed.Offset, Length: listed.Length, Digest: listed.Digest, Data: f.data,
+			Sources: listed.Replicas, Sites: exnode.AssessHealth(listed.Replicas, f.session.minLease).Sites,
+		}
+		compareOffset := func(other *replicate.Extent, offset int64) int { return cmp.Compare(other.Offset, offset) }
+		if index, found := slices.BinarySearchFunc(readable, listed.Offset, compareOffset); found {
+			extent.Data = readable[index].Data
+		}
+		for _, replica := range listed.Replicas {
+			if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
+				f.session.cluster.Detector.RecordUnconfirmed(replica.Depot)
+			}
+		}
+		job.Extents = append(job.Extents, extent)
+	}
+	f.session.scheduler.Submit(job)
+	return job, f.session.scheduler.Wait(f.ctx, job)
+}
+
+func encodeExtents(extents []*replicate.Extent) []*pb.StoredExtent {
+	messages := make([]*pb.StoredExtent, len(extents))
+	for index, extent := range extents {
+		replicas := make([]*pb.StoredReplica, len(extent.Replicas))
+		for position := range extent.Replicas {
+			replica := &extent.Replicas[position]
+			replicas[position] = &pb.StoredReplica{DepotNumber: replica.Depot.Number, KeySeed: replica.Seed[:]}
+		}
+		messages[index] = &pb.StoredExtent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest[:], Replicas: replicas}
+	}
+	return messages
+}
+
+// checkLateCommit checks the health rule again if the reply to a commit took so long, or was so
+// often repeated, that it no longer proves a lease of T.
+func (s *Session) checkLateCommit(ctx context.Context, reply saveReply) error {
+	if reply.leaseRemaining-time.Since(reply.sentAt) >= s.minLease {
+		return nil
+	}
+	content := exnode.ContentID(reply.GetContentId())
+	// One check covers all the files of the request. Only a file that fails it repeats its own.
+	if unsaved, err := reply.findUnsaved(); err != nil || !unsaved[content] {
+		return err
+	}
+	err := s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.checkSavedOrSuperseded(ctx, content) })
+	if isRefusal(err) {
+		// A refusal would tell the caller that the file is not visible.
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d was committed, but for %v since, %w", reply.GetVersion(), s.cluster.Timeout, errUnconfirmed))
+	}
+	return err
+}
+
+var errUnconfirmed = errors.New("too few of the committed replicas could be confirmed")
+
+func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.ContentID) error {
+	if unsaved, err := s.FindUnsaved(ctx, []exnode.ContentID{content}); err != nil || !unsaved[content] {
+		return err
+	}
+	_, err := s.cluster.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Limit: 1})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil // the file was saved, and has since been replaced or removed
+	}
+	return cmp.Or[error](err, connect.NewError(connect.CodeResourceExhausted, errUnconfirmed))
+}
+
+// FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
+func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
+	request, unsaved := &pb.CheckFilesRequest{}, map[exnode.ContentID]bool{}
+	for _, content := range contents {
+		request.ContentIds = append(request.ContentIds, uint64(content))
+	}
+	for hasMore := len(contents) > 0; hasMore; hasMore = request.Cursor != nil {
+		page, err := s.cluster.Maintenance.RefreshFiles(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, content := range page.GetUnsavedContentIds() {
+			unsaved[exnode.ContentID(content)] = true
+		}
+		request.Cursor = page.GetNextCursor()
+	}
+	return unsaved, nil
+}

@@ -1,0 +1,141 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
+)
+
+const (
+	maxSaveRequests = 4
+	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
+	maxSaveRequestBytes = 512 << 10
+)
+
+// saver combines concurrent file updates into SaveFiles requests. An update never waits for
+// others: a request takes whatever has queued while all the permitted requests were in flight.
+type saver struct {
+	mutex        sync.Mutex
+	queue        []*queuedUpdate
+	requestCount int
+}
+
+type queuedUpdate struct {
+	update         *pb.FileUpdate
+	encodedSize    int
+	confirmTimeout time.Duration
+	reply          chan saveReply
+}
+
+// saveReply is the catalog's answer for one file.
+type saveReply struct {
+	*pb.FileResult
+	depots pbconv.DepotTable
+	// The counted replicas of a committed file had at least leaseRemaining left at sentAt.
+	leaseRemaining time.Duration
+	sentAt         time.Time
+	// findUnsaved is [Session.FindUnsaved] for all files that the request committed. It runs once.
+	findUnsaved func() (map[exnode.ContentID]bool, error)
+}
+
+// saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
+func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, confirmTimeout time.Duration) (saveReply, error) {
+	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), confirmTimeout: confirmTimeout, reply: make(chan saveReply, 1)}
+	if s.saver.enqueue(queued) {
+		go s.sendQueuedUpdates()
+	}
+	select {
+	case reply := <-queued.reply:
+		if code := reply.GetErrorCode(); code != 0 {
+			return saveReply{}, connect.NewError(connect.Code(code), errors.New(reply.GetErrorMessage()))
+		}
+		return reply, nil
+	case <-ctx.Done():
+		return saveReply{}, context.Cause(ctx)
+	case <-s.ctx.Done():
+		return saveReply{}, s.Err()
+	}
+}
+
+// enqueue reports whether the caller must start a goroutine that sends requests.
+func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.queue = append(q.queue, update)
+	if q.requestCount == maxSaveRequests {
+		return false
+	}
+	q.requestCount++
+	return true
+}
+
+// takeBatch returns the next request's updates. If there are none, the calling goroutine must end.
+func (q *saver) takeBatch() (batch []*queuedUpdate) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for size := 0; count < len(q.queue) && size < maxSaveRequestBytes; count++ {
+		size += q.queue[count].encodedSize
+	}
+	if count == 0 {
+		q.requestCount--
+	}
+	batch, q.queue = q.queue[:count], q.queue[count:]
+	return batch
+}
+
+// sendQueuedUpdates ends the session if a whole request fails: the manager client has already
+// retried it for the timeout, or the upload is no longer this client's.
+func (s *Session) sendQueuedUpdates() {
+	for batch := s.saver.takeBatch(); len(batch) > 0; batch = s.saver.takeBatch() {
+		if err := s.sendSaveRequest(batch); err != nil {
+			s.cancel(err)
+		}
+	}
+}
+
+func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
+	request := &pb.SaveFilesRequest{RequestId: managerclient.NewRequestID(), Token: s.token}
+	for _, queued := range batch {
+		request.Files = append(request.Files, queued.update)
+		request.ConfirmTimeoutNanos = max(request.ConfirmTimeoutNanos, int64(queued.confirmTimeout))
+	}
+	sentAt := time.Now()
+	response, err := s.cluster.Uploads.SaveFiles(s.ctx, request)
+	if err != nil {
+		return err
+	}
+	if resultCount := len(response.GetResults()); resultCount != len(batch) {
+		return fmt.Errorf("manager returned %d results for %d files", resultCount, len(batch))
+	}
+	depots := pbconv.NewDepotTable(response.GetDepots())
+	findUnsaved := sync.OnceValues(func() (map[exnode.ContentID]bool, error) {
+		return s.FindUnsaved(s.ctx, listCommittedContents(response))
+	})
+	for index, queued := range batch {
+		queued.reply <- saveReply{
+			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved,
+			sentAt: sentAt, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
+		}
+	}
+	return nil
+}
+
+func listCommittedContents(response *pb.SaveFilesResponse) (contents []exnode.ContentID) {
+	for _, result := range response.GetResults() {
+		if result.GetVersion() != 0 && result.GetContentId() != 0 {
+			contents = append(contents, exnode.ContentID(result.GetContentId()))
+		}
+	}
+	return contents
+}

@@ -1,0 +1,198 @@
+// Package session is the client's side of one open upload in the catalog. It reserves space, sends
+// heartbeats, has extents replicated, registers them, and commits files.
+package session
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/upload/replicate"
+)
+
+// closeTimeout bounds CloseUpload. If that fails, the catalog ends the upload after its silence.
+const closeTimeout = 5 * time.Second
+
+// Cluster is what the sessions of one client share.
+type Cluster struct {
+	Uploads     pbconnect.UploadServiceClient
+	Files       pbconnect.FileServiceClient
+	Maintenance pbconnect.MaintenanceServiceClient
+	Depots      replicate.DepotClient
+	Detector    *replicate.FailureDetector
+	// Site is where the client runs.
+	Site exnode.Site
+	// Timeout limits every wait without progress.
+	Timeout time.Duration
+}
+
+// Options describe an upload.
+type Options struct {
+	// Root is the canonical path at or below which all its files lie.
+	Root string
+	// Source, if set, makes the upload resumable by a later one with the same Root and Source.
+	Source []byte
+	// Policy takes the cluster's defaults for its zero fields.
+	Policy exnode.Policy
+	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
+	ExpectedBytes int64
+	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
+	OnWait func(reason error)
+}
+
+// Session is an open upload. It is safe for concurrent use.
+type Session struct {
+	// Policy has the cluster's defaults filled in.
+	Policy exnode.Policy
+	// TypicalFreeBytes is the median free space of a depot when the session was opened.
+	TypicalFreeBytes int64
+
+	cluster   Cluster
+	options   Options
+	token     *pb.UploadToken
+	isResumed bool
+	minLease  time.Duration
+
+	ctx        context.Context // ends with the session, or with the reason that it cannot go on
+	cancel     context.CancelCauseFunc
+	heartbeats sync.WaitGroup
+
+	scheduler   *replicate.Scheduler
+	window      *semaphore.Weighted
+	saver       saver
+	reservation reservation
+	sentBytes   atomic.Int64
+	hasPending  atomic.Bool // extents have been registered ahead of their file's commit
+}
+
+// Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
+// until ctx ends, and the caller must call Close.
+func Open(ctx context.Context, cluster Cluster, options Options) (*Session, error) {
+	if options.OnWait == nil {
+		options.OnWait = func(error) {}
+	}
+	s := &Session{cluster: cluster, options: options, window: semaphore.NewWeighted(windowWeight)}
+	s.reservation.updateLock = semaphore.NewWeighted(1)
+	var response *pb.OpenUploadResponse
+	err := s.requestSpace(ctx, options.ExpectedBytes, func(remainingBytes int64) (err error) {
+		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
+			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source,
+			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes,
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
+	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
+	candidates := placement.ListCandidates(response.GetDepots(), s.minLease)
+	s.TypicalFreeBytes = computeMedianFreeBytes(candidates)
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.scheduler = replicate.Start(s.ctx, replicate.Config{
+		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: candidates, Policy: s.Policy,
+		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
+		GetRemainingBytes: s.reservation.getRemainingBytes,
+		OnSent:            func(byteCount int64) { s.sentBytes.Add(byteCount) },
+	})
+	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })
+	return s, nil
+}
+
+func computeMedianFreeBytes(candidates []placement.Candidate) int64 {
+	freeBytes := []int64{0}
+	for _, candidate := range candidates {
+		freeBytes = append(freeBytes, candidate.FreeBytes)
+	}
+	slices.Sort(freeBytes)
+	return freeBytes[len(freeBytes)/2]
+}
+
+// Close ends the upload. If isInterrupted, a resumable upload keeps its registered extents.
+func (s *Session) Close(isInterrupted bool) {
+	s.cancel(nil)
+	s.heartbeats.Wait()
+	s.scheduler.Close()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
+	defer cancel()
+	keepResumable := isInterrupted && len(s.options.Source) > 0 && (s.isResumed || s.hasPending.Load())
+	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{Token: s.token, KeepResumable: keepResumable})
+}
+
+// Err returns the reason why the session can save no more files, or nil.
+func (s *Session) Err() error { return context.Cause(s.ctx) }
+
+// GetSentBytes returns the bytes that the client has sent to depots, repeats included.
+func (s *Session) GetSentBytes() int64 { return s.sentBytes.Load() }
+
+func (s *Session) sendHeartbeats(interval time.Duration) {
+	wasBlocked := false
+	for sleep(s.ctx, interval) == nil {
+		blockedErr := s.scheduler.GetBlockedError()
+		if blockedErr != nil && !wasBlocked {
+			s.options.OnWait(blockedErr)
+		}
+		wasBlocked = blockedErr != nil
+		// An update that is already in flight serves as the heartbeat.
+		if s.reservation.updateLock.TryAcquire(1) {
+			_ = s.updateUpload(s.ctx, s.reservation.getRemainingBytes()) // the next heartbeat is the retry
+			s.reservation.updateLock.Release(1)
+		}
+	}
+}
+
+// updateUpload sets the reservation and refreshes the list of depots.
+func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
+	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
+	switch {
+	case err == nil:
+		s.scheduler.UpdateCandidates(placement.ListCandidates(response.GetDepots(), s.minLease))
+	case connect.CodeOf(err) == connect.CodeAborted:
+		s.cancel(err)
+	}
+	return err
+}
+
+// ListPendingFiles returns the contents, by path, that an earlier client of this upload left uncommitted.
+func (s *Session) ListPendingFiles(ctx context.Context) (map[string]exnode.ContentID, error) {
+	contents := map[string]exnode.ContentID{}
+	request := &pb.ListPendingRequest{Path: []byte(s.options.Root), UploadId: s.token.GetId()}
+	for hasMore := s.isResumed; hasMore; hasMore = len(request.Cursor) > 0 {
+		page, err := s.cluster.Files.ListPending(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range page.GetFiles() {
+			contents[string(file.GetPath())] = exnode.ContentID(file.GetContentId())
+		}
+		request.Cursor = page.GetNextCursor()
+	}
+	return contents, nil
+}
+
+// DiscardPendingFile drops the extents that are registered for path.
+func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Restart: true}, baseConfirmTimeout)
+	return err
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}
