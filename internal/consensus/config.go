@@ -29,7 +29,7 @@ const (
 	tickInterval   = 50 * time.Millisecond
 	heartbeatTicks = 2
 	statusTicks    = 5
-	// A follower campaigns after a random 1 to 2 times electionTicks without a leader.
+	// The first candidate campaigns after electionTicks without a leader.
 	electionTicks = 16
 	// A peer is live for livenessTicks after its last envelope.
 	livenessTicks = 60

@@ -49,7 +49,7 @@ func (l *eventLoop) maintainMembership() {
 		return
 	}
 	members := l.describeMembers()
-	change, isNeeded := l.takeRequestedChange(members)
+	change, isNeeded := l.takeRequestedChange()
 	if !isNeeded {
 		change, isNeeded = l.findAddressChange()
 	}
@@ -59,6 +59,15 @@ func (l *eventLoop) maintainMembership() {
 	if !isNeeded {
 		return
 	}
+	if change.remove || !change.member.Voter {
+		if checkRemoval(members, change.member.Name) != nil {
+			return
+		}
+		if change.member.Name == l.config.Self.Name {
+			l.transferLeadership() // the next leader makes the change
+			return
+		}
+	}
 	if err := l.proposeMemberChange(change); err != nil {
 		l.config.Logger.Debug("membership change not proposed", "error", err)
 		return
@@ -67,16 +76,12 @@ func (l *eventLoop) maintainMembership() {
 	l.config.Logger.Info("changing membership", "manager", change.member.Name, "voter", change.member.Voter, "remove", change.remove)
 }
 
-// takeRequestedChange dequeues requests until one can be proposed. Requesters repeat the others.
-func (l *eventLoop) takeRequestedChange(members []MemberStatus) (memberChange, bool) {
+// takeRequestedChange dequeues requests until one alters the membership. A requester repeats its request until it takes effect.
+func (l *eventLoop) takeRequestedChange() (memberChange, bool) {
 	for _, name := range slices.Sorted(maps.Keys(l.leader.requestedChanges)) {
 		change, isNeeded := resolveRequest(l.leader.requestedChanges[name], l.node.Members())
 		delete(l.leader.requestedChanges, name)
-		switch {
-		case !isNeeded || (change.remove && checkRemoval(members, name) != nil):
-		case change.remove && name == l.config.Self.Name:
-			l.transferLeadership()
-		default:
+		if isNeeded {
 			return change, true
 		}
 	}

@@ -20,7 +20,6 @@ const (
 	maxInFlightMessages = 4096
 	maxUncommittedBytes = 256 << 20
 	recentProposalCount = 1 << 15
-	maxElectionSlowdown = 8
 )
 
 // eventLoop holds the protocol state. Only the goroutine in run may use it.
@@ -50,11 +49,9 @@ type eventLoop struct {
 	offeredSnapshot *spooledSnapshot
 
 	leadership     leadership
-	lastLeaderTerm uint64
 	lastLeaderTick int
-	// leaderContactTick is when the last append or heartbeat of the current term arrived.
-	leaderContactTick int
-	leader            leaderState
+	election       electionTimer
+	leader         leaderState
 	// recentProposals holds the term in which this node, as the leader, appended each proposal.
 	recentProposals *simplelru.LRU[requestID, uint64]
 }
@@ -157,13 +154,10 @@ func (l *eventLoop) handleTick() {
 	l.learnFloor()
 	if l.isLeader() {
 		l.raft.Tick()
+		l.election.recordLeader(l.tick, l.raft.BasicStatus().GetTerm())
 		l.resignIfStalled()
-	} else if !l.isRecovering() && l.tick%l.getElectionSlowdown() == 0 {
-		l.raft.Tick()
-	}
-	if !l.isLeader() && l.tick-l.leaderContactTick > 2*electionTicks {
-		// A standby or a recovering voter never campaigns, so it would wait for a dead leader forever.
-		l.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	} else {
+		l.tickElection()
 	}
 	if l.tick%statusTicks == 0 {
 		for _, peer := range l.peers {
@@ -177,12 +171,6 @@ func (l *eventLoop) handleTick() {
 	}
 	l.publishStatus()
 	l.maintainMembership()
-}
-
-// getElectionSlowdown stretches the election timeout after each term without a
-// leader, so that elections succeed even if syncing a vote outlasts the timeout.
-func (l *eventLoop) getElectionSlowdown() int {
-	return int(min(max(l.raft.BasicStatus().GetTerm()-l.lastLeaderTerm, 1), maxElectionSlowdown))
 }
 
 // learnFloor ends the first stage of recovery if enough peers have reported.
@@ -203,9 +191,9 @@ func (l *eventLoop) learnFloor() {
 	l.floor.position = maxPosition(l.floor.position, &pb.RaftPosition{Index: l.newestMembership.GetIndex()})
 	l.config.Logger.Info("recovery floor learned", "term", l.floor.term, "index", l.floor.position.GetIndex())
 	l.advanceTerm(l.floor.term)
-	l.lastLeaderTerm = l.raft.BasicStatus().GetTerm()
-	if voterIDs := buildConfState(l.newestMembership).GetVoters(); len(voterIDs) == 1 && voterIDs[0] == l.selfID && !l.isRecovering() {
-		_ = l.raft.Campaign() // saves an election timeout; a failure leaves the campaign to the timer
+	l.election.recordLeader(l.tick, l.raft.BasicStatus().GetTerm())
+	if voterIDs := buildConfState(l.newestMembership).GetVoters(); len(voterIDs) == 1 && voterIDs[0] == l.selfID {
+		l.startCampaign() // no other leader is possible
 	}
 }
 

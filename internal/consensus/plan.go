@@ -59,26 +59,30 @@ func checkRemoval(members []MemberStatus, name string) error {
 }
 
 // planVoterChange returns the next step toward voterCount working voters at
-// distinct sites. A failed voter is demoted only after its replacement has been
-// promoted, and it remains a standby.
+// distinct sites. A failed or redundant voter is demoted only after its
+// replacement has been promoted, and it remains a standby.
 func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool) {
 	takenSites := map[exnode.Site]bool{}
-	var failedVoters []Member
+	var failedVoters, redundantVoters []Member
 	vacancyCount := voterCount
 	for _, member := range members {
-		if member.Voter && member.hasFailed {
+		switch {
+		case !member.Voter:
+		case member.hasFailed:
 			failedVoters = append(failedVoters, member.Member)
-		} else if member.Voter {
+		case takenSites[member.Site] || vacancyCount == 0:
+			redundantVoters = append(redundantVoters, member.Member)
+		default:
 			takenSites[member.Site] = true
 			vacancyCount--
 		}
 	}
-	if len(failedVoters) > max(vacancyCount, 0) {
-		failedVoters[0].Voter = false
-		return memberChange{member: failedVoters[0]}, true
+	if replaceable := slices.Concat(failedVoters, redundantVoters); len(replaceable) > vacancyCount {
+		replaceable[0].Voter = false
+		return memberChange{member: replaceable[0]}, true
 	}
 	for _, member := range members {
-		if vacancyCount <= 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
+		if vacancyCount == 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
 			continue
 		}
 		if member.CaughtUp {

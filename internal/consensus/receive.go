@@ -102,8 +102,8 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 		}
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetTerm() >= l.leadership.term {
-			l.leaderContactTick = l.tick
+		if message.GetTerm() >= l.raft.BasicStatus().GetTerm() {
+			l.election.recordLeader(l.tick, message.GetTerm())
 		}
 	}
 	l.stepMessage(message)

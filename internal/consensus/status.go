@@ -147,7 +147,7 @@ func (l *eventLoop) publishStatus() {
 func (l *eventLoop) publishLeadership() {
 	basic := l.raft.BasicStatus()
 	if basic.Lead != raft.None {
-		l.lastLeaderTerm, l.lastLeaderTick = basic.GetTerm(), l.tick
+		l.lastLeaderTick = l.tick
 	}
 	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: l.tick-l.lastLeaderTick > leaderlessTicks}
 	if current == l.leadership {
