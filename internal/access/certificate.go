@@ -51,7 +51,8 @@ func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	service := managerclient.NewService(managers, pbconnect.NewEnrollmentServiceClient)
 	return obtainCertificate(token.authority, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
 		return service.Enroll(ctx, &pb.EnrollRequest{
-			Secret: token.secret, ExpectedRoles: EncodeRoles(enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
+			RequestId: managerclient.NewRequestID(), Secret: token.secret,
+			ExpectedRoles: EncodeRoles(enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
 		})
 	})
 }

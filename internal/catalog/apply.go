@@ -74,6 +74,17 @@ func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
 		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
 	case *pb.Command_SetDraining:
 		return &pb.CommandResult{}, t.setDraining(operation.SetDraining)
+	case *pb.Command_AddPrincipal:
+		return &pb.CommandResult{}, t.addPrincipal(operation.AddPrincipal)
+	case *pb.Command_CreateToken:
+		return &pb.CommandResult{}, t.createToken(operation.CreateToken)
+	case *pb.Command_Enroll:
+		value, err := t.enrollPrincipal(operation.Enroll)
+		return &pb.CommandResult{Value: &pb.CommandResult_Enroll{Enroll: value}}, err
+	case *pb.Command_RevokePrincipal:
+		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
+	case *pb.Command_SetQuota:
+		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
 	default:
 		return nil, errUnknownOperation
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -55,5 +56,5 @@ func (t *transaction) advanceTime(command *pb.AdvanceTimeCommand) error {
 	previous := t.time
 	t.time = max(t.time, Time(command.GetTime()))
 	t.expireResults(previous)
-	return t.expireUploads()
+	return cmp.Or(t.expireTokens(previous), t.expireUploads())
 }

@@ -12,6 +12,9 @@ import (
 const (
 	tableLapsedLeases = 'L' // -> count
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date
+	tablePrincipal    = 'P' // name -> Principal
+	tableToken        = 'T' // secret hash -> TokenRecord
+	tableRevoked      = 'V' // name
 	tableUsage        = 'a' // owner -> bytes stored
 	tableDepotUsage   = 'b' // depot -> DepotUsage
 	tableContent      = 'c' // content -> ContentRecord

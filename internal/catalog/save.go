@@ -41,6 +41,9 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 		}
 		results[index] = result
 	}
+	if err := t.checkQuota(upload.Owner, t.usageDeltas[upload.Owner]); err != nil {
+		return nil, err
+	}
 	return &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}, nil
 }
 

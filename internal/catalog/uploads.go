@@ -172,6 +172,9 @@ func (t *transaction) admitUpload(upload Upload, siteMessages []*pb.SiteSpace) e
 	if upload.RemainingBytes < 0 {
 		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", upload.RemainingBytes)
 	}
+	if err := t.checkReservationQuota(upload); err != nil {
+		return err
+	}
 	var reserved []admission.Demand
 	for other, err := range t.ScanUploads() {
 		if err != nil {

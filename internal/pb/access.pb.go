@@ -409,6 +409,7 @@ type EnrollRequest struct {
 	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"` // a token for another role is refused and stays valid
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`                                        // ignored if the grant has a name
 	Certificate   *CertificateRequest    `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	RequestId     []byte                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *EnrollRequest) GetName() string {
 func (x *EnrollRequest) GetCertificate() *CertificateRequest {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *EnrollRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
 	}
 	return nil
 }
@@ -581,7 +589,8 @@ type Principal struct {
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // of the last enrollment; empty for a user who has not logged in
+	Enrolled      bool                   `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`                       // false for a user who has not logged in
+	QuotaBytes    int64                  `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // before replication; zero means unlimited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,11 +653,18 @@ func (x *Principal) GetRevoked() bool {
 	return false
 }
 
-func (x *Principal) GetPublicKey() []byte {
+func (x *Principal) GetEnrolled() bool {
 	if x != nil {
-		return x.PublicKey
+		return x.Enrolled
 	}
-	return nil
+	return false
+}
+
+func (x *Principal) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
 }
 
 type ListPrincipalsRequest struct {
@@ -920,6 +936,7 @@ type TokenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	ExpiryNanos   int64                  `protobuf:"varint,2,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"` // catalog time
+	Creator       string                 `protobuf:"bytes,3,opt,name=creator,proto3" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,13 +985,19 @@ func (x *TokenRecord) GetExpiryNanos() int64 {
 	return 0
 }
 
+func (x *TokenRecord) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
 // EnrollCommand is the catalog command that uses a token.
 type EnrollCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,18 +1053,10 @@ func (x *EnrollCommand) GetName() string {
 	return ""
 }
 
-func (x *EnrollCommand) GetPublicKey() []byte {
-	if x != nil {
-		return x.PublicKey
-	}
-	return nil
-}
-
 type ListPrincipalsResponse_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Principal     *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
 	UsedBytes     int64                  `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	QuotaBytes    int64                  `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // zero means unlimited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,13 +1105,6 @@ func (x *ListPrincipalsResponse_Entry) GetUsedBytes() int64 {
 	return 0
 }
 
-func (x *ListPrincipalsResponse_Entry) GetQuotaBytes() int64 {
-	if x != nil {
-		return x.QuotaBytes
-	}
-	return 0
-}
-
 var File_depotfs_v1_access_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_access_proto_rawDesc = "" +
@@ -1127,35 +1135,36 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x11IssuedCertificate\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x127\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12)\n" +
-	"\x10authority_bundle\x18\x03 \x01(\fR\x0fauthorityBundle\"\xa4\x01\n" +
+	"\x10authority_bundle\x18\x03 \x01(\fR\x0fauthorityBundle\"\xc3\x01\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12@\n" +
-	"\vcertificate\x18\x04 \x01(\v2\x1e.depotfs.v1.CertificateRequestR\vcertificate\"\x85\x01\n" +
+	"\vcertificate\x18\x04 \x01(\v2\x1e.depotfs.v1.CertificateRequestR\vcertificate\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\"\x85\x01\n" +
 	"\x12CreateTokenRequest\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12%\n" +
 	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"N\n" +
 	"\x13CreateTokenResponse\x127\n" +
-	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"\x80\x01\n" +
+	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"\x9e\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1d\n" +
-	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"\x17\n" +
-	"\x15ListPrincipalsRequest\"\xda\x01\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1a\n" +
+	"\benrolled\x18\x05 \x01(\bR\benrolled\x12\x1f\n" +
+	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
+	"quotaBytes\"\x17\n" +
+	"\x15ListPrincipalsRequest\"\xb9\x01\n" +
 	"\x16ListPrincipalsResponse\x12B\n" +
-	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a|\n" +
+	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a[\n" +
 	"\x05Entry\x123\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x15.depotfs.v1.PrincipalR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\x12\x1f\n" +
-	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
-	"quotaBytes\"S\n" +
+	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\"S\n" +
 	"\x16RevokePrincipalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\"\x19\n" +
@@ -1166,17 +1175,16 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
 	"quotaBytes\"\x12\n" +
-	"\x10SetQuotaResponse\"Y\n" +
+	"\x10SetQuotaResponse\"s\n" +
 	"\vTokenRecord\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12!\n" +
-	"\fexpiry_nanos\x18\x02 \x01(\x03R\vexpiryNanos\"\x8a\x01\n" +
+	"\fexpiry_nanos\x18\x02 \x01(\x03R\vexpiryNanos\x12\x18\n" +
+	"\acreator\x18\x03 \x01(\tR\acreator\"k\n" +
 	"\rEnrollCommand\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1d\n" +
-	"\n" +
-	"public_key\x18\x04 \x01(\fR\tpublicKey2W\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name2W\n" +
 	"\x11EnrollmentService\x12B\n" +
 	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\x99\x04\n" +
 	"\rAccessService\x12Q\n" +

@@ -49,6 +49,11 @@ type Command struct {
 	//	*Command_ChangePolicy
 	//	*Command_ReassessExtents
 	//	*Command_SetDraining
+	//	*Command_AddPrincipal
+	//	*Command_CreateToken
+	//	*Command_Enroll
+	//	*Command_RevokePrincipal
+	//	*Command_SetQuota
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +290,51 @@ func (x *Command) GetSetDraining() *SetDrainingRequest {
 	return nil
 }
 
+func (x *Command) GetAddPrincipal() *Principal {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AddPrincipal); ok {
+			return x.AddPrincipal
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCreateToken() *CreateTokenRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CreateToken); ok {
+			return x.CreateToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEnroll() *EnrollCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Enroll); ok {
+			return x.Enroll
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokePrincipal() *RevokePrincipalRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokePrincipal); ok {
+			return x.RevokePrincipal
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetQuota() *SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -369,6 +419,26 @@ type Command_SetDraining struct {
 	SetDraining *SetDrainingRequest `protobuf:"bytes,45,opt,name=set_draining,json=setDraining,proto3,oneof"`
 }
 
+type Command_AddPrincipal struct {
+	AddPrincipal *Principal `protobuf:"bytes,60,opt,name=add_principal,json=addPrincipal,proto3,oneof"`
+}
+
+type Command_CreateToken struct {
+	CreateToken *CreateTokenRequest `protobuf:"bytes,61,opt,name=create_token,json=createToken,proto3,oneof"`
+}
+
+type Command_Enroll struct {
+	Enroll *EnrollCommand `protobuf:"bytes,62,opt,name=enroll,proto3,oneof"`
+}
+
+type Command_RevokePrincipal struct {
+	RevokePrincipal *RevokePrincipalRequest `protobuf:"bytes,63,opt,name=revoke_principal,json=revokePrincipal,proto3,oneof"`
+}
+
+type Command_SetQuota struct {
+	SetQuota *SetQuotaRequest `protobuf:"bytes,64,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
 func (*Command_Configure) isCommand_Operation() {}
 
 func (*Command_AdvanceTime) isCommand_Operation() {}
@@ -409,6 +479,16 @@ func (*Command_ReassessExtents) isCommand_Operation() {}
 
 func (*Command_SetDraining) isCommand_Operation() {}
 
+func (*Command_AddPrincipal) isCommand_Operation() {}
+
+func (*Command_CreateToken) isCommand_Operation() {}
+
+func (*Command_Enroll) isCommand_Operation() {}
+
+func (*Command_RevokePrincipal) isCommand_Operation() {}
+
+func (*Command_SetQuota) isCommand_Operation() {}
+
 // CommandResult is stored under the request ID, so that a retry gets the same answer.
 type CommandResult struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -426,6 +506,7 @@ type CommandResult struct {
 	//	*CommandResult_SaveFiles
 	//	*CommandResult_Concatenate
 	//	*CommandResult_ChangePolicy
+	//	*CommandResult_Enroll
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -568,6 +649,15 @@ func (x *CommandResult) GetChangePolicy() *ChangePolicyResponse {
 	return nil
 }
 
+func (x *CommandResult) GetEnroll() *Principal {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_Enroll); ok {
+			return x.Enroll
+		}
+	}
+	return nil
+}
+
 type isCommandResult_Value interface {
 	isCommandResult_Value()
 }
@@ -604,6 +694,10 @@ type CommandResult_ChangePolicy struct {
 	ChangePolicy *ChangePolicyResponse `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
 }
 
+type CommandResult_Enroll struct {
+	Enroll *Principal `protobuf:"bytes,62,opt,name=enroll,proto3,oneof"`
+}
+
 func (*CommandResult_CollectGarbage) isCommandResult_Value() {}
 
 func (*CommandResult_MakeDirectory) isCommandResult_Value() {}
@@ -619,6 +713,8 @@ func (*CommandResult_SaveFiles) isCommandResult_Value() {}
 func (*CommandResult_Concatenate) isCommandResult_Value() {}
 
 func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
+
+func (*CommandResult_Enroll) isCommandResult_Value() {}
 
 type Caller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1849,7 +1945,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/files.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xbf\v\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x84\x0e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -1876,8 +1972,13 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
 	"\rchange_policy\x18+ \x01(\v2\x1f.depotfs.v1.ChangePolicyCommandH\x00R\fchangePolicy\x12O\n" +
 	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
-	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDrainingB\v\n" +
-	"\toperation\"\xa4\x05\n" +
+	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12<\n" +
+	"\radd_principal\x18< \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\faddPrincipal\x12C\n" +
+	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
+	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
+	"\x10revoke_principal\x18? \x01(\v2\".depotfs.v1.RevokePrincipalRequestH\x00R\x0frevokePrincipal\x12:\n" +
+	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuotaB\v\n" +
+	"\toperation\"\xd5\x05\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
@@ -1893,7 +1994,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"save_files\x18  \x01(\v2\x1d.depotfs.v1.SaveFilesResponseH\x00R\tsaveFiles\x12C\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1f.depotfs.v1.ConcatenateResponseH\x00R\vconcatenate\x12G\n" +
-	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicyB\a\n" +
+	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
+	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
 	"\x05value\"2\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -2035,21 +2137,26 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*ChangePolicyCommand)(nil),       // 30: depotfs.v1.ChangePolicyCommand
 	(*ReassessExtentsCommand)(nil),    // 31: depotfs.v1.ReassessExtentsCommand
 	(*SetDrainingRequest)(nil),        // 32: depotfs.v1.SetDrainingRequest
-	(*MakeDirectoryResponse)(nil),     // 33: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 34: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 35: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 36: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 37: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 38: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 39: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 40: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 41: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 42: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 43: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 44: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 45: depotfs.v1.Depot
-	(*Attributes)(nil),                // 46: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 47: depotfs.v1.Policy
+	(*Principal)(nil),                 // 33: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 34: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 35: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 36: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 37: depotfs.v1.SetQuotaRequest
+	(*MakeDirectoryResponse)(nil),     // 38: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 39: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 40: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 41: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 42: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 43: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 44: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 45: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 46: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 47: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 48: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 49: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 50: depotfs.v1.Depot
+	(*Attributes)(nil),                // 51: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 52: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -2073,37 +2180,43 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	30, // 18: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
 	31, // 19: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
 	32, // 20: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	6,  // 21: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	33, // 22: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	34, // 23: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	35, // 24: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	36, // 25: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	37, // 26: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	38, // 27: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	39, // 28: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	16, // 29: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	20, // 30: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	40, // 31: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 32: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	41, // 33: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 34: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	21, // 35: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	42, // 36: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	43, // 37: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 38: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	44, // 39: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 40: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	22, // 41: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	45, // 42: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	46, // 43: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	47, // 44: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	42, // 45: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	47, // 46: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	33, // 21: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	34, // 22: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	35, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	36, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	37, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	6,  // 26: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	38, // 27: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	39, // 28: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	40, // 29: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	41, // 30: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	42, // 31: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	43, // 32: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	44, // 33: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	33, // 34: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	16, // 35: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	20, // 36: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	45, // 37: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 38: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	46, // 39: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 40: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	21, // 41: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	47, // 42: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	48, // 43: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 44: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	49, // 45: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 46: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	22, // 47: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	50, // 48: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	51, // 49: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	52, // 50: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	47, // 51: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	52, // 52: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2111,6 +2224,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	if File_depotfs_v1_catalog_proto != nil {
 		return
 	}
+	file_depotfs_v1_access_proto_init()
 	file_depotfs_v1_files_proto_init()
 	file_depotfs_v1_maintenance_proto_init()
 	file_depotfs_v1_replicas_proto_init()
@@ -2137,6 +2251,11 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_ChangePolicy)(nil),
 		(*Command_ReassessExtents)(nil),
 		(*Command_SetDraining)(nil),
+		(*Command_AddPrincipal)(nil),
+		(*Command_CreateToken)(nil),
+		(*Command_Enroll)(nil),
+		(*Command_RevokePrincipal)(nil),
+		(*Command_SetQuota)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),
@@ -2147,6 +2266,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_SaveFiles)(nil),
 		(*CommandResult_Concatenate)(nil),
 		(*CommandResult_ChangePolicy)(nil),
+		(*CommandResult_Enroll)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -59,7 +59,7 @@ const (
 
 // EnrollmentServiceClient is a client for the depotfs.v1.EnrollmentService service.
 type EnrollmentServiceClient interface {
-	// Enroll exchanges a token for a certificate. Repeating it with the same key does not use the token again.
+	// Enroll exchanges a token for a certificate. Repeating it with the same request_id does not use the token again.
 	Enroll(context.Context, *pb.EnrollRequest) (*pb.IssuedCertificate, error)
 }
 
@@ -99,7 +99,7 @@ func (c *enrollmentServiceClient) Enroll(ctx context.Context, req *pb.EnrollRequ
 
 // EnrollmentServiceHandler is an implementation of the depotfs.v1.EnrollmentService service.
 type EnrollmentServiceHandler interface {
-	// Enroll exchanges a token for a certificate. Repeating it with the same key does not use the token again.
+	// Enroll exchanges a token for a certificate. Repeating it with the same request_id does not use the token again.
 	Enroll(context.Context, *pb.EnrollRequest) (*pb.IssuedCertificate, error)
 }
 

@@ -1,0 +1,111 @@
+package accessservice
+
+import (
+	"context"
+	"crypto"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+type certificateRequest struct {
+	publicKey crypto.PublicKey
+	hosts     []string
+}
+
+// Enroll exchanges a token for a certificate. A new manager also becomes a
+// standby of the catalog, and receives the authority's key.
+func (s *Service) Enroll(ctx context.Context, request *pb.EnrollRequest) (*pb.IssuedCertificate, error) {
+	mayBeNode := slices.ContainsFunc(request.GetExpectedRoles(), func(role string) bool { return identity.Role(role).IsNode() })
+	decoded, err := decodeCertificateRequest(request.GetCertificate(), mayBeNode)
+	if err != nil {
+		return nil, err
+	}
+	subject, err := s.useToken(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	issued, err := s.issueCertificate(subject, decoded)
+	if err != nil || subject.Role != identity.RoleManager {
+		return issued, err
+	}
+	if err := s.Group.AddMember(ctx, consensus.Member{Name: subject.Name, Site: subject.Site, Address: request.GetCertificate().GetAddress()}); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	issued.AuthorityBundle, err = s.Authority.EncodePEM()
+	return issued, err
+}
+
+func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (identity.Identity, error) {
+	view, err := s.Catalog.OpenView(ctx)
+	if err != nil {
+		return identity.Identity{}, err
+	}
+	defer view.Close()
+	// The state machine checks again. This check keeps callers without a token from writing to the log.
+	secretHash := access.HashSecret(request.GetSecret())
+	if _, err := view.RequireToken(secretHash); err != nil {
+		return identity.Identity{}, err
+	}
+	// Anonymous callers share one space of request IDs, so a result is replayed only for the same token and key.
+	requestID := sha256.Sum256(slices.Concat(secretHash, request.GetCertificate().GetPublicKey(), request.GetRequestId()))
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: requestID[:], Operation: &pb.Command_Enroll{
+		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName()},
+	}})
+	principal := result.GetEnroll()
+	return identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}, err
+}
+
+// RenewCertificate issues a new certificate for the caller's own identity.
+func (s *Service) RenewCertificate(ctx context.Context, request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+	subject := transport.GetPeer(ctx)
+	decoded, err := decodeCertificateRequest(request, subject.Role.IsNode())
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	switch principal, _, err := view.GetPrincipal(subject.Name); {
+	case err != nil:
+		return nil, err
+	case principal.GetRevoked():
+		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s is revoked", subject))
+	}
+	return s.issueCertificate(subject, decoded)
+}
+
+func (s *Service) issueCertificate(subject identity.Identity, request certificateRequest) (*pb.IssuedCertificate, error) {
+	certificate, err := s.Authority.Issue(subject, request.publicKey, request.hosts, access.CertificateValidity)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	s.Logger.Info("certificate issued", "role", subject.Role, "name", subject.Name, "site", subject.Site)
+	return &pb.IssuedCertificate{Certificate: certificate.Raw, Managers: s.listEndpoints()}, nil
+}
+
+func decodeCertificateRequest(request *pb.CertificateRequest, isNode bool) (decoded certificateRequest, err error) {
+	if decoded.publicKey, err = x509.ParsePKIXPublicKey(request.GetPublicKey()); err != nil {
+		return decoded, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("public_key: %w", err))
+	}
+	if isNode {
+		host, err := access.ParseHost(request.GetAddress())
+		if err != nil {
+			return decoded, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		decoded.hosts = []string{host}
+	}
+	return decoded, nil
+}

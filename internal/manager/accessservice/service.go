@@ -1,0 +1,149 @@
+// Package accessservice admits users and nodes to a cluster, issues their certificates and revokes them.
+package accessservice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// revocationInterval is how soon a manager enforces a revocation that its catalog has applied.
+const revocationInterval = 250 * time.Millisecond
+
+// Service implements AccessService and EnrollmentService.
+type Service struct {
+	Catalog     *catalog.Catalog
+	Group       *consensus.Node
+	Authority   *identity.Authority
+	Revocations *identity.Revocations
+	Logger      *slog.Logger
+}
+
+// Run copies the catalog's revoked names to s.Revocations until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for ticks := time.Tick(revocationInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		if err := s.LoadRevocations(); err != nil {
+			return err
+		}
+	}
+}
+
+// LoadRevocations copies the catalog's revoked names to s.Revocations. Call it before serving.
+func (s *Service) LoadRevocations() error {
+	view := s.Catalog.OpenLocalView()
+	defer view.Close()
+	for name, err := range view.ScanRevokedNames() {
+		if err != nil {
+			return err
+		}
+		s.Revocations.Add(name)
+	}
+	return nil
+}
+
+// CreateToken records a token.
+func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	if err := s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}); err != nil {
+		return nil, err
+	}
+	return &pb.CreateTokenResponse{Managers: s.listEndpoints()}, nil
+}
+
+// ListManagerEndpoints returns the managers, if this one is in contact with a quorum.
+func (s *Service) ListManagerEndpoints(ctx context.Context, _ *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error) {
+	view, err := s.openViewAsAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view.Close()
+	response := &pb.ListManagerEndpointsResponse{Managers: s.listEndpoints()}
+	for _, member := range s.Group.Members() {
+		if member.Voter {
+			response.VoterCount++
+		}
+	}
+	return response, nil
+}
+
+// ListPrincipals returns every user and node.
+func (s *Service) ListPrincipals(ctx context.Context, _ *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error) {
+	view, err := s.openViewAsAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.ListPrincipalsResponse{}
+	for principal, err := range view.ScanPrincipals() {
+		if err != nil {
+			return nil, err
+		}
+		usedBytes, err := view.GetOwnerUsage(principal.GetName())
+		if err != nil {
+			return nil, err
+		}
+		response.Entries = append(response.Entries, &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes})
+	}
+	return response, nil
+}
+
+// RevokePrincipal revokes every certificate of a user or node.
+func (s *Service) RevokePrincipal(ctx context.Context, request *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error) {
+	view, err := s.openViewAsAdmin(ctx) // also brings the member list up to date
+	if err != nil {
+		return nil, err
+	}
+	view.Close()
+	// A revoked member would still count toward the size of the quorum.
+	if slices.ContainsFunc(s.Group.Members(), func(member consensus.Member) bool { return member.Name == request.GetName() }) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf(`%s is a manager of the catalog; remove it first with "depotfs manager remove"`, request.GetName()))
+	}
+	if err := s.proposeAsAdmin(ctx, &pb.Command{Operation: &pb.Command_RevokePrincipal{RevokePrincipal: request}}); err != nil {
+		return nil, err
+	}
+	s.Logger.Info("principal revoked", "name", request.GetName(), "admin", transport.GetPeer(ctx).Name)
+	return &pb.RevokePrincipalResponse{}, s.LoadRevocations()
+}
+
+// SetQuota limits the bytes that a user stores.
+func (s *Service) SetQuota(ctx context.Context, request *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error) {
+	return &pb.SetQuotaResponse{}, s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetQuota{SetQuota: request}})
+}
+
+func (s *Service) proposeAsAdmin(ctx context.Context, command *pb.Command) error {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return err
+	}
+	_, err := s.Catalog.Propose(ctx, command)
+	return err
+}
+
+func (s *Service) openViewAsAdmin(ctx context.Context) (*catalog.View, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	return s.Catalog.OpenView(ctx)
+}
+
+func (s *Service) listEndpoints() []*pb.ManagerEndpoint {
+	var endpoints []*pb.ManagerEndpoint
+	for _, member := range s.Group.Members() {
+		endpoints = append(endpoints, &pb.ManagerEndpoint{Address: member.Address, Site: string(member.Site)})
+	}
+	return endpoints
+}
