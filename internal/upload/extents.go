@@ -45,12 +45,22 @@ func sumLengths(ranges []byteRange) (byteCount int64) {
 	return byteCount
 }
 
-// cutExtents divides ranges of data into extents of at most extentSize bytes.
-func cutExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) iter.Seq2[*replicate.Extent, error] {
+// cutExtents divides this range of data into extents of at most extentSize bytes.
+func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*replicate.Extent] {
+	return func(yield func(*replicate.Extent) bool) {
+		for offset := r.start; offset < r.end; offset += extentSize {
+			if !yield(&replicate.Extent{Offset: offset, Length: min(extentSize, r.end-offset), Data: data}) {
+				return
+			}
+		}
+	}
+}
+
+func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) iter.Seq2[*replicate.Extent, error] {
 	return func(yield func(*replicate.Extent, error) bool) {
 		for _, r := range ranges {
-			for offset := r.start; offset < r.end; offset += extentSize {
-				if !yield(&replicate.Extent{Offset: offset, Length: min(extentSize, r.end-offset), Data: data}, nil) {
+			for extent := range r.cutExtents(data, extentSize) {
+				if !yield(extent, nil) {
 					return
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -131,14 +132,11 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 	}
 	u.size = buffer.end
 
-	batch := session.Batch{OnRegistered: func(byteCount int64) {
+	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnRegistered: func(byteCount int64) {
 		buffer.release()
 		releaseQuota()
 		u.addBytes(byteCount)
 	}}
-	for extent := range cutExtents(buffer, []byteRange{buffer.byteRange}, extentSize) {
-		batch.Extents = append(batch.Extents, extent)
-	}
 	if isLast {
 		return true, file.AddLast(batch)
 	}

@@ -1,0 +1,254 @@
+package replicate
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+const (
+	testLease    = 20 * time.Second
+	testTimeout  = time.Minute
+	testEpoch    = 7
+	transferTime = 50 * time.Millisecond
+)
+
+// fault is how a simulated depot treats transfers. The zero value is a healthy depot.
+type fault struct {
+	isDown   bool
+	silence  time.Duration // before it answers anything
+	slowness time.Duration // added to each transfer, during which it reports progress
+	itemErr  error
+}
+
+var paused = fault{silence: 1000 * time.Hour}
+
+type fakeAllocation struct {
+	depot    exnode.DepotID
+	digest   exnode.Digest
+	deadline time.Time
+}
+
+// fakeDepots simulates a cluster's depots on the clock of a synctest bubble.
+type fakeDepots struct {
+	candidates []placement.Candidate
+	sentBytes  atomic.Int64
+	storeCount atomic.Int64
+
+	mutex       sync.Mutex
+	faults      map[exnode.DepotID]fault
+	allocations map[exnode.ReadKey]*fakeAllocation
+}
+
+func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
+	f := &fakeDepots{faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}}
+	for index := range siteCount * depotsPerSite {
+		f.candidates = append(f.candidates, placement.Candidate{
+			Depot:  exnode.Depot{ID: exnode.NewDepotID(), Site: exnode.Site(fmt.Sprint("site-", index/depotsPerSite))},
+			Number: uint32(index), CapacityBytes: 1 << 40, FreeBytes: 1 << 40, MaxLease: testLease,
+		})
+	}
+	return f
+}
+
+// startScheduler returns a scheduler with k = 3 for a writer at site-0.
+func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
+	scheduler := Start(t.Context(), Config{
+		Depots: f, Detector: NewFailureDetector(t.Context(), f, testTimeout/4), Candidates: f.candidates,
+		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
+		GetRemainingBytes: func() int64 { return 0 }, OnSent: func(byteCount int64) { f.sentBytes.Add(byteCount) },
+	})
+	t.Cleanup(scheduler.Close)
+	return scheduler
+}
+
+func (f *fakeDepots) setFault(value fault, depotIndexes ...int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, index := range depotIndexes {
+		f.faults[f.candidates[index].ID] = value
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}
+
+func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
+	f.mutex.Lock()
+	current := f.faults[depot.ID]
+	f.mutex.Unlock()
+	switch {
+	case current.isDown:
+		return current, depotclient.ErrUnreachable
+	case sleep(ctx, min(current.silence, stallTimeout)) != nil:
+		return current, depotclient.ErrUnknown
+	case current.silence > stallTimeout:
+		return current, fmt.Errorf("%w: %w", depotclient.ErrUnreachable, depotclient.ErrStalled)
+	}
+	return current, nil
+}
+
+func (f *fakeDepots) writeAllocation(depot exnode.Depot, key exnode.WriteKey, digest exnode.Digest) time.Time {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	deadline := time.Now().Add(testLease)
+	f.allocations[key.ReadKey()] = &fakeAllocation{depot: depot.ID, digest: digest, deadline: deadline}
+	return deadline
+}
+
+func (f *fakeDepots) hasAllocation(depot exnode.Depot, key exnode.ReadKey, digest exnode.Digest) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	allocation := f.allocations[key]
+	return allocation != nil && allocation.depot == depot.ID && allocation.digest == digest && time.Now().Before(allocation.deadline)
+}
+
+func (f *fakeDepots) countAllocations() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.allocations)
+}
+
+func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
+	f.storeCount.Add(1)
+	results := make([]depotclient.StoreResult, len(request.Items))
+	for index := range results {
+		results[index].Hops = slices.Repeat([]depotclient.HopResult{{Err: depotclient.ErrUnknown}}, len(request.Chain))
+	}
+	var totalBytes int64
+	for index, item := range request.Items {
+		data, err := io.ReadAll(item.Body)
+		if err != nil {
+			return results, err
+		}
+		results[index].Digest, totalBytes = exnode.ComputeDigest(data), totalBytes+item.Length
+	}
+	for hop, depot := range request.Chain {
+		current, err := f.connect(ctx, depot, request.StallTimeout)
+		if err == nil {
+			request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: 1})
+			if err := sleep(ctx, transferTime+current.slowness); err != nil {
+				return results, err
+			}
+			request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: totalBytes})
+		}
+		for index, item := range request.Items {
+			result := &results[index].Hops[hop]
+			if result.Err = cmp.Or(err, current.itemErr); result.Err == nil {
+				result.Deadline = f.writeAllocation(depot, item.Keys[hop], results[index].Digest)
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return results, nil
+}
+
+func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) ([]depotclient.CopyResult, error) {
+	if _, err := f.connect(ctx, request.Source, request.StallTimeout); err != nil {
+		return nil, err
+	}
+	target, targetErr := f.connect(ctx, request.Target, request.StallTimeout)
+	if err := sleep(ctx, transferTime+target.slowness); err != nil {
+		return nil, err
+	}
+	results := make([]depotclient.CopyResult, len(request.Items))
+	for index, item := range request.Items {
+		if result := &results[index]; !f.hasAllocation(request.Source, item.SourceKey, item.Digest) {
+			result.SourceErr = depotclient.ErrAbsent
+		} else if result.TargetErr = cmp.Or(targetErr, target.itemErr); result.TargetErr == nil {
+			result.Deadline = f.writeAllocation(request.Target, item.TargetKey, item.Digest)
+		}
+	}
+	return results, nil
+}
+
+func (f *fakeDepots) Refresh(_ context.Context, _ exnode.Depot, keys []exnode.ManageKey, _ time.Duration) (depotclient.RefreshResult, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, key := range keys {
+		if allocation := f.allocations[key.ReadKey()]; allocation != nil && time.Now().Before(allocation.deadline) {
+			allocation.deadline = time.Now().Add(testLease)
+		}
+	}
+	return depotclient.RefreshResult{}, nil
+}
+
+func (f *fakeDepots) Free(_ context.Context, _ exnode.Depot, keys []exnode.ManageKey) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, key := range keys {
+		delete(f.allocations, key.ReadKey())
+	}
+	return nil
+}
+
+func (f *fakeDepots) GetStatus(ctx context.Context, depot exnode.Depot) (depotclient.Status, error) {
+	_, err := f.connect(ctx, depot, time.Hour)
+	return depotclient.Status{}, err
+}
+
+func newRandomJob(extentCount int, extentSize int64) *Job {
+	data := make([]byte, int64(extentCount)*extentSize)
+	_, _ = rand.NewChaCha8([32]byte{byte(extentCount)}).Read(data)
+	job := &Job{Path: "/file"}
+	for offset := int64(0); offset < int64(len(data)); offset += extentSize {
+		job.Extents = append(job.Extents, &Extent{Offset: offset, Length: extentSize, Data: bytes.NewReader(data)})
+	}
+	return job
+}
+
+// requireReplicated checks that the depots hold each extent's bytes at three sites, under the keys that the catalog will derive.
+func (f *fakeDepots) requireReplicated(t *testing.T, job *Job) {
+	t.Helper()
+	for _, extent := range job.Extents {
+		if extent.Data != nil {
+			data, err := io.ReadAll(io.NewSectionReader(extent.Data, extent.Offset, extent.Length))
+			require.NoError(t, err)
+			require.Equal(t, exnode.ComputeDigest(data), extent.Digest)
+		}
+		sites := map[exnode.Site]bool{}
+		for _, replica := range extent.Replicas {
+			key := replica.Seed.DeriveManageKey(testEpoch, job.Path, extent.Offset)
+			require.True(t, f.hasAllocation(replica.Depot.Depot, key.ReadKey(), extent.Digest), "offset %d", extent.Offset)
+			sites[replica.Depot.Site] = true
+		}
+		require.Len(t, sites, 3)
+	}
+}
+
+// runJob returns the simulated time that the job took.
+func runJob(t *testing.T, scheduler *Scheduler, job *Job) (time.Duration, error) {
+	startedAt := time.Now()
+	scheduler.Submit(job)
+	err := scheduler.Wait(t.Context(), job)
+	return time.Since(startedAt), err
+}
+
+func (f *fakeDepots) mustRunJob(t *testing.T, scheduler *Scheduler, job *Job) time.Duration {
+	t.Helper()
+	elapsed, err := runJob(t, scheduler, job)
+	require.NoError(t, err)
+	f.requireReplicated(t, job)
+	return elapsed
+}

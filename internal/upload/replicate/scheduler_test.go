@@ -1,0 +1,214 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+type readerAtFunc func([]byte, int64) (int, error)
+
+func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return f(buffer, offset) }
+
+func TestTinyExtentsAreBatchedAndSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(6, 2)
+		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(3*MaxBatchExtents, 64))
+		require.EqualValues(t, 3, depots.storeCount.Load())
+		require.EqualValues(t, 3*MaxBatchExtents*64, depots.sentBytes.Load())
+	})
+}
+
+func TestPausedSiteCostsOneStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(4, 40)
+		for index := range 40 {
+			depots.setFault(paused, index)
+		}
+		scheduler := depots.startScheduler(t)
+		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), 2*baseStallTimeout)
+		time.Sleep(time.Hour)
+		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), baseStallTimeout)
+	})
+}
+
+func TestSlowDepotIsReplaced(t *testing.T) {
+	for slowIndex := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(4, 1)
+			depots.setFault(fault{slowness: time.Hour}, slowIndex)
+			scheduler := depots.startScheduler(t)
+			var elapsed time.Duration
+			for range 10 {
+				elapsed += depots.mustRunJob(t, scheduler, newRandomJob(1, 1000))
+			}
+			require.Less(t, elapsed, 5*time.Second)
+		})
+	}
+}
+
+func TestSlownessAloneNeverFailsAJob(t *testing.T) {
+	for _, slow := range []fault{{silence: 5 * time.Second}, {slowness: 3 * testTimeout}} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(3, 1)
+			depots.setFault(slow, 0, 1, 2)
+			_, err := runJob(t, depots.startScheduler(t), newRandomJob(5, 1000))
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestTooFewSitesIsRefusedAfterTheTimeout(t *testing.T) {
+	for _, broken := range []fault{{isDown: true}, paused, {itemErr: depotclient.ErrNoSpace}, {itemErr: depotclient.ErrIO}} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(3, 1)
+			depots.setFault(broken, 2)
+			elapsed, err := runJob(t, depots.startScheduler(t), newRandomJob(5, 64))
+			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+			require.ErrorContains(t, err, "2 of 3 sites")
+			require.InDelta(t, testTimeout.Seconds()+2, elapsed.Seconds(), 2)
+			time.Sleep(2 * tickInterval)
+			require.Zero(t, depots.countAllocations(), "the partial replicas are freed")
+		})
+	}
+}
+
+func TestJobContinuesWhenASiteReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(3, 1)
+		depots.setFault(fault{isDown: true}, 1)
+		// The outage outlasts the lease of the two replicas that are stored first.
+		time.AfterFunc(2*testLease, func() { depots.setFault(fault{}, 1) })
+		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(5, 64))
+		require.Equal(t, 15, depots.countAllocations())
+	})
+}
+
+func TestLeasesAreRefreshedUntilRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, job := newFakeDepots(3, 1), newRandomJob(1, 64)
+		scheduler := depots.startScheduler(t)
+		depots.mustRunJob(t, scheduler, job)
+		time.Sleep(5 * testLease)
+		depots.requireReplicated(t, job)
+
+		scheduler.Release(job)
+		time.Sleep(testLease + time.Second)
+		scheduler.Close()
+		replica := job.Extents[0].Replicas[0]
+		require.False(t, depots.hasAllocation(replica.Depot.Depot, replica.Key.ReadKey(), job.Extents[0].Digest))
+		require.Equal(t, 3, depots.countAllocations(), "a released replica may be listed, so it is never freed")
+	})
+}
+
+func TestUnreadableDataFailsOnlyItsOwnJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, errRead := newFakeDepots(3, 1), errors.New("read failed")
+		scheduler := depots.startScheduler(t)
+		jobs := make([]*Job, 100)
+		for index := range jobs {
+			if jobs[index] = newRandomJob(1, 64); index%2 == 0 {
+				jobs[index].Extents[0].Data = readerAtFunc(func([]byte, int64) (int, error) { return 0, errRead })
+			}
+			scheduler.Submit(jobs[index])
+		}
+		for index, job := range jobs {
+			if err := scheduler.Wait(t.Context(), job); index%2 == 0 {
+				require.ErrorIs(t, err, errRead)
+			} else {
+				require.NoError(t, err)
+				depots.requireReplicated(t, job)
+			}
+		}
+		scheduler.Close()
+		require.Equal(t, 3*len(jobs)/2, depots.countAllocations())
+	})
+}
+
+func TestDataThatChangesBetweenAttemptsIsRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, job := newFakeDepots(3, 1), newRandomJob(1, 64)
+		depots.setFault(fault{isDown: true}, 1, 2)
+		time.AfterFunc(time.Second, func() { depots.setFault(fault{}, 1, 2) })
+		var readCount byte
+		job.Extents[0].Data = readerAtFunc(func(buffer []byte, _ int64) (int, error) {
+			readCount++
+			buffer[0] = readCount
+			return len(buffer), nil
+		})
+		_, err := runJob(t, depots.startScheduler(t), job)
+		require.ErrorIs(t, err, ErrDataChanged)
+	})
+}
+
+func TestCancelledJobLeavesNoAllocations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, job := newFakeDepots(3, 1), newRandomJob(3, 64)
+		scheduler := depots.startScheduler(t)
+		ctx, cancel := context.WithTimeout(t.Context(), transferTime/2)
+		defer cancel()
+		scheduler.Submit(job)
+		require.ErrorIs(t, scheduler.Wait(ctx, job), context.DeadlineExceeded)
+		time.Sleep(time.Second)
+		require.Zero(t, depots.countAllocations())
+	})
+}
+
+func TestCopyTriesEverySource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, digest := newFakeDepots(6, 1), exnode.ComputeDigest([]byte("data"))
+		scheduler := depots.startScheduler(t)
+		key := exnode.NewManageKey()
+		depots.writeAllocation(depots.candidates[0].Depot, key.WriteKey(), digest)
+		depots.setFault(paused, 1)
+		newCopyJob := func(sourceIndexes ...int) *Job {
+			extent := &Extent{Offset: 8, Length: 4, Digest: digest}
+			for _, index := range sourceIndexes {
+				extent.Sources = append(extent.Sources, exnode.Replica{Depot: depots.candidates[index].Depot, ReadKey: key.ReadKey()})
+			}
+			return &Job{Path: "/copy", Extents: []*Extent{extent}}
+		}
+		depots.mustRunJob(t, scheduler, newCopyJob(0, 1, 2))
+		require.Zero(t, depots.sentBytes.Load())
+
+		for _, job := range []*Job{newCopyJob(2, 3), newCopyJob(1, 2)} {
+			_, err := runJob(t, scheduler, job)
+			missing, _ := errors.AsType[*NoSourceError](err)
+			require.Equal(t, &NoSourceError{Offset: 8, Length: 4}, missing)
+		}
+	})
+}
+
+func TestJobsSucceedUnderRandomFaults(t *testing.T) {
+	faults := []fault{{}, {}, {}, {isDown: true}, paused, {slowness: 5 * time.Second}, {itemErr: depotclient.ErrNoSpace}}
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				random, depots := rand.New(rand.NewPCG(seed, 0)), newFakeDepots(5, 2)
+				scheduler := depots.startScheduler(t)
+				jobs := make([]*Job, 50)
+				for index := range jobs {
+					depots.setFault(faults[random.IntN(len(faults))], random.IntN(len(depots.candidates)))
+					jobs[index] = newRandomJob(random.IntN(8), 64)
+					scheduler.Submit(jobs[index])
+					time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+				}
+				depots.setFault(fault{}, random.Perm(len(depots.candidates))...)
+				for _, job := range jobs {
+					require.NoError(t, scheduler.Wait(t.Context(), job))
+					depots.requireReplicated(t, job)
+				}
+			})
+		})
+	}
+}

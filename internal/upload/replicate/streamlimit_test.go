@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+func TestStreamLimitFollowsTheBottleneck(t *testing.T) {
+	const byteCount, streamRate = 4 << 20, 10e6
+	limit := newStreamLimit()
+	for _, neededStreams := range []float64{40, 6, 100} {
+		for range 1000 {
+			rate := streamRate * min(1, neededStreams/float64(limit.value))
+			limit.recordTransfer(byteCount, time.Duration(byteCount/rate*float64(time.Second)), true)
+		}
+		require.GreaterOrEqual(t, float64(limit.value), neededStreams)
+		require.LessOrEqual(t, float64(limit.value), 3*neededStreams)
+	}
+}
+
+func TestStreamLimitDoesNotGrowWhileUnused(t *testing.T) {
+	limit := newStreamLimit()
+	for range 100 {
+		limit.recordTransfer(1, time.Millisecond, false)
+	}
+	require.Equal(t, initialStreams, limit.value)
+}
+
+func TestStragglerDetection(t *testing.T) {
+	detector := newStragglerDetector()
+	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second), "the first slow transfer is an experiment")
+	require.False(t, detector.shouldReplace(100e3, 4e6, 2*time.Second), "an equally slow one suggests a slow link")
+	detector.recordRate(20e6)
+	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second))
+	require.False(t, detector.shouldReplace(3.9e6, 4e6, 20*time.Second), "it finishes sooner than a replacement")
+}
+
+func TestFindBottleneck(t *testing.T) {
+	complete := depotclient.HopProgress{ReceivedBytes: 100, Activity: depotclient.ActivityDisk}
+	forwarding := depotclient.HopProgress{ReceivedBytes: 50, Activity: depotclient.ActivityForwarding}
+	receiving := depotclient.HopProgress{ReceivedBytes: 10, Activity: depotclient.ActivityReceiving}
+	require.Equal(t, 0, findBottleneck([]depotclient.HopProgress{receiving, receiving, receiving}, 100))
+	require.Equal(t, 1, findBottleneck([]depotclient.HopProgress{forwarding, receiving, receiving}, 100))
+	require.Equal(t, 2, findBottleneck([]depotclient.HopProgress{complete, forwarding, receiving}, 100))
+}
