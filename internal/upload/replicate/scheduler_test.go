@@ -75,7 +75,7 @@ func TestTooFewSitesIsRefusedAfterTheTimeout(t *testing.T) {
 			depots.setFault(broken, 2)
 			elapsed, err := runJob(t, depots.startScheduler(t), newRandomJob(5, 64))
 			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-			require.ErrorContains(t, err, "2 of 3 sites")
+			require.Regexp(t, "[12] of 3 sites", err) // the broken depot is the second or the third hop
 			require.InDelta(t, testTimeout.Seconds()+2, elapsed.Seconds(), 2)
 			time.Sleep(2 * tickInterval)
 			require.Zero(t, depots.countAllocations(), "the partial replicas are freed")
