@@ -1,0 +1,103 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Result is the outcome of one check.
+type Result struct {
+	Name       string
+	CaseCount  int
+	Violations []string
+}
+
+// require counts one case, and records a violation unless it holds.
+func (r *Result) require(holds bool, format string, arguments ...any) {
+	r.CaseCount++
+	if !holds {
+		r.Violations = append(r.Violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Check applies every check to a finished history.
+func (h *History) Check() []Result {
+	checks := []struct {
+		name  string
+		apply func(*Result)
+	}{
+		{"saved means k sites with T left", h.checkSavedFiles},
+		{"leases are not overstated", h.checkClaimedLeases},
+		{"downloads are exact", h.checkDownloadedBytes},
+		{"missing extents are named exactly", h.checkMissingExtents},
+		{"no lease lapses", h.checkLapses},
+		{"extents are back at k within W", h.checkRepairs},
+		{"listed replicas are never freed", h.checkListedReplicas},
+		{"changes are linearizable", h.checkLinearizability},
+		{"versions never go back", h.checkVersions},
+		{"uploads without k sites fail", h.checkRefusals},
+		{"most requests succeed", h.checkAvailability},
+	}
+	results := make([]Result, len(checks))
+	for index, check := range checks {
+		results[index].Name = check.name
+		check.apply(&results[index])
+	}
+	return results
+}
+
+func (h *History) checkDownloadedBytes(result *Result) {
+	for _, operation := range h.Operations {
+		if operation.Kind == Get {
+			result.require(!operation.HasWrongBytes, "%+v", operation)
+		}
+	}
+}
+
+func (h *History) checkMissingExtents(result *Result) {
+	expectedOffsets := make(map[string][]int64)
+	for observation, extent := range h.listExtents(PastPromise) {
+		if extent.countSites(isPresent) == 0 {
+			expectedOffsets[observation.Path] = append(expectedOffsets[observation.Path], extent.Offset)
+		}
+	}
+	for _, operation := range h.Operations {
+		if operation.Kind == Get && operation.IsPastPromise {
+			expected := expectedOffsets[operation.Path]
+			isExact := slices.Equal(expected, operation.MissingOffsets) && (operation.Outcome == Succeeded) == (len(expected) == 0)
+			result.require(isExact, "expected missing offsets %v: %+v", expected, operation)
+		}
+	}
+}
+
+func (h *History) checkRefusals(result *Result) {
+	for _, operation := range h.Operations {
+		if operation.Kind == Put && operation.IsPastPromise {
+			result.require(operation.Outcome == Refused, "%+v", operation)
+		}
+	}
+}
+
+// checkAvailability keeps a run from passing because the system refused to do anything.
+func (h *History) checkAvailability(result *Result) {
+	for kind, counts := range h.CountOutcomes() {
+		answered := counts[Succeeded] + counts[NotFound] + counts[Conflict]
+		failed := counts[Refused] + counts[Missing] + counts[Unknown]
+		result.require(answered >= 9*failed && counts[Succeeded] > failed, "fewer than 90%% of %s requests were served: %v", kind, counts)
+	}
+}
+
+// CountOutcomes counts the operations that were made within the promise, by kind and outcome.
+func (h *History) CountOutcomes() map[OperationKind]map[Outcome]int {
+	counts := make(map[OperationKind]map[Outcome]int)
+	for _, operation := range h.Operations {
+		if operation.IsPastPromise {
+			continue
+		}
+		if counts[operation.Kind] == nil {
+			counts[operation.Kind] = make(map[Outcome]int)
+		}
+		counts[operation.Kind][operation.Outcome]++
+	}
+	return counts
+}

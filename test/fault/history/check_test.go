@@ -1,0 +1,64 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// newValidHistory returns a put, a stat and a get of one file, and one observation of it.
+func newValidHistory() *History {
+	state := FileState{Size: 9, TargetReplicas: 2}
+	newReplica := func(site exnode.Site) ObservedReplica {
+		return ObservedReplica{Allocation: exnode.AllocationID{site[0]}, Site: site, Address: string(site), Answer: Present, ActualExpiry: time.Minute}
+	}
+	return &History{
+		MinReplicas: 2, MinLease: time.Second, MaxLease: time.Minute,
+		Operations: []Operation{
+			{Interval: Interval{1, 2}, Kind: Put, Path: "/a", Outcome: Succeeded, State: state, Version: 5},
+			{Interval: Interval{3, 4}, Kind: Stat, Path: "/a", Outcome: Succeeded, State: state, Version: 5},
+			{Interval: Interval{5, 6}, Kind: Get, Path: "/a", Outcome: Succeeded, State: FileState{Size: 9}},
+		},
+		Observations: []Observation{{
+			Interval: Interval{2, 3}, Occasion: AfterPut, Path: "/a", Size: 9,
+			Extents: []ObservedExtent{{Replicas: []ObservedReplica{newReplica("x"), newReplica("y")}}},
+		}},
+	}
+}
+
+func listFailedChecks(h *History) (names []string) {
+	for _, result := range h.Check() {
+		if len(result.Violations) > 0 {
+			names = append(names, result.Name)
+		}
+	}
+	return names
+}
+
+func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
+	require.Empty(t, listFailedChecks(newValidHistory()))
+	violations := map[string]func(*History, *ObservedReplica){
+		"saved means k sites with T left": func(_ *History, r *ObservedReplica) { r.Site = "y" },
+		"leases are not overstated":       func(_ *History, r *ObservedReplica) { r.ClaimedExpiry = time.Hour },
+		"listed replicas are never freed": func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = Periodic, Absent },
+		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = AfterRepair, Corrupt },
+		"no lease lapses":                 func(h *History, r *ObservedReplica) { h.Expiries = []Expiry{{At: 4, Allocation: r.Allocation}} },
+		"downloads are exact":             func(h *History, _ *ObservedReplica) { h.Operations[2].HasWrongBytes = true },
+		"changes are linearizable":        func(h *History, _ *ObservedReplica) { h.Operations[1].State.TargetReplicas = 3 },
+		"versions never go back":          func(h *History, _ *ObservedReplica) { h.Operations[1].Version = 4 },
+		"uploads without k sites fail":    func(h *History, _ *ObservedReplica) { h.Operations[0].IsPastPromise = true },
+		"most requests succeed":           func(h *History, _ *ObservedReplica) { h.Operations[0].Outcome = Unknown },
+		"missing extents are named exactly": func(h *History, _ *ObservedReplica) {
+			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
+		},
+	}
+	require.Len(t, violations, len(newValidHistory().Check()))
+	for name, violate := range violations {
+		h := newValidHistory()
+		violate(h, &h.Observations[0].Extents[0].Replicas[0])
+		require.Equal(t, []string{name}, listFailedChecks(h))
+	}
+}

@@ -1,0 +1,156 @@
+// Package history is the record of a fault run, and the checks of that record
+// against each promise. The checks do no I/O.
+package history
+
+import (
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// History is everything that clients and depots said during one run.
+type History struct {
+	Start        time.Time
+	MinReplicas  int           // k
+	MinLease     time.Duration // T
+	MaxLease     time.Duration // L
+	RepairWindow time.Duration // W
+
+	mutex        sync.Mutex
+	Operations   []Operation
+	Observations []Observation
+	Faults       []Fault
+	Expiries     []Expiry
+}
+
+// Interval is a span of time, measured from History.Start.
+type Interval struct{ From, To time.Duration }
+
+// OperationKind is the kind of a client's request.
+type OperationKind string
+
+// The kinds of operation.
+const (
+	Put     OperationKind = "put"
+	Get     OperationKind = "get"
+	Stat    OperationKind = "stat"
+	Remove  OperationKind = "rm"
+	Augment OperationKind = "augment"
+	Trim    OperationKind = "trim"
+)
+
+// Outcome is how an operation ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Succeeded Outcome = "succeeded"
+	NotFound  Outcome = "not found"
+	Refused   Outcome = "refused"
+	Conflict  Outcome = "conflict"
+	Missing   Outcome = "missing extents"
+	Unknown   Outcome = "unknown" // a change may take effect at any later time
+)
+
+// FileState is the content and policy at a path. Every upload of a run has a
+// different, positive size, so the size identifies the content. Zero is no file.
+type FileState struct {
+	Size           int64
+	TargetReplicas int
+}
+
+// Operation is one request of a client, and its result.
+type Operation struct {
+	Interval
+	Client  int
+	Kind    OperationKind
+	Path    string
+	Outcome Outcome
+	Error   string `json:",omitempty"`
+	// State is what was written or read. A get has no TargetReplicas; an augment or a trim has no Size.
+	State FileState
+	// Condition, if set, is the state at the version on which a put was conditional.
+	Condition *FileState `json:",omitempty"`
+	Version   exnode.Version
+
+	// HasWrongBytes means that a get left a file that is not the uploaded content of its size.
+	HasWrongBytes  bool    `json:",omitempty"`
+	MissingOffsets []int64 `json:",omitempty"`
+	// IsPastPromise marks an operation made after all but k-1 sites were lost for good.
+	IsPastPromise bool `json:",omitempty"`
+}
+
+// Answer is what a depot said about an allocation.
+type Answer string
+
+// The answers.
+const (
+	Present     Answer = "present"
+	Absent      Answer = "absent"
+	Corrupt     Answer = "corrupt"
+	Unreachable Answer = "unreachable"
+)
+
+// Occasion is the reason for an observation.
+type Occasion string
+
+// The occasions.
+const (
+	Periodic    Occasion = "periodic"
+	AfterPut    Occasion = "after put"           // of exactly the version that a put acknowledged
+	AfterRepair Occasion = "after repair window" // depots re-read the bytes
+	PastPromise Occasion = "past promise"
+)
+
+// Observation is a file's exNode, with each depot's own answer about its
+// replica. The exNode is read both before and after the depots are asked.
+type Observation struct {
+	Interval
+	Occasion Occasion
+	Path     string
+	Size     int64
+	Extents  []ObservedExtent
+}
+
+// ObservedExtent is one extent of an Observation.
+type ObservedExtent struct {
+	Offset   int64
+	Replicas []ObservedReplica
+}
+
+// ObservedReplica is one listed replica and its depot's answer.
+type ObservedReplica struct {
+	Allocation exnode.AllocationID
+	Site       exnode.Site
+	Address    string
+	// IsDelisted means that the second read no longer listed the replica, so it may have been freed.
+	IsDelisted bool `json:",omitempty"`
+	Answer     Answer
+	// ClaimedExpiry is a lower bound of what the manager reported, and ActualExpiry an upper bound of what the depot did.
+	ClaimedExpiry, ActualExpiry time.Duration
+}
+
+// Fault is one injected fault.
+type Fault struct {
+	Interval
+	Description string
+	// DamagedAddresses lists the depots that may have lost replicas to the fault.
+	DamagedAddresses []string
+}
+
+// Expiry is a depot's own record that a lease ended.
+type Expiry struct {
+	At         time.Duration
+	Allocation exnode.AllocationID
+}
+
+// Now returns the time since the start of the run.
+func (h *History) Now() time.Duration { return time.Since(h.Start) }
+
+// Append adds records to one of the history's lists. It is safe for concurrent use.
+func Append[T any](h *History, list *[]T, records ...T) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	*list = append(*list, records...)
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"math"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// searchTimeout bounds the search for one path. An inconclusive search is a violation.
+const searchTimeout = 2 * time.Minute
+
+func (h *History) groupByPath() map[string][]Operation {
+	groups := make(map[string][]Operation)
+	for _, operation := range h.Operations {
+		groups[operation.Path] = append(groups[operation.Path], operation)
+	}
+	return groups
+}
+
+func (h *History) checkLinearizability(result *Result) {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{FileState{}} },
+		Step: func(state, operation, _ any) []any { return listNextStates(state.(FileState), operation.(Operation)) },
+	}
+	for path, operations := range h.groupByPath() {
+		var calls []porcupine.Operation
+		for _, operation := range operations {
+			call := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.From), Return: int64(operation.To)}
+			isRead := operation.Kind == Get || operation.Kind == Stat
+			if operation.Outcome == Unknown && !isRead {
+				call.Return = math.MaxInt64
+			}
+			calls = append(calls, call)
+		}
+		verdict := porcupine.CheckOperationsTimeout(model.ToModel(), calls, searchTimeout)
+		result.require(verdict == porcupine.Ok, "the %d operations on %s: %s", len(calls), path, verdict)
+	}
+}
+
+// listNextStates is the sequential specification of one path. It returns the
+// states that can follow the operation, or none if its result is impossible.
+func listNextStates(state FileState, operation Operation) []any {
+	next, isPossible := applyOperation(state, operation)
+	switch {
+	case operation.Outcome == Succeeded && isPossible:
+		return []any{next}
+	case operation.Outcome == Succeeded:
+		return nil
+	case operation.Outcome == Unknown, operation.Kind == Augment, operation.Kind == Trim:
+		// A policy change can be accepted, and then be superseded while its client waits for the replicas.
+		if isPossible {
+			return []any{state, next}
+		}
+	case operation.Outcome == NotFound && state != FileState{}:
+		return nil
+	}
+	return []any{state}
+}
+
+func applyOperation(state FileState, operation Operation) (next FileState, isPossible bool) {
+	exists := state != FileState{}
+	switch operation.Kind {
+	case Put:
+		return operation.State, operation.Condition == nil || *operation.Condition == state
+	case Remove:
+		return FileState{}, exists
+	case Augment:
+		return FileState{state.Size, max(state.TargetReplicas, operation.State.TargetReplicas)}, exists
+	case Trim:
+		return FileState{state.Size, min(state.TargetReplicas, operation.State.TargetReplicas)}, exists
+	case Get:
+		return state, exists && state.Size == operation.State.Size
+	default:
+		return state, exists && state == operation.State
+	}
+}
+
+func (h *History) checkVersions(result *Result) {
+	for _, operations := range h.groupByPath() {
+		for _, later := range operations {
+			if later.Version == 0 {
+				continue
+			}
+			var newest Operation
+			for index := range operations {
+				if earlier := &operations[index]; earlier.To < later.From && earlier.Version > newest.Version {
+					newest = *earlier
+				}
+			}
+			result.require(later.Version >= newest.Version, "%+v followed %+v", later, newest)
+		}
+	}
+}

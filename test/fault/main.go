@@ -1,0 +1,111 @@
+// Command fault runs many clients against a real cluster while it injects
+// seeded faults, and checks the record against each promise.
+//
+// It runs in user, network, mount and PID namespaces of its own, so it needs no
+// privileges and leaves no process behind. It needs Linux, unshare, ip and nft.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/test/fault/history"
+)
+
+// sandboxVariable passes the working directory to the process inside the namespaces.
+const sandboxVariable = "DEPOTFS_FAULT_SANDBOX"
+
+// shownViolationCount limits the violations printed per check.
+const shownViolationCount = 3
+
+type options struct {
+	seed           uint64
+	duration       time.Duration
+	clientCount    int
+	binary         string
+	externalConfig string
+	directory      string
+}
+
+func main() {
+	var o options
+	flag.Uint64Var(&o.seed, "seed", 1, "seed of the faults and of the clients' choices")
+	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "least time under load")
+	flag.IntVar(&o.clientCount, "clients", 16, "number of clients, spread over the sites")
+	flag.StringVar(&o.binary, "binary", "", "depotfs binary, built with -tags faults (default: build this checkout)")
+	flag.StringVar(&o.externalConfig, "config", "", "load and check the cluster of this client configuration, and leave the faults to the caller")
+	flag.Parse()
+
+	var err error
+	if o.directory = os.Getenv(sandboxVariable); o.directory != "" {
+		err = recordAndCheck(o, runLocalScenario)
+	} else {
+		err = runInNewDirectory(o)
+	}
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "fault: seed %d: %v\n", o.seed, err)
+		os.Exit(1)
+	}
+}
+
+func runInNewDirectory(o options) (err error) {
+	if o.directory, err = os.MkdirTemp("", "depotfs-fault-"); err != nil {
+		return err
+	}
+	if o.externalConfig != "" {
+		err = recordAndCheck(o, runExternalScenario)
+	} else {
+		err = runInSandbox(o)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; the history and logs are in %s", err, o.directory)
+	}
+	return os.RemoveAll(o.directory)
+}
+
+func runInSandbox(o options) error {
+	self, err := os.Executable()
+	if err == nil && o.binary == "" {
+		o.binary, err = testbinary.Build(o.directory, "-tags=faults")
+	}
+	if err != nil {
+		return err
+	}
+	command := exec.Command("unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", self, "-binary", o.binary)
+	command.Args = append(command.Args, os.Args[1:]...)
+	command.Env = append(os.Environ(), sandboxVariable+"="+o.directory, "PATH="+os.Getenv("PATH")+":/usr/sbin")
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return command.Run()
+}
+
+func recordAndCheck(o options, runScenario func(context.Context, options, *history.History) error) error {
+	record := new(history.History)
+	err := runScenario(context.Background(), o, record)
+	for kind, counts := range record.CountOutcomes() {
+		fmt.Printf("%-8s %v\n", kind, counts)
+	}
+	for _, result := range record.Check() {
+		fmt.Printf("%-36s %8d cases, %d violations\n", result.Name, result.CaseCount, len(result.Violations))
+		for _, violation := range result.Violations[:min(len(result.Violations), shownViolationCount)] {
+			fmt.Println("   ", violation)
+		}
+		// The local scenario exercises every check, so one with no case shows a broken run.
+		if len(result.Violations) > 0 || result.CaseCount == 0 && o.externalConfig == "" {
+			err = errors.Join(err, fmt.Errorf("check failed: %s", result.Name))
+		}
+	}
+	if err == nil {
+		fmt.Printf("seed %d passed\n", o.seed)
+		return nil
+	}
+	encoded, encodeErr := json.Marshal(record)
+	return errors.Join(err, encodeErr, os.WriteFile(filepath.Join(o.directory, "history.json"), encoded, 0o600))
+}

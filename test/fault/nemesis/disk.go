@@ -1,0 +1,91 @@
+package nemesis
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/suvela/depotfs/internal/localcluster"
+)
+
+const (
+	fillerName = "filler"
+	// corruptionStride is the distance between damaged bytes. It leaves some small allocations intact.
+	corruptionStride = 200_000
+)
+
+func applyToDisks(nodes []localcluster.Node, apply func(dataDirectory string) error) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, apply(node.DataDirectory()))
+	}
+	return err
+}
+
+// MountDisks gives each stopped depot a file system of its own, which can be filled.
+func MountDisks(depots []localcluster.Node, size int64) error {
+	return applyToDisks(depots, func(directory string) error {
+		return errors.Join(saveCopy(directory), runProgram("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", size), "tmpfs", directory), restoreCopy(directory))
+	})
+}
+
+func emptyDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}
+
+func saveCopy(directory string) error { return os.CopyFS(directory+".copy", os.DirFS(directory)) }
+
+func restoreCopy(directory string) error {
+	return errors.Join(emptyDirectory(directory), os.CopyFS(directory, os.DirFS(directory+".copy")), os.RemoveAll(directory+".copy"))
+}
+
+// corruptReplicas inverts bytes in every data file of a running depot.
+func corruptReplicas(directory string) error {
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+	for _, path := range paths {
+		if fileErr := corruptFile(path); !errors.Is(fileErr, fs.ErrNotExist) {
+			err = errors.Join(err, fileErr)
+		}
+	}
+	return err
+}
+
+func corruptFile(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	value := make([]byte, 1)
+	for offset := int64(corruptionStride / 2); ; offset += corruptionStride {
+		if count, _ := file.ReadAt(value, offset); count == 0 {
+			return nil
+		}
+		if _, err := file.WriteAt([]byte{^value[0]}, offset); err != nil {
+			return err
+		}
+	}
+}
+
+func fillDisk(directory string) error {
+	file, err := os.Create(filepath.Join(directory, fillerName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for zeros := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(zeros)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+func removeFiller(directory string) error { return os.Remove(filepath.Join(directory, fillerName)) }

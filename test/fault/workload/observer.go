@@ -1,0 +1,180 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/test/fault/history"
+)
+
+const (
+	probeTimeout  = history.ObservationInterval
+	verifyTimeout = 30 * time.Second
+)
+
+// Observer reads exNodes, and asks each depot itself about the replicas that they list.
+type Observer struct {
+	Client  *client.Client
+	depots  *depotclient.Client
+	history *history.History
+	root    string
+}
+
+func newObserver(record *history.History, config client.Config, root string) (*Observer, error) {
+	connection, err := access.Connect(config)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := client.New(config)
+	return &Observer{Client: catalog, depots: depotclient.New(connection.Dialer), history: record, root: root}, err
+}
+
+// ObserveAll records an observation of every file of the workload.
+func (o *Observer) ObserveAll(ctx context.Context, occasion history.Occasion) ([]history.Observation, error) {
+	return o.observeFiles(ctx, o.root, occasion, o.history.Now(), 0)
+}
+
+// observePeriodically skips the rounds in which the catalog is unavailable.
+func (o *Observer) observePeriodically(ctx context.Context) {
+	for ticks := time.Tick(history.ObservationInterval); ctx.Err() == nil; <-ticks {
+		_, _ = o.ObserveAll(ctx, history.Periodic)
+	}
+}
+
+// observeSavedFile records nothing if the catalog is unavailable or the file has already changed.
+func (o *Observer) observeSavedFile(ctx context.Context, put history.Operation) {
+	_, _ = o.observeFiles(ctx, put.Path, history.AfterPut, put.To, put.Version)
+}
+
+// question is a replica to ask a depot about, and where the answer goes.
+type question struct {
+	extent exnode.Extent
+	key    exnode.ReadKey
+	record *history.ObservedReplica
+}
+
+// observeFiles observes the files at or below path; if version is not zero, only those with that version.
+func (o *Observer) observeFiles(ctx context.Context, path string, occasion history.Occasion, from time.Duration, version exnode.Version) ([]history.Observation, error) {
+	files, err := o.readExNodes(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	var observations []history.Observation
+	questions := make(map[exnode.Depot][]question)
+	for _, file := range files {
+		if version != 0 && file.Version != version {
+			continue
+		}
+		observation := history.Observation{Occasion: occasion, Path: file.Path, Size: file.Size}
+		for _, extent := range file.extents {
+			records := make([]history.ObservedReplica, len(extent.Replicas))
+			for index, replica := range extent.Replicas {
+				records[index] = history.ObservedReplica{
+					Allocation: replica.ReadKey.AllocationID(), Site: replica.Depot.Site, Address: replica.Depot.Address,
+					Answer: history.Unreachable, ClaimedExpiry: from + replica.LeaseRemaining,
+				}
+				questions[replica.Depot] = append(questions[replica.Depot], question{extent, replica.ReadKey, &records[index]})
+			}
+			observation.Extents = append(observation.Extents, history.ObservedExtent{Offset: extent.Offset, Replicas: records})
+		}
+		observations = append(observations, observation)
+	}
+
+	var group sync.WaitGroup
+	for depot, depotQuestions := range questions {
+		group.Go(func() { o.askDepot(ctx, depot, depotQuestions, occasion) })
+	}
+	group.Wait()
+	if err := o.markDelisted(ctx, path, questions); err != nil {
+		return nil, err
+	}
+	for index := range observations {
+		observations[index].Interval = history.Interval{From: from, To: o.history.Now()}
+	}
+	history.Append(o.history, &o.history.Observations, observations...)
+	return observations, nil
+}
+
+func (o *Observer) askDepot(ctx context.Context, depot exnode.Depot, questions []question, occasion history.Occasion) {
+	keys := make([]exnode.ReadKey, len(questions))
+	for index, question := range questions {
+		keys[index] = question.key
+	}
+	ask, timeout := o.depots.Probe, probeTimeout
+	if occasion == history.AfterRepair || occasion == history.PastPromise {
+		timeout = verifyTimeout
+		ask = func(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
+			return o.depots.Verify(ctx, depot, keys, depotclient.CallOptions{})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sentAt := time.Now()
+	allocations, err := ask(ctx, depot, keys)
+	if err != nil {
+		return // the answers stay unreachable
+	}
+	for index, allocation := range allocations {
+		question := questions[index]
+		switch err := allocation.Check(question.extent.Length, question.extent.Digest); {
+		case err == nil:
+			question.record.Answer = history.Present
+			question.record.ActualExpiry = o.history.Now() + allocation.Deadline.Sub(sentAt)
+		case errors.Is(err, depotclient.ErrAbsent), errors.Is(err, depotclient.ErrIncomplete):
+			question.record.Answer = history.Absent
+		default:
+			question.record.Answer = history.Corrupt
+		}
+	}
+}
+
+func (o *Observer) markDelisted(ctx context.Context, path string, questions map[exnode.Depot][]question) error {
+	files, err := o.readExNodes(ctx, path)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	isListed := make(map[exnode.ReadKey]bool)
+	for _, file := range files {
+		for _, extent := range file.extents {
+			for _, replica := range extent.Replicas {
+				isListed[replica.ReadKey] = true
+			}
+		}
+	}
+	for _, depotQuestions := range questions {
+		for _, question := range depotQuestions {
+			question.record.IsDelisted = !isListed[question.key]
+		}
+	}
+	return nil
+}
+
+// exNode is a file with all its extents.
+type exNode struct {
+	exnode.File
+	extents []exnode.Extent
+}
+
+// readExNodes relies on the workload's files being small enough for a listing to include every extent.
+func (o *Observer) readExNodes(ctx context.Context, path string) ([]exNode, error) {
+	var files []exNode
+	for entry, err := range o.Client.List(ctx, path, client.ListOptions{Recursive: true, IncludeExtents: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if int64(len(entry.FirstExtents)) != entry.ExtentCount {
+			return nil, fmt.Errorf("the listing has %d of the %d extents of %s", len(entry.FirstExtents), entry.ExtentCount, entry.Path)
+		}
+		if entry.Type == exnode.TypeFile {
+			files = append(files, exNode{entry.File, entry.FirstExtents})
+		}
+	}
+	return files, nil
+}
