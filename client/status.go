@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
@@ -47,7 +49,12 @@ type DamagedFile struct {
 
 // GetStatus summarises the cluster from the catalog and the directory, without contacting depots.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	response, err := c.maintenance.GetStatus(managerclient.WithServerTime(ctx, surveyTime), &pb.GetStatusRequest{})
+	ctx = managerclient.WithServerTime(ctx, surveyTime)
+	response, err := c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{})
+	isStale := connect.CodeOf(err) == connect.CodeUnavailable
+	if isStale {
+		response, err = c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{AllowStale: true})
+	}
 	if err != nil {
 		return ClusterStatus{}, classifyError(err)
 	}
@@ -66,7 +73,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
-		Stale:                  response.GetStale(),
+		Stale:                  isStale,
 	}
 	for _, file := range response.GetDamagedFiles() {
 		status.DamagedFiles = append(status.DamagedFiles, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents()})

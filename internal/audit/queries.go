@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// classifyResult converts the result of one item of a depot call to a replica state.
+func classifyResult(err error) exnode.ReplicaState {
+	switch {
+	case err == nil:
+		return exnode.StateVerified
+	case errors.Is(err, depotclient.ErrAbsent), errors.Is(err, depotclient.ErrIncomplete):
+		return exnode.StateAbsent
+	case errors.Is(err, depotclient.ErrCorrupt):
+		return exnode.StateCorrupt
+	case errors.Is(err, depotclient.ErrIO):
+		return exnode.StateUnknown
+	default:
+		return exnode.StateUnreachable
+	}
+}
+
+// newVerifyQuery returns the query in which a depot re-reads its own disk.
+func (a *Auditor) newVerifyQuery(background bool) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
+			keys := make([]exnode.ReadKey, len(batch))
+			for index, pending := range batch {
+				keys[index] = pending.stored.Key.ReadKey()
+			}
+			allocations, err := a.config.Depots.Verify(ctx, depot, keys, depotclient.CallOptions{Background: background, StallTimeout: timeout})
+			if err != nil {
+				return err
+			}
+			for index, allocation := range allocations {
+				extent := batch[index].extent
+				batch[index].state, batch[index].deadline = classifyResult(allocation.Check(extent.Length, extent.Digest)), allocation.Deadline
+			}
+		}
+		return nil
+	}
+}
+
+// refreshReplicas is the query that renews leases. It learns only whether each allocation exists.
+func (a *Auditor) refreshReplicas(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	keys := make([]exnode.ManageKey, len(checks))
+	for index, pending := range checks {
+		keys[index] = pending.stored.Key
+	}
+	result, err := a.config.Depots.Refresh(ctx, depot, keys, depotclient.LongestLease)
+	if err != nil {
+		return err
+	}
+	for _, pending := range checks {
+		pending.state, pending.deadline = pending.stored.State, result.Deadline
+	}
+	for _, exception := range result.Exceptions {
+		checks[exception.Index].state = classifyResult(exception.Err)
+	}
+	return nil
+}
+
+// blockSelector chooses a range of the blockCount blocks of an extent.
+type blockSelector func(blockCount int) (firstBlock, selectedCount int)
+
+func selectAllBlocks(blockCount int) (int, int)   { return 0, blockCount }
+func selectRandomBlock(blockCount int) (int, int) { return rand.IntN(blockCount), 1 }
+
+// newLoadQuery returns the query in which this manager reads blocks itself,
+// which exposes a depot that reports bad data as good.
+func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+		items := make([]depotclient.LoadItem, len(checks))
+		for index, pending := range checks {
+			items[index] = depotclient.LoadItem{Key: pending.stored.Key.ReadKey(), Length: pending.extent.Length, Digest: pending.extent.Digest}
+			items[index].FirstBlock, items[index].BlockCount = selectBlocks(exnode.CountBlocks(pending.extent.Length))
+		}
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		stallTimer := time.AfterFunc(timeout, func() { cancel(depotclient.ErrStalled) })
+		defer stallTimer.Stop()
+		results, err := a.config.Depots.Load(ctx, depot, items, func(int, int64, []byte) error {
+			stallTimer.Reset(timeout)
+			return nil
+		})
+		for index, result := range results {
+			// Good blocks do not clear a replica whose other blocks were found bad.
+			if checks[index].state = checks[index].stored.State; result.Err != nil {
+				checks[index].state = classifyResult(result.Err)
+			}
+		}
+		return err
+	}
+}

@@ -1,0 +1,62 @@
+// Package maintenanceservice implements MaintenanceService: cluster status,
+// on-demand checks of replicas, changes of policy, and draining.
+package maintenanceservice
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/internal/audit"
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/renewal"
+)
+
+// Config holds the parameters of a Service. All are required.
+type Config struct {
+	Catalog  *catalog.Catalog
+	Resolver *renewal.Resolver
+	Auditor  *audit.Auditor
+	// SweepDepot brings what the managers know about a depot's leases up to date.
+	SweepDepot func(context.Context, catalog.Depot)
+}
+
+// Service handles the requests of members. The caller must authenticate them.
+type Service struct {
+	config  Config
+	surveys surveyCache
+}
+
+var _ pbconnect.MaintenanceServiceHandler = (*Service)(nil)
+
+// New returns a Service.
+func New(config Config) *Service { return &Service{config: config} }
+
+// ReportReplicas queues a check of each replica.
+func (s *Service) ReportReplicas(_ context.Context, request *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error) {
+	for _, suspect := range request.GetReplicas() {
+		s.config.Auditor.ReportSuspect(suspect)
+	}
+	return &pb.ReportReplicasResponse{}, nil
+}
+
+// SetDraining starts or stops draining depots.
+func (s *Service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	_, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: request}})
+	return &pb.SetDrainingResponse{}, err
+}
+
+// GetDrainProgress counts the replicas that are listed on depots.
+func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	depots, err := view.Depots().Select(request.GetDepots())
+	response := &pb.GetDrainProgressResponse{}
+	for _, depot := range depots {
+		response.Replicas += view.GetDepotUsage(depot.Number).Replicas
+	}
+	return response, err
+}

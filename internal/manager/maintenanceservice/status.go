@@ -1,0 +1,105 @@
+package maintenanceservice
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/reconcile"
+)
+
+// A survey that took longer than minCachedSurveyTime is reused for
+// surveyReuseFactor times as long, so that polling cannot occupy a manager.
+const (
+	minCachedSurveyTime = 250 * time.Millisecond
+	surveyReuseFactor   = 3
+)
+
+type surveyCache struct {
+	mutex     sync.Mutex
+	survey    reconcile.Survey
+	expiresAt time.Time
+}
+
+// ListDepots returns this manager's directory.
+func (s *Service) ListDepots(ctx context.Context, request *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
+	view, err := s.openView(ctx, request.GetAllowStale())
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return &pb.ListDepotsResponse{Depots: s.config.Resolver.ListDepots(view), Settings: view.Settings().Encode()}, nil
+}
+
+// GetStatus summarises the cluster.
+func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	view, err := s.openView(ctx, request.GetAllowStale())
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	survey, err := s.surveyDamage(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	status := &pb.GetStatusResponse{
+		Settings:               view.Settings().Encode(),
+		Files:                  view.Counters().Files,
+		Allocations:            view.Counters().Allocations,
+		UnderReplicatedExtents: survey.UnderReplicatedExtents,
+		LostExtents:            survey.LostExtents,
+		RepairBacklogBytes:     survey.BacklogBytes,
+	}
+	for _, file := range survey.Files {
+		status.DamagedFiles = append(status.DamagedFiles,
+			&pb.DamagedFile{Path: []byte(file.Path), UnderReplicatedExtents: file.UnderReplicatedExtents, LostExtents: file.LostExtents})
+	}
+	for _, depot := range s.config.Resolver.ListDepots(view) {
+		addDepot(status, depot)
+	}
+	status.LapsedLeases, err = view.GetLapsedLeaseCount()
+	return status, err
+}
+
+func (s *Service) openView(ctx context.Context, allowStale bool) (*catalog.View, error) {
+	if allowStale {
+		return s.config.Catalog.OpenLocalView(), nil
+	}
+	return s.config.Catalog.OpenView(ctx)
+}
+
+func addDepot(status *pb.GetStatusResponse, depot *pb.DepotInfo) {
+	if status.Depots++; !depot.GetOnline() {
+		return
+	}
+	status.OnlineDepots++
+	status.CapacityBytes += depot.GetCapacityBytes()
+	status.FreeBytes += depot.GetFreeBytes()
+	if depot.MinLeaseRemainingNanos != nil {
+		status.MinLeaseRemainingNanos = takeMinimum(status.MinLeaseRemainingNanos, depot.GetMinLeaseRemainingNanos())
+	}
+}
+
+// takeMinimum returns the lesser of an optional value and another value.
+func takeMinimum(optional *int64, value int64) *int64 {
+	if optional != nil && *optional <= value {
+		return optional
+	}
+	return new(value)
+}
+
+func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (reconcile.Survey, error) {
+	s.surveys.mutex.Lock()
+	defer s.surveys.mutex.Unlock()
+	startedAt := time.Now()
+	if startedAt.Before(s.surveys.expiresAt) {
+		return s.surveys.survey, nil
+	}
+	survey, err := reconcile.SurveyDamage(ctx, view, s.config.Resolver)
+	if duration := time.Since(startedAt); err == nil && duration > minCachedSurveyTime {
+		s.surveys.survey, s.surveys.expiresAt = survey, time.Now().Add(surveyReuseFactor*duration)
+	}
+	return survey, err
+}
