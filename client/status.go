@@ -16,6 +16,9 @@ import (
 // extents, of which a lost site can leave millions.
 const surveyTime = 2 * time.Minute
 
+// staleStatusTimeout bounds the second request, after the catalog was unavailable.
+const staleStatusTimeout = 3 * time.Second
+
 // ClusterStatus is one manager's summary of the cluster.
 type ClusterStatus struct {
 	DefaultReplicas int           // k
@@ -47,15 +50,17 @@ type DamagedFile struct {
 	LostExtents            int64
 }
 
-// GetStatus summarises the cluster from the catalog and the directory, without contacting depots.
+// GetStatus summarises the cluster from the catalog and the directory, without
+// contacting depots. With [ErrUnavailable] it still returns a Stale status if any manager answers.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	ctx = managerclient.WithServerTime(ctx, surveyTime)
 	response, err := c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{})
-	isStale := connect.CodeOf(err) == connect.CodeUnavailable
-	if isStale {
-		response, err = c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{AllowStale: true})
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		ctx, cancel := context.WithTimeout(ctx, staleStatusTimeout)
+		defer cancel()
+		response, _ = c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{AllowStale: true}) // the first error is the one to report
 	}
-	if err != nil {
+	if response == nil {
 		return ClusterStatus{}, classifyError(err)
 	}
 	status := ClusterStatus{
@@ -73,12 +78,12 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
-		Stale:                  isStale,
+		Stale:                  err != nil,
 	}
 	for _, file := range response.GetDamagedFiles() {
 		status.DamagedFiles = append(status.DamagedFiles, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents()})
 	}
-	return status, nil
+	return status, classifyError(err)
 }
 
 // DepotStatus is a depot's entry in one manager's directory.

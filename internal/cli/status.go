@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -18,13 +19,12 @@ func (a *app) newStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
 			status, err := c.GetStatus(ctx)
-			if err != nil {
+			if status.Stale {
+				err = resultPrintedError{err}
+			} else if err != nil {
 				return err
 			}
-			if a.json {
-				return a.printJSON(newStatusReport(status))
-			}
-			return a.printStatus(status)
+			return cmp.Or(a.printStatus(status), err)
 		}),
 	}
 }
@@ -73,6 +73,9 @@ func newStatusReport(status client.ClusterStatus) statusReport {
 }
 
 func (a *app) printStatus(status client.ClusterStatus) error {
+	if a.json {
+		return a.printJSON(newStatusReport(status))
+	}
 	table := terminal.NewTable(a.stdout)
 	addRow := func(label, format string, values ...any) { table.AddRow(label, fmt.Sprintf(format, values...)) }
 	if status.Stale {

@@ -50,13 +50,16 @@ func newCall(client *Client, request *http.Request) (*call, error) {
 	return c, err
 }
 
-func (c *call) run(ctx context.Context, timeout time.Duration) (*http.Response, error) {
+// run gives up after timeout. It waits up to serverTime longer for an attempt at a manager that is still ready.
+func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	expired := time.After(timeout)
 	lastErr := errors.New("no reply")
-	for needsAttempt := true; ; {
-		if needsAttempt && len(c.idle) > 0 {
+	unsuspectedCount, isOverdue := 0, false
+	for needsAttempt := true; !isOverdue || unsuspectedCount > 0; {
+		if needsAttempt && len(c.idle) > 0 && !isOverdue {
+			unsuspectedCount++
 			go c.runAttempt(ctx, c.idle[0])
 			c.idle, needsAttempt = c.idle[1:], false
 		}
@@ -69,16 +72,21 @@ func (c *call) run(ctx context.Context, timeout time.Duration) (*http.Response, 
 			lastErr = result.err
 		case <-c.suspected:
 			needsAttempt = true
+			unsuspectedCount--
 		case index := <-c.retryable:
 			c.idle = append(c.idle, index)
 		case <-expired:
-			// lastErr is not wrapped: a timeout inside it must not pass for the caller's deadline.
-			return nil, connect.NewError(connect.CodeUnavailable,
-				fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, lastErr.Error()))
+			if isOverdue {
+				unsuspectedCount = 0
+			}
+			isOverdue, expired = true, time.After(serverTime)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	// lastErr is not wrapped: a timeout inside it must not pass for the caller's deadline.
+	return nil, connect.NewError(connect.CodeUnavailable,
+		fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, lastErr.Error()))
 }
 
 // runAttempt sends the request to one manager. Unless it succeeds first, it signals c.suspected exactly once.

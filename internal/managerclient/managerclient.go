@@ -94,7 +94,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	serverTime, _ := request.Context().Value(serverTimeKey{}).(time.Duration)
-	return call.run(request.Context(), c.timeout+serverTime)
+	return call.run(request.Context(), c.timeout, serverTime)
 }
 
 // Close closes idle connections.

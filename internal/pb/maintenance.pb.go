@@ -23,6 +23,7 @@ const (
 
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	AllowStale    bool                   `protobuf:"varint,1,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"` // answer from this manager's own copy of the catalog, without a quorum
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +58,13 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetStatusRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Settings               *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -72,10 +80,8 @@ type GetStatusResponse struct {
 	LapsedLeases           int64                  `protobuf:"varint,11,opt,name=lapsed_leases,json=lapsedLeases,proto3" json:"lapsed_leases,omitempty"`
 	MinLeaseRemainingNanos *int64                 `protobuf:"varint,12,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the online depots; unset if no lease is known
 	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // a bounded sample, lost extents first
-	// The catalog had no quorum, so the figures come from this manager's own copy.
-	Stale         bool `protobuf:"varint,14,opt,name=stale,proto3" json:"stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -197,13 +203,6 @@ func (x *GetStatusResponse) GetDamagedFiles() []*DamagedFile {
 		return x.DamagedFiles
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetStale() bool {
-	if x != nil {
-		return x.Stale
-	}
-	return false
 }
 
 type DamagedFile struct {
@@ -1388,8 +1387,10 @@ var File_depotfs_v1_maintenance_proto protoreflect.FileDescriptor
 const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1cdepotfs/v1/maintenance.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe6\x04\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"\x10GetStatusRequest\x12\x1f\n" +
+	"\vallow_stale\x18\x01 \x01(\bR\n" +
+	"allowStale\"\xd0\x04\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1405,8 +1406,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	" \x01(\x03R\x12repairBacklogBytes\x12#\n" +
 	"\rlapsed_leases\x18\v \x01(\x03R\flapsedLeases\x12>\n" +
 	"\x19min_lease_remaining_nanos\x18\f \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12<\n" +
-	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12\x14\n" +
-	"\x05stale\x18\x0e \x01(\bR\x05staleB\x1c\n" +
+	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFilesB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +

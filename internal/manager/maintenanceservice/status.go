@@ -24,8 +24,8 @@ type surveyCache struct {
 }
 
 // ListDepots returns this manager's directory.
-func (s *Service) ListDepots(ctx context.Context, request *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
-	view, err := s.openView(ctx, request.GetAllowStale())
+func (s *Service) ListDepots(ctx context.Context, _ *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err
 	}
