@@ -85,6 +85,9 @@ func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
 		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
 	case *pb.Command_SetQuota:
 		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
+	case *pb.Command_ReleaseHold:
+		t.releaseHold(operation.ReleaseHold)
+		return &pb.CommandResult{}, nil
 	default:
 		return nil, errUnknownOperation
 	}

@@ -32,8 +32,11 @@ func (r *reader) ScanFreeQueue(depot DepotNumber) Scan[FreeBatch] {
 	return scanRows(r, withPrefix(newKey(tableFreeQueue).withDepot(depot)), decodeFreeBatch)
 }
 
-// ListDepotsWithFrees returns the depots whose free queue is not empty.
+// ListDepotsWithFrees returns the depots whose free queue is not empty, or none while IsHeld.
 func (r *reader) ListDepotsWithFrees() ([]DepotNumber, error) {
+	if isHeld, err := r.IsHeld(); isHeld || err != nil {
+		return nil, err
+	}
 	var depots []DepotNumber
 	for next := DepotNumber(0); ; {
 		keys := withPrefix(newKey(tableFreeQueue)).from(encodeFreeBatchKey(next, 0))

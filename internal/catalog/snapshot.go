@@ -94,6 +94,11 @@ func (w *snapshotWriter) write(data []byte) {
 	}
 }
 
+// VerifySnapshot fails if a snapshot is truncated or damaged.
+func VerifySnapshot(source io.Reader) error {
+	return readSnapshot(source, func(_, _ []byte) error { return nil })
+}
+
 // readSnapshot calls visit with each row of a snapshot. It fails if the
 // snapshot is truncated or damaged. visit must not retain its arguments.
 func readSnapshot(source io.Reader, visit func(rowKey, value []byte) error) error {

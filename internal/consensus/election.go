@@ -56,7 +56,7 @@ func (l *eventLoop) tickElection() {
 func (l *eventLoop) countBetterCandidates() (count int) {
 	last := l.node.log.LastPosition()
 	for id, peer := range l.peers {
-		if peer.member.Voter && l.isCaughtUp(peer) && cmp.Or(comparePositions(peer.status.GetLast(), last), cmp.Compare(id, l.selfID)) > 0 {
+		if peer.member.Voter && l.isCaughtUp(peer) && cmp.Or(ComparePositions(peer.status.GetLast(), last), cmp.Compare(id, l.selfID)) > 0 {
 			count++
 		}
 	}

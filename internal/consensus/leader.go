@@ -104,11 +104,8 @@ func (l *eventLoop) findAddressChange() (memberChange, bool) {
 }
 
 func (l *eventLoop) proposeMemberChange(change memberChange) error {
-	membership := &pb.RaftMembership{GroupId: l.newestMembership.GetGroupId()}
-	for _, member := range change.applyTo(l.node.Members()) {
-		membership.Members = append(membership.Members, encodeMember(member))
-	}
-	encoded, err := proto.Marshal(membership)
+	members := encodeMembers(change.applyTo(l.node.Members()))
+	encoded, err := proto.Marshal(&pb.RaftMembership{GroupId: l.newestMembership.GetGroupId(), Members: members})
 	if err != nil {
 		return err
 	}

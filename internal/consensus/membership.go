@@ -45,6 +45,14 @@ func encodeMember(member Member) *pb.RaftMember {
 	return &pb.RaftMember{Name: member.Name, Site: string(member.Site), Address: member.Address, Voter: member.Voter}
 }
 
+func encodeMembers(members []Member) []*pb.RaftMember {
+	encoded := make([]*pb.RaftMember, len(members))
+	for i, member := range members {
+		encoded[i] = encodeMember(member)
+	}
+	return encoded
+}
+
 func decodeMember(member *pb.RaftMember) Member {
 	return Member{Name: member.GetName(), Site: exnode.Site(member.GetSite()), Address: member.GetAddress(), Voter: member.GetVoter()}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/suvela/depotfs/internal/consensus/raftlog"
 	"github.com/suvela/depotfs/internal/pb"
@@ -56,8 +57,32 @@ func ForceNewGroup(config Config, highestPeerIndex uint64) error {
 		if err := node.applyWholeLog(); err != nil {
 			return err
 		}
-		return node.startEpoch(getEpoch(max(highestPeerIndex, node.membership.GetIndex(), config.StateMachine.AppliedIndex())) + 1)
+		return node.startNextEpoch(highestPeerIndex)
 	})
+}
+
+// RestoreGroup is like ForceNewGroup, but first replaces the manager's state
+// with backup, the output of Snapshot.WriteTo, and discards its log.
+func RestoreGroup(config Config, backup io.Reader, highestPeerIndex uint64) error {
+	return withStoppedNode(config, func(node stoppedNode) error {
+		if err := config.StateMachine.Restore(backup); err != nil {
+			return err
+		}
+		return node.startNextEpoch(highestPeerIndex)
+	})
+}
+
+// ReadStatus returns what EncodeStatus can tell from the disk of a stopped manager.
+func ReadStatus(config Config) (*pb.GetGroupStatusResponse, error) {
+	status := &pb.GetGroupStatusResponse{Name: config.Self.Name, AppliedIndex: config.StateMachine.AppliedIndex()}
+	return status, withStoppedNode(config, func(node stoppedNode) error {
+		status.Last, status.Members = node.log.LastPosition(), node.membership.GetMembers()
+		return nil
+	})
+}
+
+func (n stoppedNode) startNextEpoch(highestPeerIndex uint64) error {
+	return n.startEpoch(getEpoch(max(highestPeerIndex, n.membership.GetIndex(), n.config.StateMachine.AppliedIndex())) + 1)
 }
 
 func (n stoppedNode) applyWholeLog() error {

@@ -14,8 +14,12 @@ const epochShift = 40
 
 func getEpoch(index uint64) uint64 { return index >> epochShift }
 
-// comparePositions orders logs by how up to date they are.
-func comparePositions(a, b *pb.RaftPosition) int {
+// GetEpochStart returns the lowest index of the epoch that contains index. It
+// is zero until the group is first rebuilt.
+func GetEpochStart(index uint64) uint64 { return getEpoch(index) << epochShift }
+
+// ComparePositions orders logs by how up to date they are.
+func ComparePositions(a, b *pb.RaftPosition) int {
 	return cmp.Or(
 		cmp.Compare(getEpoch(a.GetIndex()), getEpoch(b.GetIndex())),
 		cmp.Compare(a.GetTerm(), b.GetTerm()),
@@ -24,7 +28,7 @@ func comparePositions(a, b *pb.RaftPosition) int {
 }
 
 func maxPosition(a, b *pb.RaftPosition) *pb.RaftPosition {
-	if comparePositions(a, b) >= 0 {
+	if ComparePositions(a, b) >= 0 {
 		return a
 	}
 	return b
@@ -76,7 +80,7 @@ func computeFloor(members []Member, statuses map[string]*pb.RaftPeerStatus) *rec
 
 // isReachedBy reports whether a member whose log ends at last may become the leader.
 func (f *recoveryFloor) isReachedBy(last *pb.RaftPosition) bool {
-	return f != nil && last.GetIndex() > 0 && comparePositions(last, f.position) >= 0
+	return f != nil && last.GetIndex() > 0 && ComparePositions(last, f.position) >= 0
 }
 
 // admitsMessage reports whether Raft may see message, whose sender's state is at senderIndex.

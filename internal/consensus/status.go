@@ -52,6 +52,19 @@ func (n *Node) IsLeader() bool { return n.Status().Leader == n.config.Self.Name 
 // node or by the leader, whichever sees more.
 func (n *Node) LiveSites() int { return n.Status().liveSiteCount }
 
+// EncodeStatus returns the node's view of its group as a message.
+func (n *Node) EncodeStatus() *pb.GetGroupStatusResponse {
+	status := n.Status()
+	return &pb.GetGroupStatusResponse{
+		Name:         n.config.Self.Name,
+		Leader:       status.Leader,
+		Recovering:   status.Recovering,
+		Last:         n.log.LastPosition(),
+		AppliedIndex: status.AppliedIndex,
+		Members:      encodeMembers(n.Members()),
+	}
+}
+
 func (s Status) listVoters() (live, silent []string) {
 	for _, member := range s.Members {
 		if member.Voter && member.Live {

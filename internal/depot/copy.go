@@ -21,7 +21,7 @@ import (
 // Copy is a store request from this depot to the target. The TLS handshake
 // ensures that the target is a depot of the same cluster.
 func (s controlService) Copy(ctx context.Context, request *pb.CopyRequest, stream *connect.ServerStream[pb.CopyResponse]) error {
-	job, err := parseCopyRequest(request)
+	job, err := parseCopyRequest(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ type copyJob struct {
 	items      []depotclient.StoreItem // without length and body
 }
 
-func parseCopyRequest(request *pb.CopyRequest) (copyJob, error) {
+func parseCopyRequest(ctx context.Context, request *pb.CopyRequest) (copyJob, error) {
 	err := cmp.Or(validateDuration("lease_nanos", request.LeaseNanos), validateDuration("stall_timeout_nanos", request.StallTimeoutNanos), validateItemCount(len(request.Items)))
 	if err != nil {
 		return copyJob{}, err
@@ -57,13 +57,13 @@ func parseCopyRequest(request *pb.CopyRequest) (copyJob, error) {
 		Lease: time.Duration(request.LeaseNanos), Background: request.Background, StallTimeout: time.Duration(request.StallTimeoutNanos),
 	}}
 	for index, item := range request.Items {
-		readKey, readKeyErr := exnode.ParseBytes[exnode.ReadKey](item.ReadKey)
+		sourceID, sourceErr := resolveCopySource(ctx, item)
 		writeKey, writeKeyErr := exnode.ParseBytes[exnode.WriteKey](item.WriteKey)
 		digest, digestErr := exnode.ParseDigest(item.Digest)
-		if err := cmp.Or(readKeyErr, writeKeyErr, digestErr); err != nil {
+		if err := cmp.Or(sourceErr, writeKeyErr, digestErr); err != nil {
 			return copyJob{}, newInvalidArgumentError(fmt.Errorf("item %d: %w", index, err))
 		}
-		job.sourceIDs = append(job.sourceIDs, readKey.AllocationID())
+		job.sourceIDs = append(job.sourceIDs, sourceID)
 		job.items = append(job.items, depotclient.StoreItem{Keys: []exnode.WriteKey{writeKey}, ExpectedDigest: digest})
 	}
 	return job, nil

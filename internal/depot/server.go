@@ -78,6 +78,9 @@ func (s *Server) registerRoutes() {
 		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithCompression("gzip", nil, nil)))
 	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
+	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s},
+		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithCompression("gzip", nil, nil))
+	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))
 	// A read key alone is enough to read.
 	s.mux.Handle("POST "+wire.LoadPath, newHandler(s.serveLoad))
 	s.mux.Handle("GET "+allocationPath, newHandler(s.serveGet))

@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_Enroll
 	//	*Command_RevokePrincipal
 	//	*Command_SetQuota
+	//	*Command_ReleaseHold
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -335,6 +336,15 @@ func (x *Command) GetSetQuota() *SetQuotaRequest {
 	return nil
 }
 
+func (x *Command) GetReleaseHold() *ReleaseHoldRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReleaseHold); ok {
+			return x.ReleaseHold
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -439,6 +449,10 @@ type Command_SetQuota struct {
 	SetQuota *SetQuotaRequest `protobuf:"bytes,64,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_ReleaseHold struct {
+	ReleaseHold *ReleaseHoldRequest `protobuf:"bytes,80,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+}
+
 func (*Command_Configure) isCommand_Operation() {}
 
 func (*Command_AdvanceTime) isCommand_Operation() {}
@@ -488,6 +502,8 @@ func (*Command_Enroll) isCommand_Operation() {}
 func (*Command_RevokePrincipal) isCommand_Operation() {}
 
 func (*Command_SetQuota) isCommand_Operation() {}
+
+func (*Command_ReleaseHold) isCommand_Operation() {}
 
 // CommandResult is stored under the request ID, so that a retry gets the same answer.
 type CommandResult struct {
@@ -1945,7 +1961,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x84\x0e\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xc9\x0e\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -1977,7 +1993,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
 	"\x10revoke_principal\x18? \x01(\v2\".depotfs.v1.RevokePrincipalRequestH\x00R\x0frevokePrincipal\x12:\n" +
-	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuotaB\v\n" +
+	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12C\n" +
+	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHoldB\v\n" +
 	"\toperation\"\xd5\x05\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
@@ -2142,21 +2159,22 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*EnrollCommand)(nil),             // 35: depotfs.v1.EnrollCommand
 	(*RevokePrincipalRequest)(nil),    // 36: depotfs.v1.RevokePrincipalRequest
 	(*SetQuotaRequest)(nil),           // 37: depotfs.v1.SetQuotaRequest
-	(*MakeDirectoryResponse)(nil),     // 38: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 39: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 40: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 41: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 42: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 43: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 44: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 45: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 46: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 47: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 48: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 49: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 50: depotfs.v1.Depot
-	(*Attributes)(nil),                // 51: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 52: depotfs.v1.Policy
+	(*ReleaseHoldRequest)(nil),        // 38: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 39: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 40: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 41: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 42: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 43: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 44: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 45: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 46: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 47: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 48: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 49: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 50: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 51: depotfs.v1.Depot
+	(*Attributes)(nil),                // 52: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 53: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -2185,38 +2203,39 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	35, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
 	36, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
 	37, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	6,  // 26: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	38, // 27: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	39, // 28: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	40, // 29: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	41, // 30: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	42, // 31: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	43, // 32: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	44, // 33: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	33, // 34: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	16, // 35: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	20, // 36: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	45, // 37: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 38: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	46, // 39: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 40: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	21, // 41: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	47, // 42: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	48, // 43: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 44: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	49, // 45: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 46: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	22, // 47: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	50, // 48: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	51, // 49: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	52, // 50: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	47, // 51: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	52, // 52: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	38, // 26: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	6,  // 27: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	39, // 28: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	40, // 29: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	41, // 30: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	42, // 31: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	43, // 32: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	44, // 33: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	45, // 34: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	33, // 35: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	16, // 36: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	20, // 37: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	46, // 38: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 39: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	47, // 40: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 41: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
+	21, // 42: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	48, // 43: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	49, // 44: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 45: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	50, // 46: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 47: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	22, // 48: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	51, // 49: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	52, // 50: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	53, // 51: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	48, // 52: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	53, // 53: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2226,6 +2245,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	}
 	file_depotfs_v1_access_proto_init()
 	file_depotfs_v1_files_proto_init()
+	file_depotfs_v1_group_proto_init()
 	file_depotfs_v1_maintenance_proto_init()
 	file_depotfs_v1_replicas_proto_init()
 	file_depotfs_v1_types_proto_init()
@@ -2256,6 +2276,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_Enroll)(nil),
 		(*Command_RevokePrincipal)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_ReleaseHold)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),

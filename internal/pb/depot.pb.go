@@ -1250,6 +1250,7 @@ type CopyRequest_Item struct {
 	ReadKey       []byte                 `protobuf:"bytes,1,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`    // on the source
 	WriteKey      []byte                 `protobuf:"bytes,2,opt,name=write_key,json=writeKey,proto3" json:"write_key,omitempty"` // on the target
 	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	AllocationId  []byte                 `protobuf:"bytes,4,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"` // from a manager only; replaces read_key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1302,13 @@ func (x *CopyRequest_Item) GetWriteKey() []byte {
 func (x *CopyRequest_Item) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *CopyRequest_Item) GetAllocationId() []byte {
+	if x != nil {
+		return x.AllocationId
 	}
 	return nil
 }
@@ -1421,7 +1429,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\vFreeRequest\x12\x1f\n" +
 	"\vmanage_keys\x18\x01 \x01(\fR\n" +
 	"manageKeys\"\x0e\n" +
-	"\fFreeResponse\"\xce\x02\n" +
+	"\fFreeResponse\"\xf3\x02\n" +
 	"\vCopyRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.CopyRequest.ItemR\x05items\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12%\n" +
@@ -1431,11 +1439,12 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12.\n" +
-	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x1aV\n" +
+	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x1a{\n" +
 	"\x04Item\x12\x19\n" +
 	"\bread_key\x18\x01 \x01(\fR\areadKey\x12\x1b\n" +
 	"\twrite_key\x18\x02 \x01(\fR\bwriteKey\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xcf\x02\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12#\n" +
+	"\rallocation_id\x18\x04 \x01(\fR\fallocationId\"\xcf\x02\n" +
 	"\fCopyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
 	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.CopyResponse.ResultR\aresults\x12?\n" +

@@ -47,6 +47,7 @@ type CopyRequest struct {
 // CopyItem is one allocation to copy. The target stores only bytes that match Digest.
 type CopyItem struct {
 	SourceKey exnode.ReadKey
+	SourceID  *exnode.AllocationID // replaces SourceKey; only a manager may set it
 	TargetKey exnode.WriteKey
 	Digest    exnode.Digest
 }
@@ -66,7 +67,11 @@ func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, e
 		LeaseNanos: int64(request.Lease), Background: request.Background, StallTimeoutNanos: int64(request.StallTimeout),
 	}
 	for _, item := range request.Items {
-		message.Items = append(message.Items, &pb.CopyRequest_Item{ReadKey: item.SourceKey[:], WriteKey: item.TargetKey[:], Digest: item.Digest[:]})
+		encoded := &pb.CopyRequest_Item{ReadKey: item.SourceKey[:], WriteKey: item.TargetKey[:], Digest: item.Digest[:]}
+		if item.SourceID != nil {
+			encoded.ReadKey, encoded.AllocationId = nil, item.SourceID[:]
+		}
+		message.Items = append(message.Items, encoded)
 	}
 	sentAt := time.Now()
 	procedure := newProcedure[pb.CopyRequest, pb.CopyResponse](c, request.Source, pbconnect.DepotServiceCopyProcedure)

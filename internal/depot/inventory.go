@@ -1,0 +1,39 @@
+package depot
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// inventoryService implements pbconnect.InventoryServiceHandler. It needs no
+// keys, so it is for managers only, who are trusted with every key anyway.
+type inventoryService struct{ *Server }
+
+func (s inventoryService) ListAllocations(_ context.Context, request *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error) {
+	response := &pb.ListAllocationsResponse{}
+	response.NextCursor = s.store.List(request.GetCursor(), wire.MaxBatchItems, func(id exnode.AllocationID, digest exnode.Digest, length int64) {
+		response.Items = append(response.Items, &pb.ListAllocationsResponse_Item{Id: id[:], Digest: digest[:], Length: length})
+	})
+	return response, nil
+}
+
+func (s inventoryService) RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error) {
+	if err := s.store.RefreshAll(); err != nil {
+		return nil, s.reportStoreFailure(err)
+	}
+	return &pb.RefreshAllResponse{}, nil
+}
+
+// resolveCopySource returns the allocation that item names by its read key or, for a manager, by its ID.
+func resolveCopySource(ctx context.Context, item *pb.CopyRequest_Item) (exnode.AllocationID, error) {
+	if len(item.GetAllocationId()) > 0 && transport.GetPeer(ctx).Role == identity.RoleManager {
+		return exnode.ParseBytes[exnode.AllocationID](item.GetAllocationId())
+	}
+	readKey, err := exnode.ParseBytes[exnode.ReadKey](item.GetReadKey())
+	return readKey.AllocationID(), err
+}

@@ -1,0 +1,85 @@
+package groupclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+const leaderPollInterval = 200 * time.Millisecond
+
+// Backup describes a backup file.
+type Backup struct {
+	Revision uint64 `json:"revision"`
+	Bytes    int64  `json:"bytes"`
+}
+
+// BackUpCatalog writes a snapshot of the catalog to path, readable only by its
+// owner. It replaces an existing file only with a complete, verified snapshot.
+func (c Client) BackUpCatalog(ctx context.Context, path string) (Backup, error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return Backup{}, err
+	}
+	defer func() { _ = file.Cleanup() }() // the backup's own error matters more
+	backup, err := c.downloadSnapshot(ctx, file)
+	if err != nil {
+		return Backup{}, err
+	}
+	if err := catalog.VerifySnapshot(io.NewSectionReader(file, 0, backup.Bytes)); err != nil {
+		return Backup{}, err
+	}
+	return backup, file.CloseAtomicallyReplace()
+}
+
+func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (backup Backup, err error) {
+	address, err := c.waitForLeader(ctx)
+	if err != nil {
+		return backup, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(c.Timeout, func() {
+		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", address, c.Timeout)))
+	})
+	defer stallTimer.Stop()
+	stream, err := c.newService(address).BackUpCatalog(ctx, &pb.BackUpCatalogRequest{})
+	if err != nil {
+		return backup, cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		stallTimer.Reset(c.Timeout)
+		count, err := destination.Write(stream.Msg().GetData())
+		if err != nil {
+			return backup, err
+		}
+		backup = Backup{Revision: stream.Msg().GetRevision(), Bytes: backup.Bytes + int64(count)}
+	}
+	return backup, cmp.Or(context.Cause(ctx), stream.Err())
+}
+
+func (c Client) waitForLeader(ctx context.Context) (address string, err error) {
+	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
+		replies := c.SurveyManagers(ctx)
+		switch leader, hasLeader := FindLeader(replies); {
+		case hasLeader:
+			return leader.Address, nil
+		case FindMostAdvanced(replies) == nil:
+			return "", ExplainSilence(replies)
+		case time.Since(start) > c.Timeout:
+			return "", connect.NewError(connect.CodeUnavailable, errors.New("the catalog is unavailable: the managers have no leader"))
+		}
+	}
+	return "", ctx.Err()
+}

@@ -1,0 +1,99 @@
+// Package groupservice implements the RPCs that administer the managers and their catalog.
+package groupservice
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/inventory"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+const backupChunkBytes = 256 << 10
+
+// Service implements pbconnect.GroupServiceHandler.
+type Service struct {
+	Node      *consensus.Node
+	Store     *catalog.Store
+	Catalog   *catalog.Catalog
+	Inventory inventory.Keeper
+}
+
+// GetGroupStatus returns this manager's own view.
+func (s Service) GetGroupStatus(ctx context.Context, _ *pb.GetGroupStatusRequest) (*pb.GetGroupStatusResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin, identity.RoleManager); err != nil {
+		return nil, err
+	}
+	return s.Node.EncodeStatus(), nil
+}
+
+// RemoveManager removes a manager from the group. An absent one is not an error.
+func (s Service) RemoveManager(ctx context.Context, request *pb.RemoveManagerRequest) (*pb.RemoveManagerResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	switch err := s.Node.RemoveMember(ctx, request.GetName()); {
+	case errors.Is(err, consensus.ErrQuorumRequired):
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	default:
+		return &pb.RemoveManagerResponse{}, nil
+	}
+}
+
+// BackUpCatalog streams a snapshot that includes every acknowledged change.
+func (s Service) BackUpCatalog(ctx context.Context, _ *pb.BackUpCatalogRequest, stream *connect.ServerStream[pb.BackUpCatalogResponse]) error {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return err
+	}
+	if err := s.Node.ReadBarrier(ctx); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	snapshot, err := s.Store.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	_, err = snapshot.WriteTo(backupWriter{stream: stream, revision: snapshot.AppliedIndex()})
+	return err
+}
+
+type backupWriter struct {
+	stream   *connect.ServerStream[pb.BackUpCatalogResponse]
+	revision uint64
+}
+
+func (w backupWriter) Write(data []byte) (count int, err error) {
+	for chunk := range slices.Chunk(data, backupChunkBytes) {
+		if err := w.stream.Send(&pb.BackUpCatalogResponse{Data: chunk, Revision: w.revision}); err != nil {
+			return count, err
+		}
+		count += len(chunk)
+	}
+	return count, nil
+}
+
+// TakeInventory compares the catalog with the depots' contents.
+func (s Service) TakeInventory(ctx context.Context, _ *pb.TakeInventoryRequest) (*pb.TakeInventoryResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	return s.Inventory.TakeInventory(ctx)
+}
+
+// ReleaseHold lets managers free allocations again, and lets unlisted ones expire.
+func (s Service) ReleaseHold(ctx context.Context, request *pb.ReleaseHoldRequest) (*pb.ReleaseHoldResponse, error) {
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil {
+		return nil, err
+	}
+	_, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ReleaseHold{ReleaseHold: request}})
+	return &pb.ReleaseHoldResponse{}, err
+}
