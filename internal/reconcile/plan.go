@@ -1,0 +1,137 @@
+package reconcile
+
+import (
+	"math"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// priority orders work; a lower value is more urgent. An extent below k has
+// the number of its surviving sites as its priority.
+type priority uint8
+
+const (
+	priorityLastReplica priority = 1
+	priorityPolicy      priority = math.MaxUint8 - 1 // a copy for an extent that is at k
+	priorityRemoval     priority = math.MaxUint8
+)
+
+func (p priority) isRepair() bool { return p < priorityPolicy }
+
+// plan is the work that one extent needs. Replicas are named by their index in the extent.
+type plan struct {
+	priority priority
+
+	missingCount int           // replicas short of the target
+	missingPins  []exnode.Site // pinned sites without a replica
+	heldSites    []exnode.Site // sites that need no copy
+	sources      []int
+
+	// The surplus replicas can be removed once the survivors have been re-read.
+	survivors, surplus []int
+}
+
+func (p plan) needsCopy() bool { return len(p.sources) > 0 && p.missingCount+len(p.missingPins) > 0 }
+func (p plan) needsWork() bool { return p.needsCopy() || len(p.surplus) > 0 }
+
+// planExtent decides what to copy and what to remove. It does no I/O.
+func planExtent(extent *extentState) plan {
+	var result plan
+	policy := extent.content.Policy
+	var keptSites, awaitedSites []exnode.Site
+	for index, replica := range extent.resolved {
+		isVerified := replica.State == exnode.StateVerified
+		if isVerified {
+			result.sources = append(result.sources, index)
+		}
+		if isVerified && extent.mayStay(index) {
+			keptSites = append(keptSites, replica.Depot.Site)
+		} else if extent.isAwaited(index) {
+			awaitedSites = append(awaitedSites, replica.Depot.Site)
+		}
+	}
+
+	health := exnode.AssessHealth(extent.resolved, 0)
+	result.heldSites = listDistinctSites(keptSites, awaitedSites)
+	// An outage is waited out only if the extent has a replica to spare and needs no copy anyway.
+	if extent.findAffectedReplica() >= 0 && (len(health.Sites) == 1 || len(result.heldSites) < policy.TargetReplicas) {
+		result.heldSites = listDistinctSites(keptSites)
+	}
+	result.missingCount = max(0, policy.TargetReplicas-len(result.heldSites))
+	result.missingPins = exnode.SubtractSites(policy.PinnedSites, result.heldSites)
+	result.survivors = extent.chooseSurvivors(result.sources)
+	result.surplus = extent.listSurplus(result.survivors)
+
+	switch {
+	case !result.needsCopy():
+		result.priority = priorityRemoval
+	case health.Satisfies(policy.MinReplicas):
+		result.priority = priorityPolicy
+	default:
+		result.priority = priority(min(len(health.Sites), int(priorityPolicy-1)))
+	}
+	return result
+}
+
+func listDistinctSites(lists ...[]exnode.Site) []exnode.Site {
+	sites := slices.Concat(lists...)
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// mayStay reports whether a replica is neither being drained nor at an excluded site.
+func (e *extentState) mayStay(index int) bool {
+	return e.conditions[e.Replicas[index].Depot] != conditionDraining && !slices.Contains(e.content.Policy.ExcludedSites, e.resolved[index].Depot.Site)
+}
+
+func (e *extentState) isPinned(index int) bool {
+	return slices.Contains(e.content.Policy.PinnedSites, e.resolved[index].Depot.Site)
+}
+
+// isAwaited reports whether a replica does not count now, but is expected to count again soon.
+func (e *extentState) isAwaited(index int) bool {
+	stored, state := e.Replicas[index], e.resolved[index].State
+	return stored.State == exnode.StateVerified && (state == exnode.StateUnknown || state == exnode.StateUnreachable) &&
+		e.conditions[stored.Depot] != conditionFailed && e.mayStay(index)
+}
+
+// chooseSurvivors returns up to the target count of the verified replicas, at
+// distinct sites: pinned ones first, then the oldest, and last those that may not stay.
+func (e *extentState) chooseSurvivors(verified []int) []int {
+	rankReplica := func(index int) int {
+		switch {
+		case !e.mayStay(index):
+			return 2
+		case e.isPinned(index):
+			return 0
+		default:
+			return 1
+		}
+	}
+	var survivors []int
+	var sites []exnode.Site
+	for _, index := range slices.SortedStableFunc(slices.Values(verified), func(a, b int) int { return rankReplica(a) - rankReplica(b) }) {
+		if site := e.resolved[index].Depot.Site; len(survivors) < e.content.Policy.TargetReplicas && !slices.Contains(sites, site) {
+			survivors, sites = append(survivors, index), append(sites, site)
+		}
+	}
+	return survivors
+}
+
+// listSurplus returns the replicas that survivors make needless. One that may
+// still be good stays until the target is met without it, and a bad one until k is.
+func (e *extentState) listSurplus(survivors []int) []int {
+	if len(survivors) < e.content.Policy.MinReplicas {
+		return nil
+	}
+	var surplus []int
+	for index, replica := range e.resolved {
+		isBad := replica.State == exnode.StateCorrupt || replica.State == exnode.StateAbsent
+		isNeeded := slices.Contains(survivors, index) || len(survivors) < e.content.Policy.TargetReplicas || e.isPinned(index) && e.isAwaited(index)
+		if isBad || !isNeeded {
+			surplus = append(surplus, index)
+		}
+	}
+	return surplus
+}

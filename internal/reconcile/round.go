@@ -1,0 +1,185 @@
+package reconcile
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// attempt is the result of trying to add one copy to a round.
+type attempt int
+
+const (
+	attemptImpossible attempt = iota // no depot can take the copy; a later scan retries it
+	attemptStarted
+	attemptDeferred // the links are in use
+)
+
+// round is one pass of the dispatcher over its queue. It gathers tasks into batches.
+type round struct {
+	*dispatcher
+	snapshot    *snapshot
+	onlineSites []exnode.Site
+
+	copiesBySource map[exnode.DepotID][]*copyBatch
+	removals       []*removalBatch
+	requeued       []task // tasks whose priority has fallen
+}
+
+func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
+	return &round{dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)), copiesBySource: map[exnode.DepotID][]*copyBatch{}}
+}
+
+// acceptTask plans a task again and adds its work to the round. It returns false if the task must wait.
+func (r *round) acceptTask(next task) bool {
+	if r.jobCounts[next.ExtentID] > 0 {
+		return true
+	}
+	extent, err := r.snapshot.readExtent(next.ExtentID)
+	if err != nil {
+		r.config.Logger.Error("cannot read a queued extent", "error", err)
+	}
+	if extent == nil {
+		return true
+	}
+	work := planExtent(extent)
+	if work.priority > next.priority && work.needsWork() {
+		r.requeued = append(r.requeued, task{next.ExtentID, work.priority, next.fileSize})
+		return true
+	}
+	if work.needsCopy() {
+		if result := r.addCopies(extent, work); result != attemptImpossible {
+			return result == attemptStarted
+		}
+	}
+	return len(work.surplus) == 0 || r.addRemoval(extent, work)
+}
+
+// addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.
+func (r *round) addCopies(extent *extentState, work plan) attempt {
+	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
+	pace := urgency{priority: work.priority, deadline: r.getRepairDeadline(extent)}
+	tryCopy := func(sites []exnode.Site) {
+		site, next := r.addCopy(extent, work.sources, exnode.SubtractSites(sites, usedSites), pace)
+		if result = max(result, next); next == attemptStarted {
+			usedSites = append(usedSites, site)
+		}
+		if next != attemptImpossible {
+			work.missingCount--
+		}
+	}
+	for _, site := range work.missingPins {
+		tryCopy([]exnode.Site{site})
+	}
+	for range work.missingCount {
+		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites))
+	}
+	if result == attemptImpossible && work.priority.isRepair() {
+		// Reaching k matters more than an exclusion.
+		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, exnode.AssessHealth(extent.resolved, 0).Sites))
+	}
+	return result
+}
+
+// getRepairDeadline allows half the repair window from the start of the
+// extent's longest outage, which leaves the other half for retries.
+func (r *round) getRepairDeadline(extent *extentState) time.Time {
+	damagedAt := r.pacer.backlogSince
+	if index := extent.findAffectedReplica(); index >= 0 {
+		damagedAt = cmp.Or(r.config.Resolver.Directory.Get(extent.resolved[index].Depot.ID).OfflineSince, damagedAt)
+	}
+	return damagedAt.Add(r.snapshot.view.Settings().RepairWindow / 2)
+}
+
+// addCopy adds one copy of an extent to one of sites, which it may reorder.
+func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
+	if !r.pool.CanChoose(r.newPlacementRequest(extent.Length, sites)) {
+		return "", attemptImpossible
+	}
+	sourceIndex, found := r.chooseSource(extent, sources, pace)
+	if !found {
+		return "", attemptDeferred
+	}
+	sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !r.pacer.admits(getInboundLink(site), pace) })
+	batch := r.ensureBatch(extent.resolved[sourceIndex].Depot, sites, extent.Length, pace.priority != priorityLastReplica)
+	if batch == nil {
+		return "", attemptDeferred
+	}
+	batch.items = append(batch.items, copyItem{
+		task:      task{extent.ExtentID, pace.priority, extent.content.Size},
+		source:    extent.selectReplicas(sourceIndex),
+		targetKey: exnode.NewManageKey(),
+	})
+	batch.cost += getCopyCost(extent.Length)
+	r.jobCounts[extent.ExtentID]++
+	r.pool.ChargeSpace(batch.target.ID, extent.Length)
+	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
+	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
+	return batch.target.Site, attemptStarted
+}
+
+// chooseSource returns the one of sources whose site is sending the least.
+func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (index int, found bool) {
+	getLink := func(index int) link { return getOutboundLink(extent.resolved[index].Depot.Site) }
+	sources = slices.DeleteFunc(slices.Clone(sources), func(index int) bool {
+		return !r.sources.isReady(extent.resolved[index].Depot.ID, r.pacer.now) || !r.pacer.admits(getLink(index), pace)
+	})
+	if len(sources) == 0 {
+		return 0, false
+	}
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	return slices.MinFunc(sources, func(a, b int) int {
+		return cmp.Compare(r.pacer.inFlightCost[getLink(a)], r.pacer.inFlightCost[getLink(b)])
+	}), true
+}
+
+func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {
+	return placement.Request{
+		Count:         1,
+		Length:        length,
+		ExcludedSites: exnode.SubtractSites(r.onlineSites, sites),
+		IsUsable:      func(depot exnode.DepotID) bool { return r.targets.isReady(depot, r.pacer.now) },
+	}
+}
+
+// ensureBatch returns a batch from source to one of sites that has room for length bytes, or nil.
+func (r *round) ensureBatch(source exnode.Depot, sites []exnode.Site, length int64, background bool) *copyBatch {
+	for _, batch := range r.copiesBySource[source.ID] {
+		if batch.cost+getCopyCost(length) <= streamCost && slices.Contains(sites, batch.target.Site) &&
+			batch.background == background && r.pool.HasSpace(batch.target.ID, length) {
+			return batch
+		}
+	}
+	targets, err := r.pool.Choose(r.newPlacementRequest(length, sites))
+	if err != nil {
+		return nil
+	}
+	batch := &copyBatch{source: source, target: targets[0], background: background}
+	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
+	r.pool.StartTransfer(batch.target.ID, 0)
+	return batch
+}
+
+// addRemoval returns false if too many removals are running.
+func (r *round) addRemoval(extent *extentState, work plan) bool {
+	if len(r.removals) == 0 || r.removals[len(r.removals)-1].isFull() {
+		if r.removalJobCount+len(r.removals) >= maxRemovalJobs {
+			return false
+		}
+		r.removals = append(r.removals, &removalBatch{})
+	}
+	batch := r.removals[len(r.removals)-1]
+	batch.items = append(batch.items, removalItem{
+		survivors:     extent.selectReplicas(work.survivors...),
+		surplus:       extent.selectReplicas(work.surplus...).Replicas,
+		policyVersion: extent.content.PolicyVersion,
+	})
+	batch.byteCount += extent.Length
+	r.jobCounts[extent.ExtentID]++
+	return true
+}
