@@ -43,9 +43,7 @@ type Request struct {
 // chain. If there are too few it returns those that it found, and an error
 // that wraps [ErrTooFewSites]. It charges nothing: see [Pool.StartTransfer].
 func (p *Pool) Choose(request Request) ([]Candidate, error) {
-	sites := slices.DeleteFunc(slices.Clone(p.sites), func(site *sitePool) bool {
-		return slices.Contains(request.ExcludedSites, site.name) || !slices.ContainsFunc(site.depots, request.acceptsDepot)
-	})
+	sites := slices.DeleteFunc(slices.Clone(p.sites), func(site *sitePool) bool { return !request.acceptsSite(site) })
 	spaceIsTight := request.isSpaceTight(sites)
 	chosen := make([]Candidate, 0, request.Count)
 	hasLongLease := false
@@ -65,6 +63,11 @@ func (p *Pool) Choose(request Request) ([]Candidate, error) {
 		return chosen, fmt.Errorf("%w: found %d for %d bytes, need %d", ErrTooFewSites, len(chosen), request.Length, request.Count)
 	}
 	return chosen, nil
+}
+
+// CanChoose reports whether Choose would find at least one depot.
+func (p *Pool) CanChoose(request Request) bool {
+	return slices.ContainsFunc(p.sites, request.acceptsSite)
 }
 
 func (p *Pool) chooseSite(sites []*sitePool, request *Request, spaceIsTight bool) *sitePool {
@@ -91,6 +94,10 @@ func (p *Pool) chooseDepot(site *sitePool, request *Request, needsLongLease bool
 		depots = keepPreferred(depots, func(depot *pooledDepot) bool { return depot.candidate.MaxLease >= p.longLease })
 	}
 	return chooseBestOfTwo(p.random, depots).candidate
+}
+
+func (r *Request) acceptsSite(site *sitePool) bool {
+	return !slices.Contains(r.ExcludedSites, site.name) && slices.ContainsFunc(site.depots, r.acceptsDepot)
 }
 
 func (r *Request) acceptsDepot(depot *pooledDepot) bool {

@@ -94,6 +94,11 @@ func (p *Pool) StartTransfer(depot exnode.DepotID, length int64) {
 	p.addUsage(depot, usage{freeBytes: -length, transfers: 1})
 }
 
+// ChargeSpace adds length bytes to a transfer that has been started.
+func (p *Pool) ChargeSpace(depot exnode.DepotID, length int64) {
+	p.addUsage(depot, usage{freeBytes: -length})
+}
+
 // FinishTransfer ends a transfer, and returns to depot the unusedBytes that it did not store.
 func (p *Pool) FinishTransfer(depot exnode.DepotID, unusedBytes int64) {
 	if p.ownTransfers[depot]--; p.ownTransfers[depot] <= 0 {

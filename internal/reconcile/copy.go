@@ -124,7 +124,7 @@ func (r *Reconciler) commitCopies(ctx context.Context, target placement.Candidat
 	}
 	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	if err == nil {
-		r.config.Resolver.Leases.RecordConfirmation(target.ID, result.GetRevision(), deadline)
+		r.config.Resolver.Leases.RecordConfirmation(target.ID, catalog.Revision(result.GetRevision()), deadline)
 	}
 	return err
 }

@@ -92,6 +92,7 @@ func (d *dispatcher) runRound(ctx context.Context) {
 
 	current := newRound(d, newSnapshot(view, d.config.Resolver), userTransfers)
 	d.queue.offer(current.acceptTask)
+	d.queue.add(current.requeued)
 	for _, batches := range current.copiesBySource {
 		for _, batch := range batches {
 			d.startCopyJob(ctx, batch)

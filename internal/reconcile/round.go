@@ -86,12 +86,13 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	return result
 }
 
-// getRepairDeadline allows half the repair window from the start of the
-// extent's longest outage, which leaves the other half for retries.
+// getRepairDeadline allows half the repair window from the start of an outage,
+// which leaves the other half for retries. Damage of any other kind has an
+// unknown age, so its deadline has already passed.
 func (r *round) getRepairDeadline(extent *extentState) time.Time {
-	damagedAt := r.pacer.backlogSince
+	var damagedAt time.Time
 	if index := extent.findAffectedReplica(); index >= 0 {
-		damagedAt = cmp.Or(r.config.Resolver.Directory.Get(extent.resolved[index].Depot.ID).OfflineSince, damagedAt)
+		damagedAt = r.config.Resolver.Directory.Get(extent.resolved[index].Depot.ID).OfflineSince
 	}
 	return damagedAt.Add(r.snapshot.view.Settings().RepairWindow / 2)
 }

@@ -41,6 +41,16 @@ func (e *extentState) findAffectedReplica() int {
 	return slices.IndexFunc(e.Replicas, func(replica catalog.Replica) bool { return e.conditions[replica.Depot] != conditionUsable })
 }
 
+// selectReplicas returns the extent with only the replicas at the given indexes.
+func (e *extentState) selectReplicas(indexes ...int) catalog.Extent {
+	selection := e.Extent
+	selection.Replicas = make([]catalog.Replica, len(indexes))
+	for position, index := range indexes {
+		selection.Replicas[position] = e.Replicas[index]
+	}
+	return selection
+}
+
 // scanUnsettled visits the extents whose committed replicas differ from their policy.
 func (s *snapshot) scanUnsettled(visit func(*extentState) error) error {
 	for id, err := range s.view.ScanUnsettled(catalog.ExtentID{}) {
