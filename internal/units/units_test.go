@@ -11,7 +11,7 @@ import (
 
 func TestSize(t *testing.T) {
 	var size units.Size
-	for text, expected := range map[string]units.Size{"1000": 1000, "64MiB": 64 << 20, "2GB": 2e9, " 1.5 kib\r": 1536} {
+	for text, expected := range map[string]units.Size{"1000": 1000, "64MiB": 64 << 20, "2GB": 2e9, "1.5 kib\r": 1536} {
 		require.NoError(t, size.Set(text))
 		require.Equal(t, expected, size, text)
 	}

@@ -41,7 +41,7 @@ func listFailedChecks(h *History) (names []string) {
 func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 	require.Empty(t, listFailedChecks(newValidHistory()))
 	violations := map[string]func(*History, *ObservedReplica){
-		"saved means k sites with T left": func(_ *History, r *ObservedReplica) { r.Site = "y" },
+		"saved means k sites with T left": func(_ *History, r *ObservedReplica) { r.ActualExpiry = time.Millisecond },
 		"leases are not overstated":       func(_ *History, r *ObservedReplica) { r.ClaimedExpiry = time.Hour },
 		"listed replicas are never freed": func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = Periodic, Absent },
 		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = AfterRepair, Corrupt },
