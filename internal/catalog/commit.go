@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -41,8 +43,8 @@ func (t *transaction) checkUnchangedSince(path string, existing *Entry, version 
 	return nil
 }
 
-// commitAttributes saves a directory, a symlink, or new attributes for a saved file.
-func (t *transaction) commitAttributes(path string, commit *pb.FileCommit) error {
+// commitAttributes saves a directory, a symlink, or new attributes and retention for a saved file.
+func (t *transaction) commitAttributes(path string, commit *pb.FileCommit, retention time.Duration) error {
 	entry, existing, err := t.prepareCommit(path, commit)
 	if err != nil {
 		return err
@@ -58,6 +60,7 @@ func (t *transaction) commitAttributes(path string, commit *pb.FileCommit) error
 		return err
 	}
 	content.Version, existing.Attributes = t.revision, entry.Attributes
+	t.setRetention(&content, retention)
 	t.writeContent(&content)
 	t.writeEntry(*existing)
 	return nil
@@ -118,13 +121,22 @@ func (t *transaction) publishContent(content *Content, entry Entry, existing *En
 		return err
 	}
 	content.Upload, content.Version, content.PolicyVersion = 0, t.revision, t.revision
-	if content.Policy.Retention > 0 {
-		// Catalog time lags by up to one tick, which must not shorten the retention.
-		content.ExpiresAt = t.time.Add(t.settings.GetTickInterval()).Add(content.Policy.Retention)
-		t.set(encodeExpiryKey(*content), nil)
-	}
+	t.setRetention(content, content.Policy.Retention)
 	t.writeContent(content)
 	t.counters.Files++
 	t.counters.Bytes += content.Size
 	return nil
+}
+
+// setRetention starts a saved content's retention anew. The caller must call writeContent afterwards.
+func (t *transaction) setRetention(content *Content, retention time.Duration) {
+	if content.ExpiresAt != 0 {
+		t.delete(encodeExpiryKey(*content))
+	}
+	content.Policy.Retention, content.ExpiresAt = retention, 0
+	if retention > 0 {
+		// Catalog time lags by up to one tick, which must not shorten the retention.
+		content.ExpiresAt = t.time.Add(t.settings.GetTickInterval()).Add(retention)
+		t.set(encodeExpiryKey(*content), nil)
+	}
 }

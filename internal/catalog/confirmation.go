@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/pb"
@@ -30,16 +33,25 @@ type DepotClaims struct {
 // claims, or leave the depot out of the confirmation.
 type ConfirmationPlan struct {
 	Revision Revision
+	Depots   *DepotTable
+	MinLease time.Duration
+	Policy   exnode.Policy
 	Contents []uint64
 	Claims   map[DepotNumber]*DepotClaims
+	// DepotSets has the depots of each extent, so that the proposer can stop
+	// waiting once every extent has enough confirmed replicas.
+	DepotSets [][]DepotNumber
 }
 
 func (r *reader) newConfirmationPlan() *ConfirmationPlan {
-	return &ConfirmationPlan{Revision: r.revision, Claims: map[DepotNumber]*DepotClaims{}}
+	return &ConfirmationPlan{Revision: r.revision, Depots: r.depots, MinLease: r.settings.MinLease, Claims: map[DepotNumber]*DepotClaims{}}
 }
 
 func (p *ConfirmationPlan) addExtent(extent Extent) {
-	for _, replica := range extent.Replicas {
+	depots := make([]DepotNumber, len(extent.Replicas))
+	p.DepotSets = append(p.DepotSets, depots)
+	for index, replica := range extent.Replicas {
+		depots[index] = replica.Depot
 		claims := p.Claims[replica.Depot]
 		if claims == nil {
 			claims = &DepotClaims{}
@@ -54,12 +66,24 @@ func (p *ConfirmationPlan) addExtent(extent Extent) {
 	}
 }
 
-func (p *ConfirmationPlan) addContent(r *reader, id exnode.ContentID) error {
+// addContent adds listed extents of a content, merged with the extents that
+// the command registers for it. Both are in order of offset.
+func (p *ConfirmationPlan) addContent(id exnode.ContentID, listed Scan[Extent], registered []Extent) error {
 	p.Contents = append(p.Contents, uint64(id))
-	for extent, err := range r.ScanExtents(id, 0) {
+	for extent, err := range listed {
 		if err != nil {
 			return err
 		}
+		for ; len(registered) > 0 && registered[0].Offset <= extent.Offset; registered = registered[1:] {
+			if registered[0].hasSameBytes(extent) {
+				extent.Replicas = append(extent.Replicas, registered[0].Replicas...)
+			} else {
+				p.addExtent(registered[0])
+			}
+		}
+		p.addExtent(extent)
+	}
+	for _, extent := range registered {
 		p.addExtent(extent)
 	}
 	return nil
@@ -67,11 +91,21 @@ func (p *ConfirmationPlan) addContent(r *reader, id exnode.ContentID) error {
 
 // PlanSaveFiles lists the replicas to confirm for a SaveFiles command: the new
 // ones, those already listed for the same extents, and all those of each file to commit.
-func (r *reader) PlanSaveFiles(upload Upload, updates []*pb.FileUpdate) (*ConfirmationPlan, error) {
+func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*ConfirmationPlan, error) {
+	upload, err := r.RequireUpload(request.GetToken(), user)
+	if err != nil {
+		return nil, err
+	}
 	plan := r.newConfirmationPlan()
-	for _, update := range updates {
+	plan.Policy = upload.Policy
+	for _, update := range request.GetFiles() {
 		if err := r.planFileUpdate(plan, upload, update); err != nil {
 			return nil, err
+		}
+	}
+	for number := range plan.Claims {
+		if _, known := r.depots.Get(number); !known {
+			return nil, reject(connect.CodeInvalidArgument, "a replica names unknown depot %d", number)
 		}
 	}
 	return plan, nil
@@ -79,35 +113,45 @@ func (r *reader) PlanSaveFiles(upload Upload, updates []*pb.FileUpdate) (*Confir
 
 func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
 	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
-	for _, extent := range extents {
-		plan.addExtent(extent)
-	}
 	content, found, err := r.getPendingContent(upload.ID, string(update.GetPath()))
-	if !found || update.GetRestart() {
-		return err
-	}
-	if update.GetCommit() != nil {
-		return plan.addContent(r, content.ID)
-	}
-	plan.Contents = append(plan.Contents, uint64(content.ID))
-	for _, extent := range extents {
-		listed, _, err := r.GetExtent(ExtentID{content.ID, extent.Offset})
-		if err != nil {
-			return err
+	switch {
+	case !found || update.GetRestart():
+		for _, extent := range extents {
+			plan.addExtent(extent)
 		}
-		plan.addExtent(listed)
+		return err
+	case update.GetCommit() != nil:
+		return plan.addContent(content.ID, r.ScanExtents(content.ID, 0), extents)
+	default:
+		return plan.addContent(content.ID, r.scanSameOffsets(content.ID, extents), extents)
 	}
-	return nil
+}
+
+// scanSameOffsets iterates over the extents of a content that start where one of others does.
+func (r *reader) scanSameOffsets(content exnode.ContentID, others []Extent) Scan[Extent] {
+	return func(yield func(Extent, error) bool) {
+		for _, other := range others {
+			extent, found, err := r.GetExtent(ExtentID{content, other.Offset})
+			if (found || err != nil) && !yield(extent, err) {
+				return
+			}
+		}
+	}
 }
 
 // PlanConcatenate lists the replicas to confirm for a Concatenate command.
 func (r *reader) PlanConcatenate(request *pb.ConcatenateRequest) (*ConfirmationPlan, error) {
 	plan := r.newConfirmationPlan()
 	var extentCount int64
-	for _, source := range request.GetSources() {
+	for index, source := range request.GetSources() {
 		content, found, err := r.GetContent(exnode.ContentID(source.GetContentId()))
+		if index == 0 {
+			// A retry finds no sources, but must still wait until the first attempt is durable.
+			plan.Policy = content.Policy
+			plan.Policy.MinReplicas = cmp.Or(content.Policy.MinReplicas, r.settings.DefaultReplicas)
+		}
 		if extentCount += content.ExtentCount; found && extentCount <= maxConcatenatedExtents {
-			err = plan.addContent(r, content.ID)
+			err = plan.addContent(content.ID, r.ScanExtents(content.ID, 0), nil)
 		}
 		if err != nil {
 			return nil, err

@@ -65,6 +65,21 @@ func (t *DepotTable) Get(number DepotNumber) (Depot, bool) {
 // GetByID returns the depot with the given ID.
 func (t *DepotTable) GetByID(id exnode.DepotID) (Depot, bool) { return t.Get(t.numbers[id]) }
 
+// EncodeReferenced returns the depots that hold a replica of any of the extents.
+func (t *DepotTable) EncodeReferenced(extents []*pb.Extent) []*pb.Depot {
+	var messages []*pb.Depot
+	seen := map[uint32]bool{}
+	for _, extent := range extents {
+		for _, replica := range extent.GetReplicas() {
+			if number := replica.GetDepotNumber(); !seen[number] {
+				seen[number] = true
+				messages = append(messages, t.rows[number-1].Encode())
+			}
+		}
+	}
+	return messages
+}
+
 // DepotUsage summarises one depot's range of the depot index.
 type DepotUsage struct {
 	Replicas  int64

@@ -34,6 +34,11 @@ type Replica struct {
 // End returns the offset of the first byte after the extent.
 func (e Extent) End() int64 { return e.Offset + e.Length }
 
+// hasSameBytes reports whether two extents have the same range and digest.
+func (e Extent) hasSameBytes(other Extent) bool {
+	return e.Offset == other.Offset && e.Length == other.Length && e.Digest == other.Digest
+}
+
 // FindReplica returns the index in e.Replicas of an allocation, or -1.
 func (e Extent) FindReplica(depot DepotNumber, manageKey exnode.ManageKey) int {
 	return slices.IndexFunc(e.Replicas, func(replica Replica) bool { return replica.Depot == depot && replica.Key == manageKey })

@@ -66,7 +66,7 @@ func (t *transaction) prepareRegistrations(epoch uint64, content *Content, exten
 		change := &registrations[index]
 		change.recordKey = encodeRegistrationKey(epoch, content.Path, extent)
 		if hasPrevious && previous.End() > extent.Offset {
-			if previous.Offset != extent.Offset || previous.Length != extent.Length || previous.Digest != extent.Digest {
+			if !previous.hasSameBytes(extent) {
 				return nil, reject(connect.CodeFailedPrecondition, "extent at offset %d overlaps a different one, registered at offset %d", extent.Offset, previous.Offset)
 			}
 			change.listed = new(previous)

@@ -62,7 +62,7 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	if len(extents) > 0 {
 		return reject(connect.CodeInvalidArgument, "%q has %d extents, but its commit saves no new content", path, len(extents))
 	}
-	if err := s.commitAttributes(path, commit); err != nil {
+	if err := s.commitAttributes(path, commit, s.upload.Policy.Retention); err != nil {
 		return err
 	}
 	result.Version, result.ContentId = uint64(s.revision), commit.GetKeepContentId()

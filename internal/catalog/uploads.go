@@ -40,9 +40,12 @@ type Upload struct {
 	Interrupted    bool
 }
 
+// IsResumable reports whether another client can continue the upload.
+func (u Upload) IsResumable() bool { return len(u.Source) > 0 }
+
 // getDropTimeout returns the silence after which an upload is dropped.
 func (u Upload) getDropTimeout(settings Settings) time.Duration {
-	if len(u.Source) == 0 {
+	if !u.IsResumable() {
 		return max(minDropTimeout, settings.MinLease)
 	}
 	return max(minDropTimeout, resumableWindows*settings.RepairWindow)
@@ -107,22 +110,18 @@ func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, erro
 	return upload, err
 }
 
-func decodePendingContentID(_, value []byte) (exnode.ContentID, error) {
-	return decodeContentID(value), nil
+func (r *reader) decodePendingRow(_, value []byte) (Content, error) {
+	return r.RequireContent(decodeContentID(value))
 }
 
 // ScanPending iterates over the pending contents of an upload in order of
 // path, starting after the given path, which may be empty.
-func (r *reader) ScanPending(upload UploadID, after string) Scan[exnode.ContentID] {
-	return scanRows(r, withPrefix(encodePendingKey(upload, "")).after(encodePendingKey(upload, after)), decodePendingContentID)
+func (r *reader) ScanPending(upload UploadID, after string) Scan[Content] {
+	return scanRows(r, withPrefix(encodePendingKey(upload, "")).after(encodePendingKey(upload, after)), r.decodePendingRow)
 }
 
 func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool, error) {
-	id, found, err := getRow(r, encodePendingKey(upload, path), decodePendingContentID)
-	if !found {
-		return Content{}, false, err
-	}
-	return r.GetContent(id)
+	return getRow(r, encodePendingKey(upload, path), r.decodePendingRow)
 }
 
 func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadResponse, error) {
@@ -155,7 +154,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 }
 
 func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
-	if len(upload.Source) == 0 {
+	if !upload.IsResumable() {
 		return Upload{}, false, nil
 	}
 	for other, err := range t.ScanUploads() {
@@ -217,7 +216,7 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 		return nil // this epoch has already ended
 	case err != nil:
 		return err
-	case request.GetKeepResumable():
+	case request.GetKeepResumable() && upload.IsResumable():
 		t.setInterrupted(upload, true)
 		return nil
 	default:
@@ -240,11 +239,7 @@ func (t *transaction) setInterrupted(upload Upload, interrupted bool) {
 
 // dropUpload deletes an upload and discards its pending files.
 func (t *transaction) dropUpload(upload Upload) error {
-	for id, err := range t.ScanPending(upload.ID, "") {
-		if err != nil {
-			return err
-		}
-		content, err := t.RequireContent(id)
+	for content, err := range t.ScanPending(upload.ID, "") {
 		if err != nil {
 			return err
 		}

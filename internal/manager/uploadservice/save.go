@@ -1,0 +1,141 @@
+package uploadservice
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// maxRequestItems bounds the files plus extents of one request, and so the time for which it occupies the catalog.
+const maxRequestItems = 1 << 16
+
+// SaveFiles confirms replicas with their depots, then registers and commits them.
+func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error) {
+	if err := checkRequestSize(request); err != nil {
+		return nil, err
+	}
+	plan, err := s.planSaveFiles(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	durableSites := 0
+	if slices.ContainsFunc(request.GetFiles(), func(update *pb.FileUpdate) bool { return update.GetCommit() != nil }) {
+		durableSites = plan.Policy.MinReplicas
+	}
+	confirmed := s.confirmPlan(ctx, plan, time.Duration(request.GetConfirmTimeoutNanos()))
+	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message}
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed, durableSites)
+	if err != nil {
+		return nil, err
+	}
+	response := result.GetSaveFiles()
+	response.MinLeaseRemainingNanos = max(0, response.GetMinLeaseRemainingNanos()-int64(time.Since(confirmed.encodedAt)))
+	if result.GetReplayed() {
+		response.MinLeaseRemainingNanos = 0
+	}
+	s.describeResults(response)
+	return response, nil
+}
+
+// Concatenate confirms every replica of the sources, then joins them.
+func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateRequest) (*pb.ConcatenateResponse, error) {
+	view, err := s.catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := view.PlanConcatenate(request)
+	view.Close()
+	if err != nil {
+		return nil, err
+	}
+	confirmed := s.confirmPlan(ctx, plan, concatenateConfirmTimeout)
+	command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmed.message}
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed, plan.Policy.MinReplicas)
+	return result.GetConcatenate(), err
+}
+
+func checkRequestSize(request *pb.SaveFilesRequest) error {
+	itemCount := len(request.GetFiles())
+	for _, update := range request.GetFiles() {
+		itemCount += len(update.GetExtents())
+	}
+	if itemCount > maxRequestItems {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("request has %d files and extents, the limit is %d", itemCount, maxRequestItems))
+	}
+	return nil
+}
+
+// planSaveFiles spares the round trips of a read barrier where it can. A stale
+// plan is safe, because the catalog counts only the replicas that a plan covers.
+func (s *Service) planSaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*catalog.ConfirmationPlan, error) {
+	user := transport.GetPeer(ctx).Name
+	if !slices.ContainsFunc(request.GetFiles(), commitsEarlierExtents) {
+		view := s.catalog.OpenLocalView()
+		plan, err := view.PlanSaveFiles(request, user)
+		view.Close()
+		if err == nil {
+			return plan, nil
+		}
+	}
+	view, err := s.catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return view.PlanSaveFiles(request, user)
+}
+
+// commitsEarlierExtents reports whether an update commits extents that it does not carry.
+func commitsEarlierExtents(update *pb.FileUpdate) bool {
+	var byteCount int64
+	for _, extent := range update.GetExtents() {
+		byteCount += extent.GetLength()
+	}
+	return byteCount < update.GetCommit().GetSize()
+}
+
+// proposeConfirmed commits a command that carries a confirmation, and returns
+// once managers at durableSites sites hold it: the exNode is data too.
+func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, confirmed confirmation, durableSites int) (*pb.CommandResult, error) {
+	if err := s.catalog.CheckDurability(ctx, durableSites); err != nil {
+		return nil, err
+	}
+	result, err := s.catalog.Propose(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	revision := catalog.Revision(result.GetRevision())
+	for _, answer := range confirmed.answers {
+		if answer.hasNewReplicas && !result.GetReplayed() {
+			s.resolver.Leases.RecordConfirmation(answer.depot.ID, revision, answer.deadline)
+		}
+	}
+	if durableSites > 0 {
+		if err := s.catalog.WaitDurable(ctx, revision, durableSites); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// describeResults adds the depots of the deficient extents to a response, and counts its results.
+func (s *Service) describeResults(response *pb.SaveFilesResponse) {
+	var deficient []*pb.Extent
+	for _, result := range response.GetResults() {
+		deficient = append(deficient, result.GetDeficientExtents()...)
+		if result.GetVersion() != 0 {
+			s.savedFiles.Inc()
+		}
+	}
+	s.deficientExtents.Add(float64(len(deficient)))
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	response.Depots = view.Depots().EncodeReferenced(deficient)
+}

@@ -1,0 +1,117 @@
+// Package uploadservice turns allocations that a client has stored into saved
+// files. It takes a client's word for nothing: each replica is confirmed with
+// its depot, and the catalog applies the health rule to those confirmations.
+package uploadservice
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/renewal"
+)
+
+// Config holds the parameters of a Service. All but Registerer are required.
+type Config struct {
+	Catalog    *catalog.Catalog
+	Resolver   *renewal.Resolver
+	Depots     *depotclient.Client
+	Registerer prometheus.Registerer
+}
+
+// Service implements UploadService. The caller must restrict it to users and admins.
+type Service struct {
+	catalog  *catalog.Catalog
+	resolver *renewal.Resolver
+	depots   *depotclient.Client
+
+	savedFiles       prometheus.Counter
+	deficientExtents prometheus.Counter
+}
+
+var _ pbconnect.UploadServiceHandler = (*Service)(nil)
+
+// New returns a Service.
+func New(config Config) *Service {
+	metrics := promauto.With(config.Registerer)
+	return &Service{
+		catalog: config.Catalog, resolver: config.Resolver, depots: config.Depots,
+		savedFiles: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "depotfs_upload_saved_files_total", Help: "Entries committed through this manager.",
+		}),
+		deficientExtents: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "depotfs_upload_deficient_extents_total", Help: "Extents returned to a client for lack of confirmed replicas.",
+		}),
+	}
+}
+
+// OpenUpload reserves space for a new or resumed upload.
+func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest) (*pb.OpenUploadResponse, error) {
+	space := s.readInventory()
+	policy, err := space.settings.ResolvePolicy(request.GetPolicy())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := s.catalog.CheckDurability(ctx, policy.MinReplicas); err != nil {
+		return nil, err
+	}
+	command := &pb.OpenUploadCommand{Request: request, Sites: space.sites}
+	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+	if err != nil {
+		return nil, err
+	}
+	response := result.GetOpenUpload()
+	response.Depots = space.depots
+	return response, nil
+}
+
+// UpdateUpload records a heartbeat and adjusts the reservation.
+func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error) {
+	space := s.readInventory()
+	command := &pb.UpdateUploadCommand{Request: request, Sites: space.sites}
+	if _, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
+		return nil, err
+	}
+	return &pb.UpdateUploadResponse{Depots: space.depots}, nil
+}
+
+// CloseUpload ends an upload, or marks it interrupted.
+func (s *Service) CloseUpload(ctx context.Context, request *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
+	_, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: request}})
+	return &pb.CloseUploadResponse{}, err
+}
+
+// inventory is this manager's estimate of the space in the cluster.
+type inventory struct {
+	settings catalog.Settings
+	depots   []*pb.DepotInfo
+	sites    []*pb.SiteSpace // totals of the depots that accept new replicas
+}
+
+func (s *Service) readInventory() inventory {
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	depots, sites := s.resolver.ListDepots(view), map[exnode.Site]*pb.SiteSpace{}
+	for _, depot := range placement.ListCandidates(depots, view.Settings().MinLease) {
+		site := sites[depot.Site]
+		if site == nil {
+			site = &pb.SiteSpace{Site: string(depot.Site)}
+			sites[depot.Site] = site
+		}
+		// The catalog knows of an upload that has just finished before the next heartbeat does.
+		usedBytes := view.GetDepotUsage(catalog.DepotNumber(depot.Number)).Bytes
+		site.FreeBytes += max(0, min(depot.FreeBytes, depot.CapacityBytes-usedBytes))
+		site.UsedBytes += usedBytes
+	}
+	return inventory{settings: view.Settings(), depots: depots, sites: slices.Collect(maps.Values(sites))}
+}
