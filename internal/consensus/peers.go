@@ -24,6 +24,8 @@ type peer struct {
 	caughtUpTick    int
 	membershipIndex uint64
 
+	// hasRestarted lasts for the iteration of the event loop that detects the restart.
+	hasRestarted        bool
 	isReceivingSnapshot bool
 	hasLoggedConflict   bool
 }
@@ -108,7 +110,8 @@ func (l *eventLoop) connectPeer(peer *peer, address string) {
 
 func (l *eventLoop) sendMessage(message *raftpb.Message) {
 	peer := l.peers[message.GetTo()]
-	if peer == nil {
+	// A heartbeat from before a restart would commit entries that the peer may no longer have.
+	if peer == nil || (peer.hasRestarted && message.GetType() == raftpb.MsgHeartbeat) {
 		return
 	}
 	switch message.GetType() {
@@ -123,6 +126,7 @@ func (l *eventLoop) sendMessage(message *raftpb.Message) {
 
 func (l *eventLoop) flushPeers() error {
 	for id, peer := range l.peers {
+		peer.hasRestarted = false
 		for _, outbox := range []*outbox{&peer.control, &peer.bulk} {
 			for outbox.isDue || len(outbox.messages) > 0 {
 				if err := outbox.sendEnvelope(l.buildEnvelope(id, peer)); err != nil {

@@ -112,14 +112,14 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 // discardPromises stops counting the votes and acknowledgements received from a
 // member that may have restarted, because it may have lost them with its disk.
 func (l *eventLoop) discardPromises(peerID uint64) {
+	if peer := l.peers[peerID]; peer != nil {
+		peer.hasRestarted, peer.control.isDue = true, true
+	}
 	switch status := l.raft.BasicStatus(); status.RaftState {
 	case raft.StateCandidate:
 		l.advanceTerm(status.GetTerm() + 1) // abandons the election
 	case raft.StateLeader:
 		l.resetProgress(peerID)
 		l.sessions.rotateToken(peerID)
-		if peer := l.peers[peerID]; peer != nil {
-			peer.control.isDue = true
-		}
 	}
 }

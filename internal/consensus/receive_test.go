@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,5 +25,24 @@ func FuzzDecodeMessages(f *testing.F) {
 				decodeEntry(entry)
 			}
 		}
+	})
+}
+
+func TestHeartbeatBuiltBeforeRestartIsNotSentToNewIncarnation(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		follower := group.members[1]
+		index := follower.commitCommand("file").Index
+		require.NoError(t, follower.getNode().WaitDurable(t.Context(), index, 3))
+		followerID := deriveMemberID(follower.config.Self.Name)
+		queued := make(chan []*raftpb.Message)
+		require.NoError(t, group.findLeader().getNode().postEvent(func(loop *eventLoop) {
+			loop.raft.ReadIndex([]byte("triggers heartbeats"))
+			loop.discardPromises(followerID)
+			for _, message := range loop.raft.Ready().Messages {
+				loop.sendMessage(message)
+			}
+			queued <- slices.Clone(loop.peers[followerID].control.messages)
+		}))
+		require.Empty(t, <-queued)
 	})
 }

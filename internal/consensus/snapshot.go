@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,6 +19,7 @@ import (
 
 const (
 	snapshotBufferBytes = 256 << 10
+	snapshotRetryDelay  = time.Second
 	// A failed transfer starts from the beginning, so it tolerates a longer silence than other streams.
 	snapshotIdleTimeout = 4 * peerstream.IdleTimeout
 )
@@ -50,6 +52,10 @@ func (l *eventLoop) startSnapshotTransfer(peer *peer) {
 		if err := l.node.sendSnapshot(ctx, address, term); err != nil {
 			l.config.Logger.Warn("snapshot transfer failed", "manager", name, "error", err)
 			status = raft.SnapshotFailure
+			select {
+			case <-time.After(snapshotRetryDelay):
+			case <-ctx.Done():
+			}
 		}
 		return l.node.postEvent(func(loop *eventLoop) {
 			peer.isReceivingSnapshot = false
