@@ -90,19 +90,16 @@ func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
 // IsLeader reports whether this manager believes that it leads the log.
 func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
 
-// CheckDurability returns CodeResourceExhausted if managers are live at fewer than siteCount sites.
-func (c *Catalog) CheckDurability(ctx context.Context, siteCount int) error {
-	if c.log.LiveSites() >= siteCount {
-		return nil
+// CountManagerSites returns the number of sites with a live manager. Only a
+// manager in contact with a quorum can tell that others are down, so it makes
+// sure of that before it returns fewer than requiredSites.
+func (c *Catalog) CountManagerSites(ctx context.Context, requiredSites int) (uint32, error) {
+	if c.log.LiveSites() < requiredSites {
+		if err := c.log.ReadBarrier(ctx); err != nil {
+			return 0, wrapUnavailable(err)
+		}
 	}
-	// Only a manager in contact with a quorum can tell that the others are down.
-	if err := c.log.ReadBarrier(ctx); err != nil {
-		return wrapUnavailable(err)
-	}
-	if liveSites := c.log.LiveSites(); liveSites < siteCount {
-		return reject(connect.CodeResourceExhausted, "%d replicas need managers at %d sites, but only %d sites have a live manager", siteCount, siteCount, liveSites)
-	}
-	return nil
+	return uint32(c.log.LiveSites()), nil
 }
 
 // WaitDurable returns once managers at siteCount sites have synced the log up to revision.

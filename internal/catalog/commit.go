@@ -9,6 +9,16 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 )
 
+// checkManagerSites refuses a file whose exNode would be stored at fewer sites
+// than its data. The state machine decides, not the handler, so that the retry
+// of a command that took effect is never refused.
+func checkManagerSites(liveSites uint32, policy exnode.Policy) error {
+	if int(liveSites) < policy.MinReplicas {
+		return reject(connect.CodeResourceExhausted, "too few sites: %d replicas need managers at as many sites, but only %d have a live manager", policy.MinReplicas, liveSites)
+	}
+	return nil
+}
+
 // prepareCommit returns the entry that a commit would write, and the one that
 // it would replace, if any. It rejects a commit whose conditions do not hold.
 func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (entry Entry, existing *Entry, err error) {

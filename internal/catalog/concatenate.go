@@ -45,6 +45,9 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 			return nil, err
 		}
 	}
+	if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), content.Policy); err != nil {
+		return nil, err
+	}
 	if size := request.GetCommit().GetSize(); size != content.Size {
 		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
 	}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -43,8 +42,12 @@ type ConfirmationPlan struct {
 	DepotSets [][]DepotNumber
 }
 
-func (r *reader) newConfirmationPlan() *ConfirmationPlan {
-	return &ConfirmationPlan{Revision: r.revision, Depots: r.depots, MinLease: r.settings.MinLease, Claims: map[DepotNumber]*DepotClaims{}}
+// NewConfirmationPlan returns a plan with nothing to confirm, under the default policy.
+func (r *reader) NewConfirmationPlan() *ConfirmationPlan {
+	return &ConfirmationPlan{
+		Revision: r.revision, Depots: r.depots, MinLease: r.settings.MinLease,
+		Policy: exnode.Policy{MinReplicas: r.settings.DefaultReplicas}, Claims: map[DepotNumber]*DepotClaims{},
+	}
 }
 
 func (p *ConfirmationPlan) addExtent(extent Extent) {
@@ -96,7 +99,7 @@ func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*Conf
 	if err != nil {
 		return nil, err
 	}
-	plan := r.newConfirmationPlan()
+	plan := r.NewConfirmationPlan()
 	plan.Policy = upload.Policy
 	for _, update := range request.GetFiles() {
 		if err := r.planFileUpdate(plan, upload, update); err != nil {
@@ -141,14 +144,12 @@ func (r *reader) scanSameOffsets(content exnode.ContentID, others []Extent) Scan
 
 // PlanConcatenate lists the replicas to confirm for a Concatenate command.
 func (r *reader) PlanConcatenate(request *pb.ConcatenateRequest) (*ConfirmationPlan, error) {
-	plan := r.newConfirmationPlan()
+	plan := r.NewConfirmationPlan()
 	var extentCount int64
 	for index, source := range request.GetSources() {
 		content, found, err := r.GetContent(exnode.ContentID(source.GetContentId()))
-		if index == 0 {
-			// A retry finds no sources, but must still wait until the first attempt is durable.
+		if index == 0 && found {
 			plan.Policy = content.Policy
-			plan.Policy.MinReplicas = cmp.Or(content.Policy.MinReplicas, r.settings.DefaultReplicas)
 		}
 		if extentCount += content.ExtentCount; found && extentCount <= maxConcatenatedExtents {
 			err = plan.addContent(content.ID, r.ScanExtents(content.ID, 0), nil)

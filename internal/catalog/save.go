@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,10 +21,20 @@ type fileSaver struct {
 	leastLease time.Duration // over the counted replicas of the committed files
 }
 
+// HasCommit reports whether any of the updates saves a file.
+func HasCommit(updates []*pb.FileUpdate) bool {
+	return slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool { return update.GetCommit() != nil })
+}
+
 func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResponse, error) {
 	upload, err := t.RequireUpload(command.GetToken(), t.caller.GetName())
 	if err != nil {
 		return nil, err
+	}
+	if HasCommit(command.GetFiles()) {
+		if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), upload.Policy); err != nil {
+			return nil, err
+		}
 	}
 	confirmed, err := t.decodeConfirmation(command.GetConfirmation())
 	if err != nil {

@@ -142,7 +142,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		upload.ID = previous.ID
 		err = t.deleteRegistrations(previous.Epoch)
 	}
-	if err := cmp.Or(err, t.admitUpload(upload, command.GetSites())); err != nil {
+	if err := cmp.Or(err, t.admitUpload(upload, command.GetSites()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
 	t.writeUpload(upload)

@@ -1118,6 +1118,7 @@ type OpenUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *OpenUploadRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Sites         []*SiteSpace           `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	ManagerSites  uint32                 `protobuf:"varint,4,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1165,13 @@ func (x *OpenUploadCommand) GetSites() []*SiteSpace {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *OpenUploadCommand) GetManagerSites() uint32 {
+	if x != nil {
+		return x.ManagerSites
+	}
+	return 0
 }
 
 type UpdateUploadCommand struct {
@@ -1224,8 +1232,9 @@ type Confirmation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depots        []*Confirmation_Depot  `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"` // those that answered
 	Contents      []uint64               `protobuf:"varint,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"` // at which the replicas of contents were read
-	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`         // the catalog time from which the leases count
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`                             // at which the replicas of contents were read
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`                                     // the catalog time from which the leases count
+	ManagerSites  uint32                 `protobuf:"varint,5,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1293,13 @@ func (x *Confirmation) GetRevision() uint64 {
 func (x *Confirmation) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Confirmation) GetManagerSites() uint32 {
+	if x != nil {
+		return x.ManagerSites
 	}
 	return 0
 }
@@ -2037,18 +2053,20 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"y\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"\x9e\x01\n" +
 	"\x11OpenUploadCommand\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12+\n" +
-	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\"}\n" +
+	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\x12#\n" +
+	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"}\n" +
 	"\x13UpdateUploadCommand\x129\n" +
 	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12+\n" +
-	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\"\xf5\x01\n" +
+	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\"\x9a\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\x1aa\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12#\n" +
+	"\rmanager_sites\x18\x05 \x01(\rR\fmanagerSites\x1aa\n" +
 	"\x05Depot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1f\n" +
 	"\vlease_nanos\x18\x02 \x01(\x03R\n" +

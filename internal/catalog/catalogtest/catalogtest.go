@@ -65,6 +65,6 @@ func Open(t testing.TB, config catalog.StoreConfig) *Fixture {
 	store, err := catalog.OpenStore(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	log := &Log{SiteCount: math.MaxInt, store: store}
+	log := &Log{SiteCount: math.MaxInt32, store: store}
 	return &Fixture{Catalog: catalog.New(store, log), Store: store, Log: log, t: t}
 }

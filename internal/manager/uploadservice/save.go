@@ -89,7 +89,12 @@ func (s *Service) planSaveFiles(ctx context.Context, request *pb.SaveFilesReques
 		return nil, err
 	}
 	defer view.Close()
-	return view.PlanSaveFiles(request, user)
+	plan, err := view.PlanSaveFiles(request, user)
+	if connect.CodeOf(err) == connect.CodeAborted {
+		// The catalog will reject the command too, unless an earlier attempt took effect.
+		return view.NewConfirmationPlan(), nil
+	}
+	return plan, err
 }
 
 // commitsEarlierExtents reports whether an update commits extents that it does not carry.
@@ -104,9 +109,11 @@ func commitsEarlierExtents(update *pb.FileUpdate) bool {
 // proposeConfirmed commits a command that carries a confirmation, and returns
 // once managers at durableSites sites hold it: the exNode is data too.
 func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, confirmed confirmation, durableSites int) (*pb.CommandResult, error) {
-	if err := s.catalog.CheckDurability(ctx, durableSites); err != nil {
+	managerSites, err := s.catalog.CountManagerSites(ctx, durableSites)
+	if err != nil {
 		return nil, err
 	}
+	confirmed.message.ManagerSites = managerSites
 	result, err := s.catalog.Propose(ctx, command)
 	if err != nil {
 		return nil, err

@@ -62,10 +62,11 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := s.catalog.CheckDurability(ctx, policy.MinReplicas); err != nil {
+	managerSites, err := s.catalog.CountManagerSites(ctx, policy.MinReplicas)
+	if err != nil {
 		return nil, err
 	}
-	command := &pb.OpenUploadCommand{Request: request, Sites: space.sites}
+	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites, Sites: space.sites}
 	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	if err != nil {
 		return nil, err
