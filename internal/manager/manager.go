@@ -1,0 +1,137 @@
+// Package manager assembles a manager process from its components. It has no
+// logic of its own: the services are in its sub-packages.
+package manager
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/audit"
+	"github.com/suvela/depotfs/internal/collector"
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/inventory"
+	"github.com/suvela/depotfs/internal/manager/accessservice"
+	"github.com/suvela/depotfs/internal/reconcile"
+	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Config describes one manager.
+type Config struct {
+	// Listener and Authority are needed only by Run.
+	Listener  net.Listener
+	Authority *identity.Authority
+	// Address is where the other nodes and the clients reach this manager.
+	Address string
+	// Dialer holds the manager's credentials, which give its name and site.
+	Dialer        transport.Dialer
+	DataDirectory string
+	// MembershipPath is a file outside DataDirectory; see [consensus.Config].
+	MembershipPath string
+}
+
+// manager is the set of running components.
+type manager struct {
+	*storage
+	registry *prometheus.Registry
+	depots   *depotclient.Client
+	resolver *renewal.Resolver
+	renewer  *renewal.Renewer
+	auditor  *audit.Auditor
+	keeper   inventory.Keeper
+	access   *accessservice.Service
+	// requests is read-locked by each request that may use the catalog.
+	requests sync.RWMutex
+}
+
+// Run serves until ctx ends or the manager's storage fails.
+func Run(ctx context.Context, config Config) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	stored, err := openStorage(config, registry)
+	if err != nil {
+		return err
+	}
+	m := newManager(config, stored, registry)
+	defer m.depots.Close()
+	err = m.runComponents(ctx, config)
+	m.requests.Lock() // never unlocked: no request may open a view from here on
+	return errors.Join(err, m.store.Close())
+}
+
+func newManager(config Config, stored *storage, registry *prometheus.Registry) *manager {
+	logger, name := slog.Default(), config.Dialer.Credentials.Identity.Name
+	m := &manager{storage: stored, registry: registry, depots: depotclient.New(config.Dialer)}
+	listPeers := func() []consensus.Member {
+		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
+	}
+	m.resolver = &renewal.Resolver{
+		Directory: directory.New(logger),
+		Leases:    m.leases,
+		Gossip: renewal.NewGossip(renewal.GossipConfig{
+			Leases: m.leases, Catalog: m.catalog, ListPeers: listPeers, Client: config.Dialer.NewClient(identity.RoleManager), Logger: logger,
+		}),
+	}
+	m.renewer = renewal.New(renewal.Config{
+		Name: name, ListPeers: listPeers, Catalog: m.catalog, ReadLogTail: m.node.UnappliedEntries,
+		Directory: m.resolver.Directory, Leases: m.leases, Depots: m.depots, Logger: logger, Registerer: registry,
+	})
+	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
+	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
+	m.access = &accessservice.Service{
+		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: &identity.Revocations{}, Logger: logger,
+	}
+	return m
+}
+
+// runComponents returns once every component has stopped. The first failure stops the others.
+func (m *manager) runComponents(ctx context.Context, config Config) error {
+	logger := slog.Default()
+	reconciler := reconcile.New(reconcile.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	// The server outlives the consensus node, which needs it to transfer leadership.
+	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServer()
+	group.Go(func() error {
+		defer stopServer()
+		return m.node.Run(ctx)
+	})
+	group.Go(func() error {
+		if err := m.access.LoadRevocations(); err != nil {
+			return err
+		}
+		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: m.newHandler(ctx.Done())}
+		return server.Serve(serverCtx, config.Listener)
+	})
+	group.Go(func() error { return m.access.Run(ctx) })
+	for _, runLoop := range []func(context.Context){
+		m.resolver.Directory.Run,
+		m.resolver.Gossip.Run,
+		m.renewer.Run,
+		m.runDepotRegistration,
+		m.catalog.RunClock,
+		collector.New(m.catalog, m.depots, logger).Run,
+		m.auditor.Run,
+		reconciler.Run,
+		m.keeper.Run,
+	} {
+		group.Go(func() error {
+			runLoop(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,46 @@
+package manager
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// registrationInterval batches the depots that start together into one command.
+const registrationInterval = 100 * time.Millisecond
+
+// runDepotRegistration copies new and changed depots from the directory to the
+// catalog until ctx ends. Every manager does, since a depot may reach only some.
+func (m *manager) runDepotRegistration(ctx context.Context) {
+	for ticks := time.Tick(registrationInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		view := m.catalog.OpenLocalView()
+		records := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
+		view.Close()
+		if len(records) == 0 {
+			continue
+		}
+		command := &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: &pb.RegisterDepotsCommand{Depots: records}}}
+		if _, err := m.catalog.Propose(ctx, command); err != nil && ctx.Err() == nil {
+			slog.Warn("registering depots failed", "depot_count", len(records), "error", err)
+		}
+	}
+}
+
+func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable) []*pb.DepotRecord {
+	var records []*pb.DepotRecord
+	for _, entry := range entries {
+		if registered, _ := table.GetByID(entry.ID); registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease {
+			records = append(records, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease}.EncodeRecord())
+		}
+	}
+	return records
+}

@@ -1,0 +1,99 @@
+package manager
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/manager/fileservice"
+	"github.com/suvela/depotfs/internal/manager/groupservice"
+	"github.com/suvela/depotfs/internal/manager/maintenanceservice"
+	"github.com/suvela/depotfs/internal/manager/uploadservice"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+const (
+	// maxBatchRequestBytes limits the requests that carry batches of files or extents.
+	maxBatchRequestBytes = 16 << 20
+	maxRequestBytes      = 64 << 10
+)
+
+// newHandler lists every endpoint of a manager with the roles that may call it.
+func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
+	mux := http.NewServeMux()
+	mountForAnyone := func(pattern string, handler http.Handler) { mux.Handle(pattern, m.trackRequests(handler)) }
+	mountFor := func(roles ...identity.Role) func(string, http.Handler) {
+		return func(pattern string, handler http.Handler) {
+			mountForAnyone(pattern, transport.RequireRole(handler, roles...))
+		}
+	}
+	small, batched := newHandlerOptions(maxRequestBytes), newHandlerOptions(maxBatchRequestBytes)
+
+	mountForUsers := mountFor(identity.RoleUser, identity.RoleAdmin)
+	mountForUsers(pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched))
+	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
+	}), batched))
+	mountForUsers(pbconnect.NewMaintenanceServiceHandler(maintenanceservice.New(maintenanceservice.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
+	}), batched))
+
+	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
+		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Revocations: m.access.Revocations, Stopping: stopping,
+	}, small))
+	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
+	mountFor(identity.RoleManager)(m.node.Handler())
+
+	// The methods of these two services narrow the roles further.
+	mountFor(identity.AllRoles...)(pbconnect.NewAccessServiceHandler(m.access, small))
+	mountFor(identity.RoleAdmin, identity.RoleManager)(pbconnect.NewGroupServiceHandler(groupservice.Service{
+		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.keeper,
+	}, small))
+
+	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
+	mountForAnyone(pbconnect.NewEnrollmentServiceHandler(m.access, small))
+	mountForAnyone("GET /readyz", http.HandlerFunc(m.serveReadiness))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	return mux
+}
+
+func newHandlerOptions(maxBytes int) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil))
+}
+
+// trackRequests lets Run wait for the handlers before it closes the catalog,
+// which closing the HTTP server does not do.
+func (m *manager) trackRequests(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !m.requests.TryRLock() {
+			transport.WriteError(writer, request, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping")))
+			return
+		}
+		defer m.requests.RUnlock()
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// serveReadiness answers 200 if this manager can serve a linearizable read.
+func (m *manager) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := m.node.ReadBarrier(request.Context()); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+func (m *manager) listManagerAddresses() []string {
+	var addresses []string
+	for _, member := range m.node.Members() {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}

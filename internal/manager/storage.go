@@ -1,0 +1,87 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/consensus"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/renewal/lease"
+)
+
+// The subdirectories of a manager's data directory.
+const (
+	catalogDirectory = "catalog"
+	logDirectory     = "raft"
+)
+
+// storage is a manager's catalog copy, the log that feeds it, and the lease table that observes it.
+type storage struct {
+	store   *catalog.Store
+	node    *consensus.Node
+	catalog *catalog.Catalog
+	leases  *lease.Table
+}
+
+// openStorage loads the data directory. The caller must run the node and then close the store.
+func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
+	leases := lease.NewTable()
+	store, err := catalog.OpenStore(catalog.StoreConfig{
+		Directory:        filepath.Join(config.DataDirectory, catalogDirectory),
+		Registerer:       registerer,
+		OnReplicasAdded:  func(depot catalog.Depot, revision catalog.Revision) { leases.ObserveAddition(depot.ID, revision) },
+		OnReplicasLoaded: func(depot catalog.Depot, lastAdded catalog.Revision) { leases.ObserveLoad(depot.ID, lastAdded) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	node, err := consensus.Open(config.buildConsensusConfig(store, registerer))
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases}, nil
+}
+
+func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus.Registerer) consensus.Config {
+	self := c.Dialer.Credentials.Identity
+	return consensus.Config{
+		Self:           consensus.Member{Name: self.Name, Site: self.Site, Address: c.Address},
+		Directory:      filepath.Join(c.DataDirectory, logDirectory),
+		MembershipPath: c.MembershipPath,
+		StateMachine:   store,
+		Client:         c.Dialer.NewClient(identity.RoleManager),
+		Registerer:     registerer,
+	}
+}
+
+// withStoppedManager runs an offline operation on the data directory of a manager that is not running.
+func withStoppedManager(config Config, operation func(consensus.Config) error) error {
+	store, err := catalog.OpenStore(catalog.StoreConfig{Directory: filepath.Join(config.DataDirectory, catalogDirectory)})
+	if err != nil {
+		return err
+	}
+	return errors.Join(operation(config.buildConsensusConfig(store, nil)), store.Close())
+}
+
+// Bootstrap creates the catalog of a new cluster, with this manager as its only
+// member. It does not leave the manager running.
+func Bootstrap(config Config, settings *pb.Settings) error {
+	if err := withStoppedManager(config, consensus.Bootstrap); err != nil {
+		return err
+	}
+	stored, err := openStorage(config, nil)
+	if err != nil {
+		return err
+	}
+	ctx, stopNode := context.WithCancel(context.Background())
+	stopped := make(chan error, 1)
+	go func() { stopped <- stored.node.Run(ctx) }()
+	_, err = stored.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_Configure{Configure: settings}})
+	stopNode()
+	return errors.Join(err, <-stopped, stored.store.Sync(), stored.store.Close())
+}
