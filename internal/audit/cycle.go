@@ -18,8 +18,8 @@ import (
 // In each period of W/2, every depot re-reads one shard of its replicas. The
 // shard follows from the catalog time, so a new leader needs no stored cursor.
 const (
-	depotBytesPerSecond      = 8 << 20 // on average: 20 TB in 28 days
-	clusterReplicasPerSecond = 500     // on average: 50 million in 28 hours
+	depotBytesPerSecond      = 8 << 20 // averaged over a period
+	clusterReplicasPerSecond = 500     // likewise
 
 	maxBatchReplicas = 256
 	cycleTick        = time.Second

@@ -155,3 +155,6 @@ func (d *Depot) Store(key exnode.ManageKey, data []byte) exnode.Digest {
 	require.NoError(d.t, results[0].Hops[0].Err)
 	return results[0].Digest
 }
+
+// GetSecret returns the secret with which a heartbeat proves the depot's ID.
+func (d *Depot) GetSecret() exnode.DepotSecret { return d.server.GetSecret() }

@@ -1,0 +1,68 @@
+package reconcile
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/catalog"
+)
+
+// simulateRepair returns how long a pacer takes to admit 1 GiB of instant copies, with a deadline of 100 s.
+func simulateRepair(level priority, userTransferCount int) time.Duration {
+	const length = 1 << 20
+	p, over, start := newPacer(), getInboundLink("a"), time.Now()
+	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
+	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
+		p.update(now, backlogBytes, map[exnode.Site]int{"a": userTransferCount})
+		for ; backlogBytes > 0 && p.admits(over, work); backlogBytes -= length {
+			p.startCopy(over, length, work)
+		}
+		p.finishCopies(over, p.inFlightCost[over])
+	}
+	return p.now.Sub(start)
+}
+
+func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
+	require.InDelta(t, 100, simulateRepair(2, 1).Seconds(), 1)
+	require.Less(t, simulateRepair(2, 0), time.Second)
+	require.Less(t, simulateRepair(priorityLastReplica, 1), time.Second)
+}
+
+func TestQueueMatchesASortedSet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var queue taskQueue
+	var expected []task
+	for range 100 {
+		tasks := make([]task, random.IntN(20))
+		for index := range tasks {
+			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.Int64N(2)}
+		}
+		expected = append(expected, tasks...)
+		queue.add(tasks)
+	}
+	slices.SortFunc(expected, compareTasks)
+	require.Equal(t, slices.Compact(expected), queue.tasks)
+}
+
+func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
+	tasks := []task{{priority: priorityPolicy}}
+	for offset := range int64(3 * maxDeferredTasks) {
+		tasks = append(tasks, task{ExtentID: catalog.ExtentID{Offset: offset}, priority: 2})
+	}
+	var queue taskQueue
+	queue.add(tasks)
+	offerCount := 0
+
+	queue.offer(func(next task) bool {
+		offerCount++
+		return next.priority == priorityPolicy
+	})
+
+	require.Equal(t, maxDeferredTasks+1, offerCount)
+	require.Len(t, queue.tasks, 3*maxDeferredTasks)
+}
