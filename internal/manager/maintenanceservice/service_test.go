@@ -1,0 +1,111 @@
+package maintenanceservice
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/audit/audittest"
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// startService returns a service over five sites, with /run/a and /run/b on three of them. No reconciler runs.
+func startService(t *testing.T, capacity int64) (*Service, *audittest.Cluster) {
+	t.Parallel()
+	c := audittest.Start(t, 5, capacity)
+	c.SaveFile("/run/a", 3, 1, 2, 3)
+	c.SaveFile("/run/b", 2, 2, 3, 4)
+	c.SaveFile("/run/empty", 0, 1, 2, 3)
+	return New(Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Auditor: c.Auditor, SweepDepot: func(context.Context, catalog.Depot) {}}), c
+}
+
+func TestPagesCoverEachFileAndExtentOnce(t *testing.T) {
+	service, _ := startService(t, 1<<20)
+	var fileCount int64
+	var extentCounts []int
+	for request := (&pb.CheckFilesRequest{Path: []byte("/run"), Cursor: &pb.ExtentCursor{}}); request.Cursor != nil; {
+		page, err := service.readCheckPage(t.Context(), request, 1)
+		require.NoError(t, err)
+		fileCount, extentCounts = fileCount+page.response.GetFiles(), append(extentCounts, len(page.extents))
+		request.Cursor = page.response.GetNextCursor()
+	}
+	require.EqualValues(t, 3, fileCount)
+	require.Equal(t, []int{1, 1, 1, 1, 1}, extentCounts)
+}
+
+func TestChecksReportTheDepotsOwnAnswers(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	a, b := uint64(c.ListExtents("/run/a")[0].Content), uint64(c.ListExtents("/run/b")[0].Content)
+	c.Depots[4].Stop()
+	refreshed, err := service.RefreshFiles(t.Context(), &pb.CheckFilesRequest{ContentIds: []uint64{1 << 40, b, a}})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []uint64{b, 1 << 40}, refreshed.GetUnsavedContentIds())
+
+	c.Depots[2].Stop()
+	c.Depots[3].Stop()
+	verified, err := service.VerifyFiles(t.Context(), &pb.CheckFilesRequest{Path: []byte("/")})
+	require.NoError(t, err)
+	require.EqualValues(t, 5, verified.GetUnderReplicatedExtents())
+	require.Len(t, verified.GetLostExtents(), 2)
+	require.EqualValues(t, "/run/b", verified.GetLostExtents()[0].GetPath())
+}
+
+func TestFileRemovedDuringACheckIsNotLost(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	page, err := service.readCheckPage(t.Context(), &pb.CheckFilesRequest{Path: []byte("/run/a")}, maxVerifiedBytesPerDepot)
+	require.NoError(t, err)
+	c.Catalog.MustPropose(catalogtest.WithUser(t.Context(), "alice"), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/run/a")}}})
+	for _, depot := range c.Depots {
+		depot.Stop()
+	}
+
+	response, err := service.observePage(t.Context(), page, c.Auditor.RefreshExtents)
+
+	require.NoError(t, err)
+	require.Empty(t, response.GetLostExtents())
+	require.Len(t, response.GetUnsavedContentIds(), 1)
+}
+
+func TestWaitEndsWhenTheChangeIsSuperseded(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	augment := &pb.PolicyChange{Sites: []string{"site-05"}}
+	changed, err := service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run"), Change: augment})
+	require.NoError(t, err)
+	c.SaveFile("/run/0-added-later", 1, 1, 2, 3)
+	c.StopDepot(5)
+	request := &pb.WaitForPolicyRequest{Path: []byte("/run"), Change: augment, Revision: changed.GetRevision()}
+	waited, err := service.WaitForPolicy(t.Context(), request)
+	require.NoError(t, err)
+	require.EqualValues(t, "/run/a", waited.GetNextCursor().GetPath())
+	require.Contains(t, waited.GetBlockedReason(), "site-05")
+
+	_, err = service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run/a"), Change: &pb.PolicyChange{Trim: true, Sites: augment.GetSites()}})
+	require.NoError(t, err)
+
+	_, err = service.WaitForPolicy(t.Context(), request)
+	require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+}
+
+func TestAugmentThatCannotFitChangesNothing(t *testing.T) {
+	service, c := startService(t, 5*audittest.ExtentLength)
+	c.SaveFile("/filler", 1, 5)
+	for number := range c.Depots {
+		c.SendHeartbeat(number)
+	}
+	revision := c.Catalog.GetView().Revision()
+
+	_, err := service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run"), Change: &pb.PolicyChange{Replicas: 5}})
+
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+	require.Equal(t, revision, c.Catalog.GetView().Revision())
+}
+
+func TestDrainingNeedsAnAdmin(t *testing.T) {
+	service, _ := startService(t, 1<<20)
+	_, err := service.SetDraining(catalogtest.WithUser(t.Context(), "alice"), &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-01"}, Draining: true})
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
