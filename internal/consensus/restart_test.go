@@ -35,8 +35,9 @@ func TestFollowerWithLostDiskCatchesUpFromTheSameLeader(t *testing.T) {
 }
 
 func TestLostDiskDoesNotFormQuorumWithLaggingVoter(t *testing.T) {
-	forEachLostDisk(t, 3, 1, func(_ *testing.T, group *testGroup, disk testDisk) {
+	forEachLostDisk(t, 3, 1, func(t *testing.T, group *testGroup, disk testDisk) {
 		leader, restarted, lagging := group.members[0], group.members[1], group.members[2]
+		require.NoError(t, leader.getNode().WaitDurable(t.Context(), leader.commitCommand("everywhere").Index, 3))
 		lagging.cutPower()
 		leader.commitCommand("acknowledged")
 		leader.cutPower()
@@ -45,7 +46,7 @@ func TestLostDiskDoesNotFormQuorumWithLaggingVoter(t *testing.T) {
 		group.requireUnavailable(restarted, lagging)
 
 		leader.startProcess()
-		lagging.requireCommands("acknowledged")
+		lagging.requireCommands("everywhere", "acknowledged")
 	})
 }
 
