@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command wan runs a command in a private network namespace that emulates a
-// wide-area network. The addresses 10.77.0.1 to 10.77.0.64 are sites. Packets
+// wide-area network. The addresses 192.0.2.1 to 192.0.2.64 are sites. Packets
 // between two of them cross a TUN device, where they are rate limited, delayed
 // and dropped, so the kernel's real TCP is measured. It needs iproute2.
 //
@@ -83,14 +83,14 @@ func configureRoutes(mtu int) error {
 	var script strings.Builder
 	fmt.Fprintf(&script, `link set lo up
 link set %[1]s mtu %[2]d txqueuelen 10000 up
-route add 10.77.0.0/24 dev %[1]s table 100
+route add 192.0.2.0/24 dev %[1]s table 100
 rule add pref 10 iif %[1]s lookup local
-rule add pref 30 to 10.77.0.0/24 lookup 100
+rule add pref 30 to 192.0.2.0/24 lookup 100
 rule add pref 40 lookup local
 rule delete pref 0
 `, deviceName, mtu)
 	for site := 1; site <= siteCount; site++ {
-		fmt.Fprintf(&script, "address add 10.77.0.%[1]d/32 dev %[2]s\nrule add pref 20 from 10.77.0.%[1]d to 10.77.0.%[1]d lookup local\n", site, deviceName)
+		fmt.Fprintf(&script, "address add 192.0.2.%[1]d/32 dev %[2]s\nrule add pref 20 from 192.0.2.%[1]d to 192.0.2.%[1]d lookup local\n", site, deviceName)
 	}
 	command := exec.Command("ip", "-batch", "-")
 	command.Stdin = strings.NewReader(script.String())

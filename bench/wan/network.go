@@ -86,7 +86,7 @@ func (n *network) deliverPackets(path <-chan packet) {
 func (n *network) printTraffic(output io.Writer) {
 	for site := range n.uplinks {
 		if sent, received := n.uplinks[site].byteCount.Load(), n.downlinks[site].byteCount.Load(); sent+received > 0 {
-			fmt.Fprintf(output, "wan: 10.77.0.%d sent %.1f MB and received %.1f MB\n", site, float64(sent)/1e6, float64(received)/1e6)
+			fmt.Fprintf(output, "wan: 192.0.2.%d sent %.1f MB and received %.1f MB\n", site, float64(sent)/1e6, float64(received)/1e6)
 		}
 	}
 }
