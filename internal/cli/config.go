@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -27,9 +28,9 @@ func getDefaultConfigPath() string {
 	return filepath.Join(getUserDirectory("XDG_CONFIG_HOME", ".config"), "config.json")
 }
 
-func getDefaultClusterDirectory() string {
-	return filepath.Join(getUserDirectory("XDG_DATA_HOME", ".local/share"), "cluster")
-}
+func getUserDataDirectory() string { return getUserDirectory("XDG_DATA_HOME", ".local/share") }
+
+func getDefaultClusterDirectory() string { return filepath.Join(getUserDataDirectory(), "cluster") }
 
 // getExplicitConfigPath returns the path from --config or the environment, or "".
 func (a *app) getExplicitConfigPath() string {
@@ -46,6 +47,15 @@ func (a *app) findConfigPath() (string, error) {
 		}
 	}
 	return "", errors.New(`no client configuration: pass --config, run "depotfs login TOKEN", or start a local cluster with "depotfs cluster up"`)
+}
+
+// chooseNewConfigPath returns where to write a client configuration. An existing one may hold the only admin key, so it is never replaced.
+func (a *app) chooseNewConfigPath() (string, error) {
+	path := cmp.Or(a.getExplicitConfigPath(), getDefaultConfigPath())
+	if _, err := os.Lstat(path); err == nil {
+		return "", fmt.Errorf("the client configuration %s already exists; remove it, or choose another file with --config", path)
+	}
+	return path, os.MkdirAll(filepath.Dir(path), 0o700)
 }
 
 func (a *app) loadConfig() (client.Config, error) {

@@ -106,7 +106,11 @@ func (a *app) newRootCommand() *cobra.Command {
 	)
 
 	addCommandGroup(root, "Local cluster", a.newClusterCommand())
-	addCommandGroup(root, "Deployment")
+	addCommandGroup(root, "Deployment",
+		a.newInitCommand(),
+		a.newManagerCommand(),
+		a.newDepotCommand(),
+	)
 	root.AddCommand(a.newVersionCommand())
 	return root
 }

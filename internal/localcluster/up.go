@@ -186,14 +186,11 @@ func (c *Cluster) enrollNodes(ctx context.Context, managers, depots []plannedNod
 		}
 		return member.Directory.Join(ctx, node.JoinOptions{Token: token, Name: member.Name, Config: member.config, Timeout: c.options.Timeout})
 	}
-	if err := runForEach(ctx, depots, enrollNode); err != nil {
-		return err
-	}
 	// One at a time, because the managers that join first become the voters.
 	for _, manager := range managers {
 		if err := enrollNode(ctx, manager); err != nil {
 			return err
 		}
 	}
-	return nil
+	return runForEach(ctx, depots, enrollNode)
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -53,7 +54,7 @@ type Config struct {
 	// SourceAddress, if set, is the local address that connections are made from.
 	SourceAddress netip.Addr `json:"source_address,omitzero"`
 	// DataDirectory is absolute, or relative to the node directory.
-	DataDirectory string `json:"data_dir"`
+	DataDirectory string `json:"data_dir,omitempty"`
 	// Capacity and MaxLease are set for depots only.
 	Capacity units.Size     `json:"capacity,omitempty"`
 	MaxLease units.Duration `json:"max_lease,omitempty"`
@@ -86,7 +87,13 @@ func ValidateDepotLimits(capacity units.Size, maxLease units.Duration) error {
 	}
 }
 
-func (c Config) getListenAddress() string { return cmp.Or(c.ListenAddress, c.Address) }
+// getListenAddress selects all interfaces for a host name, which often resolves to a loopback address on the host itself.
+func (c Config) getListenAddress() string {
+	if host, port, _ := net.SplitHostPort(c.Address); net.ParseIP(host) == nil && host != "localhost" {
+		return cmp.Or(c.ListenAddress, ":"+port)
+	}
+	return cmp.Or(c.ListenAddress, c.Address)
+}
 
 // LoadConfig reads node.json. The error matches [os.ErrNotExist] if the node has not joined a cluster.
 func (d Directory) LoadConfig() (Config, error) {

@@ -101,7 +101,7 @@ func (d Directory) Join(ctx context.Context, options JoinOptions) error {
 	if config.Role == identity.RoleManager {
 		err = d.writeSecret(authorityFile, membership.AuthorityBundle)
 	} else {
-		err = d.savePeers(peers{Managers: membership.Managers})
+		err = d.savePeers(newPeers(membership.Managers))
 	}
 	if err := errors.Join(err, d.writeSecret(credentialsFile, membership.Bundle)); err != nil {
 		return err

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+)
+
+const certificateCheckInterval = time.Hour
+
+// keepCertificateValid renews the node's certificate whenever that is due, until ctx ends.
+func (n *runningNode) keepCertificateValid(ctx context.Context) {
+	for {
+		if access.IsRenewalDue(n.dialer.Credentials) {
+			if err := n.renewCertificate(ctx); err != nil && ctx.Err() == nil {
+				n.logger.Warn("certificate renewal failed", "expiry", n.dialer.Credentials.Certificate().Leaf.NotAfter, "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(certificateCheckInterval):
+		}
+	}
+}
+
+func (n *runningNode) renewCertificate(ctx context.Context) error {
+	connection, err := n.connectToManagers()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	membership, err := connection.RenewCertificate(ctx, n.config.Address)
+	if err != nil {
+		return err
+	}
+	if err := n.directory.writeSecret(credentialsFile, membership.Bundle); err != nil {
+		return err
+	}
+	n.dialer.Credentials.ReplaceCertificate(membership.Credentials)
+	n.logger.Info("certificate renewed", "expiry", membership.Credentials.Certificate().Leaf.NotAfter)
+	return nil
+}
+
+func (n *runningNode) connectToManagers() (_ *access.Connection, err error) {
+	known := peers{Managers: []string{n.config.Address}} // a manager asks itself
+	if n.config.Role == identity.RoleDepot {
+		if known, err = n.directory.loadPeers(); err != nil {
+			return nil, err
+		}
+	}
+	config := client.Config{CredentialsFile: n.directory.CredentialsPath(), SourceAddress: n.config.SourceAddress, Timeout: client.DefaultTimeout}
+	for _, address := range known.Managers {
+		config.Managers = append(config.Managers, client.Manager{Address: address})
+	}
+	return access.Connect(config)
+}

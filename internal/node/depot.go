@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/suvela/depotfs/internal/depot"
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/jsonfile"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// peers is what a depot last learned from the managers. It is stored so that a restarted
+// depot finds the current managers, and refuses revoked principals before it hears from one.
+type peers struct {
+	Version  int      `json:"version"`
+	Managers []string `json:"managers"`
+	Revoked  []string `json:"revoked"`
+}
+
+func newPeers(managers []managerclient.Manager) (known peers) {
+	for _, manager := range managers {
+		known.Managers = append(known.Managers, manager.Address)
+	}
+	return known
+}
+
+func (d Directory) loadPeers() (known peers, err error) {
+	err = jsonfile.ReadVersioned(d.resolvePath(peersFile), formatVersion, &known)
+	return known, err
+}
+
+func (d Directory) savePeers(known peers) error {
+	known.Version = formatVersion
+	return jsonfile.Write(d.resolvePath(peersFile), known)
+}
+
+func (n *runningNode) runDepot(ctx context.Context) error {
+	known, err := n.directory.loadPeers()
+	if err != nil {
+		return err
+	}
+	revocations, registry := &identity.Revocations{}, prometheus.NewRegistry()
+	revocations.Add(known.Revoked...)
+	server, err := depot.Open(depot.Config{
+		Directory: n.directory.resolveDataDirectory(n.config), Capacity: int64(n.config.Capacity), MaxLease: time.Duration(n.config.MaxLease),
+		Dialer: n.dialer, Revocations: revocations, Registerer: registry, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	server.Handle("GET /healthz", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Handle("GET /metrics", transport.RequireRole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), identity.AllRoles...))
+
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sender.Go(func() { n.newHeartbeatSender(server, known, revocations).Run(ctx) })
+	return server.Serve(ctx, n.listener)
+}
+
+func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revocations *identity.Revocations) directory.Sender {
+	savePeers := func() {
+		if err := n.directory.savePeers(known); err != nil {
+			n.logger.Warn("cannot store the manager list and revocations", "error", err)
+		}
+	}
+	return directory.Sender{
+		Dialer: n.dialer, Secret: server.GetSecret(), Address: n.config.Address, Managers: known.Managers, Logger: n.logger,
+		GetStatus: func() directory.Status {
+			status := server.GetStatus()
+			return directory.Status{
+				CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
+				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
+			}
+		},
+		OnManagersChanged: func(addresses []string) {
+			known.Managers = addresses
+			savePeers()
+		},
+		OnRevocations: func(names []string) {
+			revocations.Add(names...)
+			if revoked := revocations.List(); !slices.Equal(revoked, known.Revoked) {
+				known.Revoked = revoked
+				savePeers()
+			}
+		},
+	}
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+// runningNode is what a depot and a manager have in common.
+type runningNode struct {
+	directory Directory
+	config    Config
+	dialer    transport.Dialer
+	listener  net.Listener
+	logger    *slog.Logger
+}
+
+// Run serves as the node until ctx ends or the node fails.
+func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	lock, err := d.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	dialer, err := d.loadDialer(config)
+	if err != nil {
+		return err
+	}
+	listener, err := listenOn(config.getListenAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	self := dialer.Credentials.Identity
+	logger.Info("node starting", "role", self.Role, "name", self.Name, "site", self.Site, "address", config.Address)
+	defer logger.Info("node stopped")
+	n := &runningNode{directory: d, config: config, dialer: dialer, listener: newAnnouncingListener(listener, lock), logger: logger}
+	serve := n.runDepot
+	if config.Role == identity.RoleManager {
+		serve = n.runManager
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group errgroup.Group
+	group.Go(func() error {
+		defer cancel()
+		return serve(ctx)
+	})
+	n.keepCertificateValid(ctx)
+	return group.Wait()
+}
+
+func (d Directory) loadDialer(config Config) (transport.Dialer, error) {
+	credentials, err := identity.LoadCredentials(d.CredentialsPath())
+	return transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}, err
+}
+
+// listenOn retries briefly, because a killed process releases its lock before its port.
+func listenOn(address string) (net.Listener, error) {
+	const retryInterval, attemptCount = 50 * time.Millisecond, 60
+	for attempt := 1; ; attempt++ {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || attempt == attemptCount {
+			return listener, err
+		}
+		time.Sleep(retryInterval)
+	}
+}
