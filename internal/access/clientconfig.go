@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
@@ -24,6 +26,20 @@ func (m Membership) SaveClientConfig(path string) error {
 		return err
 	}
 	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath)}.Save(path)
+}
+
+// UpdateClientConfig replaces the credentials and the manager list of an existing client configuration.
+func (m Membership) UpdateClientConfig(path string) error {
+	resolved, err := client.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	var stored client.Config // keeps a relative credentials path relative
+	if err := jsonfile.Read(path, &stored); err != nil {
+		return err
+	}
+	stored.Managers = m.Managers
+	return errors.Join(renameio.WriteFile(resolved.CredentialsFile, m.Bundle, 0o600), stored.Save(path))
 }
 
 // Connection is a principal's connection to the managers, for the calls that package client does not offer.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -103,6 +104,7 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 	}
 	token := command.Flags().String("token", "", "join token; ignored once the node has joined (default $"+tokenVariable+")")
 	flags := addNodeFlags(command.Flags(), role)
+	stopOnEOF := command.Flags().Bool("stop-on-eof", false, "stop when standard input ends, as it does when a supervising process exits")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := flags.updateStoredConfig()
 		if errors.Is(err, os.ErrNotExist) {
@@ -112,7 +114,15 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 			return err
 		}
 		slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, nil)))
-		return flags.directory.Run(command.Context(), config, slog.Default())
+		ctx, stop := context.WithCancel(command.Context())
+		defer stop()
+		if *stopOnEOF {
+			go func() {
+				defer stop()
+				_, _ = io.Copy(io.Discard, a.stdin) // a read error ends the input too
+			}()
+		}
+		return flags.directory.Run(ctx, config, slog.Default())
 	}
 	return command
 }

@@ -38,3 +38,20 @@ func (a *app) getProgressOutput() io.Writer {
 	}
 	return a.stderr
 }
+
+// printRows prints each row as a line of JSON with --json, and otherwise all of them as a table.
+func printRows[T any](a *app, rows []T, header []any, formatCells func(T) []any) error {
+	if a.json {
+		for _, row := range rows {
+			if err := a.printJSON(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	table := terminal.NewTable(a.stdout, header...)
+	for _, row := range rows {
+		table.AddRow(formatCells(row)...)
+	}
+	return table.Flush()
+}

@@ -105,11 +105,15 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newDrainCommand(),
 	)
 
-	addCommandGroup(root, "Local cluster", a.newClusterCommand())
+	addCommandGroup(root, "Local cluster", a.newDemoCommand(), a.newClusterCommand())
 	addCommandGroup(root, "Deployment",
 		a.newInitCommand(),
 		a.newManagerCommand(),
 		a.newDepotCommand(),
+		a.newTokenCommand(),
+		a.newNodeCommand(),
+		a.newUserCommand(),
+		a.newLoginCommand(),
 	)
 	root.AddCommand(a.newVersionCommand())
 	return root

@@ -33,6 +33,8 @@ type Options struct {
 	Environment []string
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration
+	// StopWithCaller makes nodes stop when the calling process exits, even if it is killed.
+	StopWithCaller bool
 
 	// The other fields apply only when the cluster is created.
 

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -129,6 +130,13 @@ func (c *Cluster) spawnProcess(member Node) (pid int, err error) {
 	command.Stdout, command.Stderr = log, log
 	command.Env = slices.Concat(c.getRuntimeLimits(member), os.Environ(), c.options.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if c.options.StopWithCaller {
+		pipe, err := getCallerPipe()
+		if err != nil {
+			return 0, err
+		}
+		command.Args, command.Stdin = append(command.Args, "--stop-on-eof"), pipe.reader
+	}
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
@@ -136,6 +144,14 @@ func (c *Cluster) spawnProcess(member Node) (pid int, err error) {
 	pid = command.Process.Pid
 	return pid, command.Process.Release()
 }
+
+type callerPipe struct{ reader, writer *os.File }
+
+// getCallerPipe returns a pipe that reaches end of file when this process exits.
+var getCallerPipe = sync.OnceValues(func() (callerPipe, error) {
+	reader, writer, err := os.Pipe()
+	return callerPipe{reader, writer}, err
+})
 
 // getRuntimeLimits shares the cores among depots. By default each Go process
 // sizes its threads and per-core caches as if it had the machine to itself.

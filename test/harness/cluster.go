@@ -36,6 +36,7 @@ func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 	options.DepotsPerSite = cmp.Or(options.DepotsPerSite, 1)
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.Binary, options.Timeout = cmp.Or(options.Binary, binaryPath), cmp.Or(options.Timeout, Timeout)
+	options.StopWithCaller = true
 	local, err := localcluster.Up(t.Context(), options)
 	require.NoError(t, err)
 

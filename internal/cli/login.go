@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+)
+
+const maxTokenLength = 64 << 10
+
+type loginReport struct {
+	Name         string        `json:"name"`
+	Role         identity.Role `json:"role"`
+	Site         exnode.Site   `json:"site"`
+	Expires      time.Time     `json:"expires"`
+	ClientConfig string        `json:"client_config"`
+}
+
+func (a *app) newLoginCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "login [TOKEN | -]",
+		Short: "Join a cluster as a user, or renew a login",
+		Long: `Exchange a token from "depotfs user add" for a client configuration, valid for
+one year. "-" reads the token from standard input.
+
+Without a token, renew the current certificate and update the list of managers.`,
+		Example: "  depotfs login - < token.txt",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return a.withConnection(a.renewLogin)(command, arguments)
+			}
+			return a.enrollUser(command.Context(), arguments[0])
+		},
+	}
+}
+
+func (a *app) enrollUser(ctx context.Context, tokenText string) error {
+	if tokenText == "-" {
+		input, err := io.ReadAll(io.LimitReader(a.stdin, maxTokenLength))
+		if err != nil {
+			return err
+		}
+		tokenText = string(input)
+	}
+	token, err := access.ParseToken(tokenText)
+	if err != nil {
+		return usageError{err}
+	}
+	path, err := a.chooseNewConfigPath()
+	if err != nil {
+		return err
+	}
+	membership, err := access.Enroll(ctx, access.Enrollment{Token: token, ExpectedRoles: userRoles, Timeout: time.Duration(a.timeout)})
+	if err != nil {
+		return err
+	}
+	if err := membership.SaveClientConfig(path); err != nil {
+		return err
+	}
+	return a.printLogin(membership.Credentials, path)
+}
+
+func (a *app) renewLogin(ctx context.Context, connection *access.Connection, _ []string) error {
+	path, err := a.findConfigPath()
+	if err != nil {
+		return err
+	}
+	membership, err := connection.RenewCertificate(ctx, "")
+	if err != nil {
+		return err
+	}
+	if err := membership.UpdateClientConfig(path); err != nil {
+		return err
+	}
+	return a.printLogin(membership.Credentials, path)
+}
+
+func (a *app) printLogin(credentials *identity.Credentials, path string) error {
+	self, expiry := credentials.Identity, credentials.Certificate().Leaf.NotAfter
+	return a.printResult(loginReport{Name: self.Name, Role: self.Role, Site: self.Site, Expires: expiry, ClientConfig: path},
+		"Logged in as %s until %s; wrote %s", self, expiry.Format(time.DateOnly), path)
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+var (
+	userRoles = []identity.Role{identity.RoleUser, identity.RoleAdmin}
+	nodeRoles = []identity.Role{identity.RoleDepot, identity.RoleManager}
+)
+
+type principalReport struct {
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Site       string `json:"site"`
+	State      string `json:"state"`
+	UsedBytes  int64  `json:"used_bytes"`
+	QuotaBytes int64  `json:"quota_bytes"`
+}
+
+// nameReport is the JSON result of a change to a principal.
+type nameReport struct {
+	Name string `json:"name"`
+}
+
+func (a *app) newUserCommand() *cobra.Command {
+	return newParentCommand("user", "Add, list and revoke users, and set their quotas",
+		a.newUserAddCommand(), a.newQuotaCommand(), a.newPrincipalListCommand("user", userRoles), a.newRevokeCommand("user", userRoles, "The user's files stay."))
+}
+
+func (a *app) newNodeCommand() *cobra.Command {
+	return newParentCommand("node", "List and revoke the credentials of depots and managers",
+		a.newPrincipalListCommand("node", nodeRoles), a.newRevokeCommand("node", nodeRoles, "Drain a depot first, or its replicas are repaired as after a failure."))
+}
+
+func (a *app) newUserAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "add NAME --site SITE",
+		Short:   "Print a login token for a new user, or for an existing user's other computer",
+		Example: "  depotfs user add mira --site site-b",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addTokenFlags(command)
+	isAdmin := command.Flags().Bool("admin", false, "allow the user to change every file and to administer the cluster")
+	command.RunE = a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
+		flags.grant.Name, flags.grant.Role = arguments[0], string(identity.RoleUser)
+		if *isAdmin {
+			flags.grant.Role = string(identity.RoleAdmin)
+		}
+		return a.printNewToken(ctx, connection, flags, "depotfs login TOKEN")
+	})
+	return command
+}
+
+func (a *app) newQuotaCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "quota NAME SIZE|unlimited",
+		Short:   "Limit the total size of a user's files, before replication",
+		Example: "  depotfs user quota mira 50TB",
+		Args:    cobra.ExactArgs(2),
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
+			name, quota := arguments[0], units.Size(0)
+			if text := arguments[1]; text != formatQuota(0) && (quota.Set(text) != nil || quota == 0) {
+				return newUsageError(`invalid quota %q: expected a positive size such as 50TB, or "unlimited"`, text)
+			}
+			if _, err := connection.Service.SetQuota(ctx, &pb.SetQuotaRequest{RequestId: managerclient.NewRequestID(), Name: name, QuotaBytes: int64(quota)}); err != nil {
+				return err
+			}
+			return a.printResult(nameReport{name}, "The quota of %s is now %s", name, formatQuota(int64(quota)))
+		}),
+	}
+}
+
+func formatQuota(quotaBytes int64) string {
+	if quotaBytes == 0 {
+		return "unlimited"
+	}
+	return terminal.FormatSize(quotaBytes)
+}
+
+func (a *app) newRevokeCommand(kind string, roles []identity.Role, consequence string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke NAME",
+		Short: fmt.Sprintf("Revoke every certificate of a %s, permanently", kind),
+		Long:  fmt.Sprintf("Revoke every certificate of a %s. The name can never be used again.\n%s", kind, consequence),
+		Args:  cobra.ExactArgs(1),
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
+			name := arguments[0]
+			if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, ExpectedRoles: access.EncodeRoles(roles)}); err != nil {
+				return err
+			}
+			return a.printResult(nameReport{name}, "Revoked %s", name)
+		}),
+	}
+}
+
+func (a *app) newPrincipalListCommand(kind string, roles []identity.Role) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: fmt.Sprintf("List the %ss", kind),
+		Args:  cobra.NoArgs,
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+			response, err := connection.Service.ListPrincipals(ctx, &pb.ListPrincipalsRequest{})
+			if err != nil {
+				return err
+			}
+			var reports []principalReport
+			for _, entry := range response.GetEntries() {
+				if slices.Contains(roles, identity.Role(entry.GetPrincipal().GetRole())) {
+					reports = append(reports, newPrincipalReport(entry))
+				}
+			}
+			return a.printPrincipals(reports, !roles[0].IsNode())
+		}),
+	}
+}
+
+func newPrincipalReport(entry *pb.ListPrincipalsResponse_Entry) principalReport {
+	principal, state := entry.GetPrincipal(), "active"
+	if principal.GetRevoked() {
+		state = "revoked"
+	} else if !principal.GetEnrolled() {
+		state = "invited"
+	}
+	return principalReport{
+		Name: principal.GetName(), Role: principal.GetRole(), Site: principal.GetSite(), State: state,
+		UsedBytes: entry.GetUsedBytes(), QuotaBytes: principal.GetQuotaBytes(),
+	}
+}
+
+func (a *app) printPrincipals(reports []principalReport, showUsage bool) error {
+	header := []any{"NAME", "ROLE", "SITE", "STATE"}
+	if showUsage {
+		header = append(header, "USED", "QUOTA")
+	}
+	return printRows(a, reports, header, func(report principalReport) []any {
+		return []any{report.Name, report.Role, report.Site, report.State, terminal.FormatSize(report.UsedBytes), formatQuota(report.QuotaBytes)}[:len(header)]
+	})
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+const defaultTokenValidity = units.Duration(24 * time.Hour)
+
+type tokenReport struct {
+	Token string `json:"token"`
+}
+
+// tokenFlags describe a token to create.
+type tokenFlags struct {
+	grant    *pb.Grant
+	validity units.Duration
+}
+
+func addTokenFlags(command *cobra.Command) *tokenFlags {
+	f := &tokenFlags{grant: &pb.Grant{UseCount: 1}, validity: defaultTokenValidity}
+	command.Flags().StringVar(&f.grant.Site, "site", "", "site of the token's holder")
+	command.Flags().Var(&f.validity, "expires", "time after which the token is invalid")
+	requireFlags(command, "site")
+	return f
+}
+
+func (a *app) newTokenCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use:     "create --role depot|manager --site SITE",
+		Short:   "Print a token with which a node joins the cluster",
+		Example: "  depotfs token create --role depot --site site-b --uses 40",
+		Args:    cobra.NoArgs,
+	}
+	flags := addTokenFlags(create)
+	create.Flags().StringVar(&flags.grant.Role, "role", "", "depot or manager; a manager receives the certificate authority's key")
+	create.Flags().StringVar(&flags.grant.Name, "name", "", "name of the node; lets an existing depot join again")
+	create.Flags().Uint32Var(&flags.grant.UseCount, "uses", 1, "number of nodes that may join with the token")
+	requireFlags(create, "role")
+	create.RunE = a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+		if !identity.Role(flags.grant.GetRole()).IsNode() {
+			return newUsageError(`--role is %q, expected depot or manager; for a person, use "depotfs user add"`, flags.grant.GetRole())
+		}
+		return a.printNewToken(ctx, connection, flags, "depotfs "+flags.grant.GetRole()+" run --token TOKEN")
+	})
+	return newParentCommand("token", "Create join tokens for nodes", create)
+}
+
+func (a *app) printNewToken(ctx context.Context, connection *access.Connection, flags *tokenFlags, usage string) error {
+	token, err := connection.CreateToken(ctx, flags.grant, time.Duration(flags.validity))
+	if err != nil {
+		return err
+	}
+	text, err := token.Encode()
+	if err != nil {
+		return err
+	}
+	a.printProgress("Pass this token privately. Within %v, its holder runs: %s", flags.validity, usage)
+	return a.printResult(tokenReport{text}, "%s", text)
+}
