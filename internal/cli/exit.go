@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/errorkind"
 	"github.com/suvela/depotfs/internal/terminal"
 )
 
@@ -79,6 +80,7 @@ func getExitCode(err error) int {
 
 // reportError prints err on stderr, and with --json on stdout too, and returns its exit code.
 func (a *app) reportError(command *cobra.Command, err error) int {
+	err = errorkind.Classify(err)
 	exitCode := getExitCode(err)
 	for line := range strings.SplitSeq(err.Error(), "\n") {
 		fmt.Fprintln(a.stderr, "depotfs:", terminal.EscapeText(line))
