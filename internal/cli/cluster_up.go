@@ -51,7 +51,7 @@ flags that describe a new cluster are ignored.`,
 	flags.Var((*units.Duration)(&options.MaxLease), "max-lease", "longest lease that each depot grants")
 	flags.Var((*units.Duration)(&options.MinLease), "min-lease", minLeaseHelp+" (default min(20m, max-lease/3))")
 	flags.Var((*units.Duration)(&options.RepairWindow), "repair-window", repairWindowHelp+" (default min(4h, 4*max-lease))")
-	flags.IntVar(&options.Replicas, "replicas", node.DefaultSettings.Replicas, defaultReplicasHelp)
+	flags.IntVar(&options.Replicas, "replicas", node.DefaultSettings.DefaultReplicas, defaultReplicasHelp)
 	flags.StringVar(&topologyPath, "topology", "", "JSON `file` that lists the sites, with their addresses, managers and depots")
 	return command
 }

@@ -29,7 +29,7 @@ configuration for its first admin. Then start the manager with "depotfs manager 
 	flags := command.Flags()
 	flags.StringVar((*string)(&options.Site), "site", "", "site of this host")
 	manager := addNodeFlags(flags, identity.RoleManager)
-	flags.IntVar(&options.Settings.Replicas, "replicas", options.Settings.Replicas, defaultReplicasHelp)
+	flags.IntVar(&options.Settings.DefaultReplicas, "replicas", options.Settings.DefaultReplicas, defaultReplicasHelp)
 	flags.Var((*units.Duration)(&options.Settings.MinLease), "min-lease", minLeaseHelp)
 	flags.Var((*units.Duration)(&options.Settings.RepairWindow), "repair-window", repairWindowHelp)
 	requireFlags(command, "site")

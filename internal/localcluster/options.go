@@ -96,7 +96,7 @@ func (o Options) CheckAdmission() error {
 			depotSiteCount++
 		}
 	}
-	switch replicas := p.settings.Replicas; {
+	switch replicas := p.settings.DefaultReplicas; {
 	case depotSiteCount < replicas:
 		return fmt.Errorf("%d replicas need as many sites with a depot whose maximum lease is at least %v; there are %d", replicas, requiredLease, depotSiteCount)
 	case len(p.managers) < replicas:
@@ -130,9 +130,9 @@ func (o Options) buildPlan() (plan, error) {
 	}
 	defaults := node.DeriveSettings(time.Duration(shortestLease))
 	p.settings = node.Settings{
-		Replicas:     cmp.Or(o.Replicas, defaults.Replicas),
-		MinLease:     cmp.Or(o.MinLease, defaults.MinLease),
-		RepairWindow: cmp.Or(o.RepairWindow, defaults.RepairWindow),
+		DefaultReplicas: cmp.Or(o.Replicas, defaults.DefaultReplicas),
+		MinLease:        cmp.Or(o.MinLease, defaults.MinLease),
+		RepairWindow:    cmp.Or(o.RepairWindow, defaults.RepairWindow),
 	}
 	return p, p.settings.Validate()
 }

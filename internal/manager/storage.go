@@ -70,7 +70,7 @@ func withStoppedManager(config Config, operation func(consensus.Config) error) e
 
 // Bootstrap creates the catalog of a new cluster, with this manager as its only
 // member. It does not leave the manager running.
-func Bootstrap(config Config, settings *pb.Settings) error {
+func Bootstrap(config Config, settings *pb.Settings, admins ...identity.Identity) error {
 	if err := withStoppedManager(config, consensus.Bootstrap); err != nil {
 		return err
 	}
@@ -82,6 +82,11 @@ func Bootstrap(config Config, settings *pb.Settings) error {
 	stopped := make(chan error, 1)
 	go func() { stopped <- stored.node.Run(ctx) }()
 	_, err = stored.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_Configure{Configure: settings}})
+	for _, founder := range append(admins, config.Dialer.Credentials.Identity) {
+		principal := &pb.Principal{Name: founder.Name, Role: string(founder.Role), Site: string(founder.Site), Enrolled: true}
+		_, addErr := stored.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: principal}})
+		err = errors.Join(err, addErr)
+	}
 	stopNode()
 	return errors.Join(err, <-stopped, stored.store.Sync(), stored.store.Close())
 }

@@ -3,16 +3,14 @@ package node
 import (
 	"fmt"
 	"time"
+
+	"github.com/suvela/depotfs/internal/catalog"
 )
 
 const maxReplicas = 16
 
 // Settings are fixed when a cluster is created.
-type Settings struct {
-	Replicas     int           // the default k
-	MinLease     time.Duration // T
-	RepairWindow time.Duration // W
-}
+type Settings catalog.Settings
 
 // DefaultSettings suit depots whose maximum lease is one hour or more.
 var DefaultSettings = DeriveSettings(time.Hour)
@@ -20,14 +18,14 @@ var DefaultSettings = DeriveSettings(time.Hour)
 // DeriveSettings returns the default settings, scaled down if shortestMaxLease is under one hour.
 func DeriveSettings(shortestMaxLease time.Duration) Settings {
 	lease := min(shortestMaxLease, time.Hour)
-	return Settings{Replicas: 3, MinLease: (lease / 3).Truncate(100 * time.Millisecond), RepairWindow: 4 * lease}
+	return Settings{DefaultReplicas: catalog.DefaultSettings.DefaultReplicas, MinLease: (lease / 3).Truncate(100 * time.Millisecond), RepairWindow: 4 * lease}
 }
 
 // Validate checks the range of each setting.
 func (s Settings) Validate() error {
 	switch {
-	case s.Replicas < 1 || s.Replicas > maxReplicas:
-		return fmt.Errorf("replica count is %d, expected 1 to %d", s.Replicas, maxReplicas)
+	case s.DefaultReplicas < 1 || s.DefaultReplicas > maxReplicas:
+		return fmt.Errorf("replica count is %d, expected 1 to %d", s.DefaultReplicas, maxReplicas)
 	case s.MinLease < 100*time.Millisecond:
 		return fmt.Errorf("minimum lease is %v, expected at least 100ms", s.MinLease)
 	case s.RepairWindow < time.Second:

@@ -11,7 +11,9 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/managerclient"
 )
 
@@ -56,6 +58,11 @@ func (d Directory) Init(options InitOptions) error {
 	admin := identity.Identity{Role: identity.RoleAdmin, Name: firstAdminName, Site: options.Site}
 	membership := access.Membership{Managers: []managerclient.Manager{{Address: options.Config.Address, Site: options.Site}}}
 	if membership.Bundle, err = authority.IssueCredentials(admin, nil, access.CertificateValidity); err != nil {
+		return err
+	}
+	if err := d.runOffline(options.Config, func(config manager.Config) error {
+		return manager.Bootstrap(config, catalog.Settings(options.Settings).Encode(), admin)
+	}); err != nil {
 		return err
 	}
 	if err := membership.SaveClientConfig(options.AdminConfigPath); err != nil {

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/manager"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+func (n *runningNode) runManager(ctx context.Context) error {
+	encoded, err := os.ReadFile(n.directory.resolvePath(authorityFile))
+	if err != nil {
+		return err
+	}
+	config := n.directory.buildManagerConfig(n.config, n.dialer)
+	config.Listener = n.listener
+	if config.Authority, err = identity.ParseAuthority(encoded); err != nil {
+		return err
+	}
+	return manager.Run(ctx, config)
+}
+
+// WithStoppedManager runs an offline operation, during which the manager cannot start. It fails if the manager is running.
+func (d Directory) WithStoppedManager(operation func(manager.Config) error) error {
+	config, err := d.LoadConfig()
+	if err != nil {
+		return err
+	}
+	return d.runOffline(config, operation)
+}
+
+func (d Directory) runOffline(config Config, operation func(manager.Config) error) error {
+	if config.Role != identity.RoleManager {
+		return fmt.Errorf("%s holds a %s, not a manager", d, config.Role)
+	}
+	lock, err := d.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	dialer, err := d.loadDialer(config)
+	if err != nil {
+		return err
+	}
+	return operation(d.buildManagerConfig(config, dialer))
+}
+
+func (d Directory) buildManagerConfig(config Config, dialer transport.Dialer) manager.Config {
+	return manager.Config{Address: config.Address, Dialer: dialer, DataDirectory: d.resolveDataDirectory(config), MembershipPath: d.resolvePath(membershipFile)}
+}
