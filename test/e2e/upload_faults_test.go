@@ -1,0 +1,175 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/upload"
+	"github.com/suvela/depotfs/internal/upload/session"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// interceptedUploads passes each request that commits a file through onCommit, which may call send.
+type interceptedUploads struct {
+	pbconnect.UploadServiceClient
+	onCommit func(send func() error) error
+}
+
+func (u interceptedUploads) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (response *pb.SaveFilesResponse, err error) {
+	if request.GetFiles()[0].GetCommit() == nil {
+		return u.UploadServiceClient.SaveFiles(ctx, request)
+	}
+	err = u.onCommit(func() (err error) {
+		response, err = u.UploadServiceClient.SaveFiles(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// putIntercepted saves the file at localPath as /file.
+func putIntercepted(t *testing.T, cluster *harness.Cluster, localPath string, onCommit func(send func() error) error) error {
+	connection, err := cluster.Connect("site-01")
+	require.NoError(t, err)
+	engine := upload.NewEngine(session.Cluster{
+		Uploads:     interceptedUploads{managerclient.NewService(connection.Managers, pbconnect.NewUploadServiceClient), onCommit},
+		Files:       managerclient.NewService(connection.Managers, pbconnect.NewFileServiceClient),
+		Maintenance: managerclient.NewService(connection.Managers, pbconnect.NewMaintenanceServiceClient),
+		Depots:      depotclient.New(connection.Dialer), Site: "site-01", Timeout: 5 * time.Second,
+	})
+	defer engine.Close()
+	_, err = engine.Put(t.Context(), localPath, upload.Destination{Path: "/file"}, upload.Options{})
+	return err
+}
+
+var errInjectedOutage = connect.NewError(connect.CodeUnavailable, errors.New("injected outage"))
+
+func TestInterruptedPutResumesOnlyMatchingExtents(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
+	interrupt := func(data []byte) {
+		require.NoError(t, os.WriteFile(source, data, 0o644))
+		require.ErrorIs(t, putIntercepted(t, cluster, source, func(func() error) error { return errInjectedOutage }), errInjectedOutage)
+	}
+	data := harness.GenerateBytes("resumed", 9<<20)
+	interrupt(data)
+	cluster.Run("stat", "/file").RequireExitCode(3)
+	require.Less(t, runPut(cluster.User, source, "/file").TransferredBytes, int64(len(data)))
+	requireRemoteContent(t, cluster.User, "/file", data)
+
+	for name, change := range map[string]func([]byte) []byte{
+		"overwrite": func(data []byte) []byte { data[5]++; return data },
+		"truncate":  func(data []byte) []byte { return data[:1<<20] },
+		"append":    func(data []byte) []byte { return append(data, 1) },
+	} {
+		data = harness.GenerateBytes(name, 5<<20)
+		interrupt(data)
+		data = change(data)
+		require.NoError(t, os.WriteFile(source, data, 0o644))
+		runPut(cluster.User, source, "/file")
+		requireRemoteContent(t, cluster.User, "/file", data)
+	}
+}
+
+func TestLostCommitReplyLeavesAWholeFile(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 1000)
+	err := putIntercepted(t, cluster, source, func(send func() error) error { return errors.Join(send(), errInjectedOutage) })
+	require.ErrorIs(t, err, errInjectedOutage)
+	cluster.MustRun("verify", "/file")
+	requireRemoteContent(t, cluster.User, "/file", data)
+
+	// The reply to a repeated request carries no lease, so the client checks the depots again.
+	data = harness.WriteRandomFile(t, source, 2000)
+	require.NoError(t, putIntercepted(t, cluster, source, func(send func() error) error { return errors.Join(send(), send()) }))
+	requireRemoteContent(t, cluster.User, "/file", data)
+
+	harness.WriteRandomFile(t, source, 3000)
+	err = putIntercepted(t, cluster, source, func(send func() error) error {
+		return errors.Join(send(), cluster.Cluster.Kill(cluster.Depots()[:2]...), send())
+	})
+	require.ErrorContains(t, err, "was committed, but")
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+}
+
+func TestSourceThatChangesDuringPutIsNotSaved(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
+	harness.WriteRandomFile(t, source, 5<<20)
+	overwrite := sync.OnceValue(func() error { return os.WriteFile(source, make([]byte, 5<<20), 0) })
+	_, err := cluster.NewClient("site-01").Put(t.Context(), source, "/file", client.PutOptions{OnProgress: func(progress client.PutProgress) {
+		if progress.Bytes > 0 {
+			_ = overwrite()
+		}
+	}})
+	require.NoError(t, overwrite())
+	require.ErrorContains(t, err, "source changed")
+	cluster.Run("stat", "/file").RequireExitCode(3)
+}
+
+func TestStreamOutlivesLeasesAndReplacesLostReplicas(t *testing.T) {
+	t.Parallel()
+	const lease = 6 * time.Second
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 5, DepotsPerSite: 1, MaxLease: lease})
+	c, data := cluster.NewClient("site-01"), harness.GenerateBytes("stream", 10<<20)
+	input, output := io.Pipe()
+	var registeredBytes atomic.Int64
+	var group errgroup.Group
+	group.Go(func() error {
+		options := client.PutOptions{OnProgress: func(progress client.PutProgress) { registeredBytes.Store(progress.Bytes) }}
+		_, err := c.PutStream(t.Context(), io.MultiReader(bytes.NewReader(data), input), "/file", client.PutStreamOptions{Options: options})
+		return err
+	})
+	harness.WaitUntil(t, "the full extents are registered", func() bool { return registeredBytes.Load() == 8<<20 })
+	time.Sleep(lease + time.Second)
+	cluster.Kill(cluster.Depots()[0])
+	cluster.Pause(cluster.Depots()[1])
+	require.NoError(t, output.Close())
+	require.NoError(t, group.Wait())
+
+	// Three sites were left, so any one of them must hold the whole file.
+	cluster.Kill(cluster.Depots()[1:4]...)
+	requireRemoteContent(t, cluster.User, "/file", data)
+}
+
+func TestPutSendsAFileThatIsNoLongerSaved(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 1000)
+	runPut(cluster.User, source, "/file")
+	cluster.Wipe(cluster.Depots()...)
+	cluster.Start(cluster.Depots()...)
+	runPut(cluster.User, source, "/file")
+	requireRemoteContent(t, cluster.User, "/file", data)
+}
+
+func TestPutWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Capacity: 3 << 20}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 2<<20)
+	runPut(cluster.User, source, "/first")
+	require.Contains(t, cluster.Run("put", source, "/second", "--timeout", "3s").RequireExitCode(4).Stderr, "space")
+	cluster.Run("stat", "/second").RequireExitCode(3)
+
+	waiting := cluster.Command("put", source, "/second").Start()
+	cluster.MustRun("rm", "/first")
+	waiting.Wait().RequireExitCode(0)
+	requireRemoteContent(t, cluster.User, "/second", data)
+}
