@@ -38,6 +38,7 @@ type Upload struct {
 	RemainingBytes int64
 	LastHeartbeat  Time
 	Interrupted    bool
+	WriterSite     exnode.Site
 }
 
 // IsResumable reports whether another client can continue the upload.
@@ -69,6 +70,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		RemainingBytes: record.GetRemainingBytes(),
 		LastHeartbeat:  Time(record.GetHeartbeatTime()),
 		Interrupted:    record.GetInterrupted(),
+		WriterSite:     exnode.Site(record.GetWriterSite()),
 	}, err
 }
 
@@ -86,6 +88,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		RemainingBytes: upload.RemainingBytes,
 		HeartbeatTime:  int64(upload.LastHeartbeat),
 		Interrupted:    upload.Interrupted,
+		WriterSite:     string(upload.WriterSite),
 	})
 }
 
@@ -130,12 +133,13 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if err := cmp.Or(err, ValidatePath(string(request.GetRoot()))); err != nil {
 		return nil, err
 	}
-	if length := len(request.GetSource()); length > maxSourceLength {
-		return nil, reject(connect.CodeInvalidArgument, "source has %d bytes, the limit is %d", length, maxSourceLength)
+	if length := max(len(request.GetSource()), len(request.GetWriterSite())); length > maxSourceLength {
+		return nil, reject(connect.CodeInvalidArgument, "source or writer_site has %d bytes, the limit is %d", length, maxSourceLength)
 	}
 	upload := Upload{
 		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
+		WriterSite: exnode.Site(request.GetWriterSite()),
 	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {

@@ -83,6 +83,7 @@ func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.Lis
 		return nil, err
 	}
 	f.revision = response.GetRevision()
+	f.mirror.writerSites = pbconv.ConvertStrings[exnode.Site](response.GetWriterSites())
 	if response.GetResyncRequired() {
 		return response, f.resync(ctx)
 	}

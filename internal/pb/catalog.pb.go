@@ -1770,6 +1770,7 @@ type UploadRecord struct {
 	RemainingBytes int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	HeartbeatTime  int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
 	Interrupted    bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	WriterSite     string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1858,6 +1859,13 @@ func (x *UploadRecord) GetInterrupted() bool {
 		return x.Interrupted
 	}
 	return false
+}
+
+func (x *UploadRecord) GetWriterSite() string {
+	if x != nil {
+		return x.WriterSite
+	}
+	return ""
 }
 
 type DequeueFreesCommand_Batch struct {
@@ -2114,7 +2122,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"expiryTime\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12\x1b\n" +
-	"\tupload_id\x18\t \x01(\x04R\buploadId\"\x9d\x02\n" +
+	"\tupload_id\x18\t \x01(\x04R\buploadId\"\xbe\x02\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2123,7 +2131,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\v2\x12.depotfs.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fremaining_bytes\x18\x06 \x01(\x03R\x0eremainingBytes\x12%\n" +
 	"\x0eheartbeat_time\x18\a \x01(\x03R\rheartbeatTime\x12 \n" +
-	"\vinterrupted\x18\b \x01(\bR\vinterruptedB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
+	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x12\x1f\n" +
+	"\vwriter_site\x18\t \x01(\tR\n" +
+	"writerSiteB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_catalog_proto_rawDescOnce sync.Once

@@ -593,8 +593,9 @@ type ListChangesResponse struct {
 	Files  []*File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	Depots []*Depot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
 	// Uploads whose root is at, above or below path, as of revision.
-	ActiveUploads      uint32 `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
-	InterruptedUploads uint32 `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"`
+	ActiveUploads      uint32   `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
+	InterruptedUploads uint32   `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"`
+	WriterSites        []string `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"` // of the active uploads; followers spare their uplinks
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -669,6 +670,13 @@ func (x *ListChangesResponse) GetInterruptedUploads() uint32 {
 		return x.InterruptedUploads
 	}
 	return 0
+}
+
+func (x *ListChangesResponse) GetWriterSites() []string {
+	if x != nil {
+		return x.WriterSites
+	}
+	return nil
 }
 
 type GetUsageRequest struct {
@@ -1210,14 +1218,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\x85\x02\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\xa8\x02\n" +
 	"\x13ListChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fresync_required\x18\x02 \x01(\bR\x0eresyncRequired\x12&\n" +
 	"\x05files\x18\x03 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x04 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12%\n" +
 	"\x0eactive_uploads\x18\x05 \x01(\rR\ractiveUploads\x12/\n" +
-	"\x13interrupted_uploads\x18\x06 \x01(\rR\x12interruptedUploads\"=\n" +
+	"\x13interrupted_uploads\x18\x06 \x01(\rR\x12interruptedUploads\x12!\n" +
+	"\fwriter_sites\x18\a \x03(\tR\vwriterSites\"=\n" +
 	"\x0fGetUsageRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x81\x01\n" +

@@ -83,6 +83,7 @@ type OpenUploadRequest struct {
 	Source         []byte                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"` // empty if the upload cannot be resumed
 	Policy         *Policy                `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	RemainingBytes int64                  `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"` // to reserve, before replication
+	WriterSite     string                 `protobuf:"bytes,6,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`              // where the client runs; only a hint for followers
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -150,6 +151,13 @@ func (x *OpenUploadRequest) GetRemainingBytes() int64 {
 		return x.RemainingBytes
 	}
 	return 0
+}
+
+func (x *OpenUploadRequest) GetWriterSite() string {
+	if x != nil {
+		return x.WriterSite
+	}
+	return ""
 }
 
 type OpenUploadResponse struct {
@@ -1062,14 +1070,16 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd4\x01\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12*\n" +
 	"\x06policy\x18\x04 \x01(\v2\x12.depotfs.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\"\xa4\x02\n" +
+	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\x12\x1f\n" +
+	"\vwriter_site\x18\x06 \x01(\tR\n" +
+	"writerSite\"\xa4\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +

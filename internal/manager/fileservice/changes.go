@@ -33,7 +33,7 @@ func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesReques
 	defer page.view.Close()
 	changes, known := page.view.ListChanges(after)
 	response := &pb.ListChangesResponse{Revision: uint64(page.view.Revision()), ResyncRequired: after == 0 || !known}
-	if response.ActiveUploads, response.InterruptedUploads, err = countUploads(page.view, root); err != nil || response.ResyncRequired {
+	if err = countUploads(response, page.view, root); err != nil || response.ResyncRequired {
 		return response, err
 	}
 	feed := changeFeed{page: page, response: response, savedPaths: map[string]bool{}, pendingFiles: map[exnode.ContentID]*pb.File{}}
@@ -76,21 +76,22 @@ func affectsTree(change catalog.Change, root string) bool {
 }
 
 // countUploads counts the uploads that may still add to a tree.
-func countUploads(view *catalog.View, root string) (active, interrupted uint32, err error) {
+func countUploads(response *pb.ListChangesResponse, view *catalog.View, root string) error {
 	for upload, err := range view.ScanUploads() {
 		if err != nil {
-			return 0, 0, err
+			return err
 		}
 		switch writes, err := writesToTree(view, upload, root); {
 		case err != nil:
-			return 0, 0, err
+			return err
 		case writes && upload.Interrupted:
-			interrupted++
+			response.InterruptedUploads++
 		case writes:
-			active++
+			response.ActiveUploads++
+			response.WriterSites = append(response.WriterSites, string(upload.WriterSite))
 		}
 	}
-	return active, interrupted, nil
+	return nil
 }
 
 // writesToTree judges by the upload's root. The exception is the upload that a

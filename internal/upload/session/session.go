@@ -88,7 +88,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	err := s.requestSpace(ctx, options.ExpectedBytes, func(remainingBytes int64) (err error) {
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source,
-			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes,
+			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
 		})
 		return err
 	})
