@@ -1,0 +1,60 @@
+package catalog_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+const (
+	benchmarkDepots    = 1000
+	benchmarkBatchSize = 1000
+)
+
+// benchmarkApply times the state machine alone, on disk. One iteration is one
+// command of benchmarkBatchSize extents, striped over 16 random chains.
+func benchmarkApply(b *testing.B, unit string, newUpdates func(first int, extents []*pb.StoredExtent) []*pb.FileUpdate) {
+	fixture := catalogtest.Open(b, catalog.StoreConfig{Directory: b.TempDir()})
+	fixture.AddSites(benchmarkDepots)
+	s, random := session{Fixture: fixture, t: b}.switchUser("alice"), rand.New(rand.NewPCG(1, 0))
+	for first := 0; b.Loop(); first += benchmarkBatchSize {
+		b.StopTimer()
+		depots, extents := random.Perm(benchmarkDepots), make([]*pb.StoredExtent, benchmarkBatchSize)
+		for index := range extents {
+			chain := depots[index%16*3:]
+			extents[index] = catalogtest.NewExtent(first+index, uint32(chain[0]+1), uint32(chain[1]+1), uint32(chain[2]+1))
+		}
+		command := s.NewSaveCommand(s.ctx, s.token, newUpdates(first, extents)...)
+		command.RequestId, command.Caller = fmt.Append(nil, first), &pb.Caller{Name: "alice"}
+		encoded, err := proto.Marshal(command)
+		require.NoError(b, err)
+		b.StartTimer()
+		_, err = s.Log.Propose(s.ctx, encoded)
+		require.NoError(b, err)
+	}
+	require.EqualValues(b, b.N*benchmarkBatchSize, s.GetView().Counters().Extents)
+	b.ReportMetric(float64(b.N*benchmarkBatchSize)/b.Elapsed().Seconds(), unit)
+}
+
+func BenchmarkApplySmallFiles(b *testing.B) {
+	benchmarkApply(b, "files/s", func(first int, extents []*pb.StoredExtent) (updates []*pb.FileUpdate) {
+		for index, extent := range extents {
+			extent.Offset = 0
+			updates = append(updates, newCommitUpdate(fmt.Sprintf("/runs/run-%03d/output-%08d/file-%04d", first/1000%97, first, index), 1, extent))
+		}
+		return updates
+	})
+}
+
+func BenchmarkApplyExtents(b *testing.B) {
+	benchmarkApply(b, "extents/s", func(_ int, extents []*pb.StoredExtent) []*pb.FileUpdate {
+		return []*pb.FileUpdate{newRegistration("/runs/checkpoint", extents...)}
+	})
+}
