@@ -1,0 +1,202 @@
+package fileservice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/renewal/lease"
+)
+
+type fixture struct {
+	*catalogtest.Fixture
+	t       *testing.T
+	ctx     context.Context
+	token   *pb.UploadToken
+	service *Service
+}
+
+func newFixture(t *testing.T) fixture {
+	f := fixture{Fixture: catalogtest.New(t), t: t, ctx: catalogtest.WithUser(t.Context(), "alice")}
+	f.AddSites(3)
+	f.token = f.MustOpenUpload(f.ctx, nil)
+	f.service = &Service{Catalog: f.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default()), Leases: lease.NewTable()}}
+	return f
+}
+
+func (f fixture) saveFile(update *pb.FileUpdate) *pb.FileResult {
+	return f.SaveFiles(f.ctx, f.token, update)[0]
+}
+
+func (f fixture) registerExtents(path string, extentCount int) {
+	f.saveFile(&pb.FileUpdate{Path: []byte(path), Extents: catalogtest.NewFile(path, extentCount).GetExtents()})
+}
+
+func (f fixture) listSortKeys(request *pb.ListRequest) []string {
+	sortKeys := []string{}
+	for {
+		response, err := f.service.List(f.ctx, request)
+		require.NoError(f.t, err)
+		for _, file := range response.GetFiles() {
+			sortKey := string(file.GetPath())
+			if file.GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY {
+				sortKey += "/"
+			}
+			sortKeys = append(sortKeys, sortKey)
+		}
+		if request.StartAfter = response.GetNextStartAfter(); len(request.StartAfter) == 0 {
+			return sortKeys
+		}
+	}
+}
+
+func (f fixture) listChanges(root string, after uint64, wait time.Duration) *pb.ListChangesResponse {
+	response, err := f.service.ListChanges(f.ctx, &pb.ListChangesRequest{Path: []byte(root), AfterRevision: after, WaitNanos: int64(wait)})
+	require.NoError(f.t, err)
+	return response
+}
+
+func TestListMatchesASortedList(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	choosePath := func() string {
+		names := make([]string, 1+random.IntN(4))
+		for index := range names {
+			names[index] = []string{"a", "a.b", "ab", "a0", "a\x01", "\xff"}[random.IntN(6)]
+		}
+		return "/" + path.Join(names...)
+	}
+	saved, directories := map[string]bool{}, []string{"/"}
+	for range 150 {
+		if filePath := choosePath(); f.saveFile(catalogtest.NewFile(filePath, 0)).GetVersion() != 0 {
+			saved[filePath] = true
+			for parent := path.Dir(filePath); parent != "/"; parent = path.Dir(parent) {
+				saved[parent+"/"], directories = true, append(directories, parent)
+			}
+		}
+	}
+	for range 500 {
+		root, recursive := directories[random.IntN(len(directories))], random.IntN(2) == 0
+		startAfter := []string{"", choosePath(), root + choosePath(), root + choosePath() + "/"}[random.IntN(4)]
+		expected := slices.DeleteFunc(slices.Sorted(maps.Keys(saved)), func(sortKey string) bool {
+			entryPath := path.Clean(sortKey)
+			return sortKey <= startAfter || entryPath == root || !exnode.IsWithin(entryPath, root) || !recursive && path.Dir(entryPath) != root
+		})
+		request := &pb.ListRequest{Path: []byte(root), Recursive: recursive, StartAfter: []byte(startAfter), Limit: random.Uint32N(3)}
+		require.Equal(t, expected, f.listSortKeys(request), "root %q, start_after %q, recursive %v", root, startAfter, recursive)
+	}
+}
+
+func TestExtentPagesBelongToOneContent(t *testing.T) {
+	f := newFixture(t)
+	f.saveFile(catalogtest.NewFile("/file", maxPageExtents+1))
+	stat, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte("/file"), IncludeExtents: true})
+	require.NoError(t, err)
+	require.Less(t, int64(len(stat.GetFile().GetExtents())), stat.GetFile().GetExtentCount())
+	require.Len(t, stat.GetDepots(), 3)
+
+	const lastOffset = maxPageExtents * catalogtest.ExtentLength
+	request := &pb.ListExtentsRequest{ContentId: stat.GetFile().GetContentId(), Limit: 1}
+	for offset, expectedOffset := range map[int64]int64{0: 0, 99: 0, 100: 100, 101: 100, lastOffset + 99: lastOffset} {
+		request.Offset = offset
+		response, err := f.service.ListExtents(f.ctx, request)
+		require.NoError(t, err)
+		require.Equal(t, expectedOffset, response.GetExtents()[0].GetOffset())
+		require.Equal(t, expectedOffset < lastOffset, response.GetMore())
+	}
+
+	f.saveFile(catalogtest.NewFile("/file", 1))
+	_, err = f.service.ListExtents(f.ctx, request)
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+}
+
+func TestGetUsage(t *testing.T) {
+	f := newFixture(t)
+	f.SaveFiles(f.ctx, f.token, catalogtest.NewFile("/run/a", 1), catalogtest.NewFile("/run/ab/c", 2), catalogtest.NewFile("/run2", 4))
+	for root, expected := range map[string][]int64{"/": {3, 2, 700}, "/run": {2, 1, 300}, "/run/a": {1, 0, 100}} {
+		usage, err := f.service.GetUsage(f.ctx, &pb.GetUsageRequest{Path: []byte(root)})
+		require.NoError(t, err)
+		require.Equal(t, expected, []int64{usage.GetFiles(), usage.GetDirectories(), usage.GetBytes()}, root)
+	}
+}
+
+func TestListPendingPagesAcrossUploads(t *testing.T) {
+	f := newFixture(t)
+	var expected, listed []string
+	for index := range 5 {
+		if index == 3 {
+			f.token = f.MustOpenUpload(f.ctx, nil)
+		}
+		expected = append(expected, fmt.Sprint("/run/", (index+2)%5))
+		f.registerExtents(expected[index], maxPageExtents/2)
+	}
+	f.registerExtents("/other", 1)
+	require.Empty(t, f.listSortKeys(&pb.ListRequest{Path: []byte("/")}))
+
+	for request := (&pb.ListPendingRequest{Path: []byte("/run")}); len(listed) == 0 || len(request.Cursor) > 0; {
+		response, err := f.service.ListPending(f.ctx, request)
+		require.NoError(t, err)
+		for _, file := range response.GetFiles() {
+			listed = append(listed, string(file.GetPath()))
+		}
+		request.Cursor = response.GetNextCursor()
+	}
+	require.Equal(t, expected, listed)
+}
+
+func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		initial := f.listChanges("/run", 0, time.Minute)
+		require.True(t, initial.GetResyncRequired())
+		require.Zero(t, initial.GetActiveUploads(), "a shared upload with no file in the tree")
+		time.AfterFunc(time.Second, func() { f.saveFile(catalogtest.NewFile("/run2", 1)) })
+		time.AfterFunc(2*time.Second, func() { f.registerExtents("/run/file", 2) })
+
+		start := time.Now()
+		registered := f.listChanges("/run", initial.GetRevision(), time.Minute)
+		require.Equal(t, 2*time.Second, time.Since(start))
+		require.EqualValues(t, 1, registered.GetActiveUploads())
+		require.True(t, registered.GetFiles()[0].GetPending())
+		require.Len(t, registered.GetFiles()[0].GetExtents(), 2)
+
+		f.AdvanceTime(time.Minute)
+		require.EqualValues(t, 1, f.listChanges("/run", registered.GetRevision(), time.Minute).GetInterruptedUploads())
+
+		f.saveFile(&pb.FileUpdate{Path: []byte("/run/file"), Commit: catalogtest.NewCommit(200)})
+		saved := f.listChanges("/run/file", initial.GetRevision(), time.Minute)
+		require.Len(t, saved.GetFiles(), 1)
+		require.False(t, saved.GetFiles()[0].GetPending())
+		require.Zero(t, saved.GetActiveUploads()+saved.GetInterruptedUploads())
+		require.Equal(t, 2*time.Second, time.Since(start))
+	})
+}
+
+func TestListChangesReportsNoEndBeforeItsLastPage(t *testing.T) {
+	f := newFixture(t)
+	revision := f.listChanges("/", 0, 0).GetRevision()
+	const fileCount = 40
+	for index := range fileCount {
+		f.saveFile(catalogtest.NewFile(fmt.Sprint("/", index), maxPageExtents/16))
+	}
+	var pageSizes []int
+	for isActive := true; isActive; {
+		response := f.listChanges("/", revision, 0)
+		pageSizes, revision, isActive = append(pageSizes, len(response.GetFiles())), response.GetRevision(), response.GetActiveUploads() > 0
+	}
+	require.Equal(t, []int{16, 16, 8}, pageSizes)
+}
