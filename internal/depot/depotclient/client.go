@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"connectrpc.com/connect"
@@ -91,11 +92,26 @@ type addressedClient struct {
 	id     exnode.DepotID
 }
 
+// Do repeats a request that fails on a pooled connection, since that connection
+// may date from before a restart of the depot.
 func (c addressedClient) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set(wire.DepotIDHeader, c.id.String())
-	// This is not sent. It lets net/http retry when a pooled connection turns out to be closed.
-	request.Header["Idempotency-Key"] = nil
-	return c.client.Do(request)
+	var isReused bool
+	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
+		GetConn: func(string) { isReused = false },
+		GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused },
+	})
+	attempt := request.WithContext(ctx)
+	for {
+		response, err := c.client.Do(attempt)
+		if err == nil || !isReused || ctx.Err() != nil || request.GetBody == nil {
+			return response, err
+		}
+		attempt = request.WithContext(ctx)
+		if attempt.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func newProcedure[Request, Response any](c *Client, depot exnode.Depot, procedure string) *connect.Client[Request, Response] {

@@ -142,26 +142,35 @@ func writeHeader(file *os.File, header []byte) error {
 	return platform.SyncData(file)
 }
 
-// Resize sets the size of both files. It never cuts off a current frame, provided
-// that it shrinks only after a successful write.
+// Resize durably sets the size of both files. It never cuts off a current frame,
+// provided that it shrinks only after a successful write.
 func (j *Journal) Resize(size int64) error {
 	size = max(size, j.end)
-	// Real zeros, unlike fallocate, spare later appends a file system transaction.
-	zeros := make([]byte, min(size, 256<<10))
+	j.size = min(j.size, size)
 	for _, file := range j.files {
-		offset, err := file.Seek(0, io.SeekEnd)
-		if err == nil && offset > size {
-			err = file.Truncate(size)
-		}
-		for ; err == nil && offset < size; offset += int64(len(zeros)) {
-			_, err = file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset)
-		}
-		if err != nil {
+		if err := resizeFile(file, size); err != nil {
 			return fmt.Errorf("resize journal to %d bytes: %w", size, err)
 		}
 	}
 	j.size = size
 	return nil
+}
+
+func resizeFile(file *os.File, size int64) error {
+	offset, err := file.Seek(0, io.SeekEnd)
+	if err != nil || offset == size {
+		return err
+	} else if offset > size {
+		return file.Truncate(size)
+	}
+	// Real zeros, unlike fallocate, spare later appends a file system transaction.
+	zeros := make([]byte, min(size-offset, 256<<10))
+	for ; offset < size; offset += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return platform.SyncData(file)
 }
 
 // Close closes the files. Everything written is already durable.
