@@ -26,6 +26,8 @@ type StoreConfig struct {
 	// OnReplicasLoaded is called instead when the store is opened or restored,
 	// with the last revision that listed a replica on the depot.
 	OnReplicasLoaded func(depot Depot, lastAdded Revision)
+	// OnRevisionReached is called before a view at revision is published. It must not block.
+	OnRevisionReached func(revision Revision)
 }
 
 // Store is one manager's copy of the catalog.
@@ -119,6 +121,9 @@ func (s *Store) reloadState() error {
 }
 
 func (s *Store) publishView() {
+	if s.config.OnRevisionReached != nil {
+		s.config.OnRevisionReached(s.state.revision)
+	}
 	view := &View{reader: reader{source: s.db.NewSnapshot(), state: s.state}, changeLog: s.changeLog, superseded: make(chan struct{})}
 	view.references.Store(1)
 	s.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/renewal"
 	"github.com/suvela/depotfs/internal/renewal/lease"
 )
 
@@ -31,12 +32,10 @@ type storage struct {
 // openStorage loads the data directory. The caller must run the node and then close the store.
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
 	leases := lease.NewTable()
-	store, err := catalog.OpenStore(catalog.StoreConfig{
-		Directory:        filepath.Join(config.DataDirectory, catalogDirectory),
-		Registerer:       registerer,
-		OnReplicasAdded:  func(depot catalog.Depot, revision catalog.Revision) { leases.ObserveAddition(depot.ID, revision) },
-		OnReplicasLoaded: func(depot catalog.Depot, lastAdded catalog.Revision) { leases.ObserveLoad(depot.ID, lastAdded) },
-	})
+	store, err := catalog.OpenStore(renewal.AttachLeaseTable(leases, catalog.StoreConfig{
+		Directory:  filepath.Join(config.DataDirectory, catalogDirectory),
+		Registerer: registerer,
+	}))
 	if err != nil {
 		return nil, err
 	}

@@ -110,10 +110,14 @@ func (d *depotLeases) getStatus(revision exnode.Version, key exnode.ManageKey) S
 	return Status{}
 }
 
+func (d *depotLeases) getLastAdded() exnode.Version {
+	return max(d.lastListedRevision, d.loaded.revision)
+}
+
 // getCoverage ignores revisions that the local catalog has not applied: a
 // local sweep could not cover them, so they must not make the depot due.
 func (d *depotLeases) getCoverage() Coverage {
-	if sweep := d.findSweep(max(d.lastListedRevision, d.loaded.revision)); sweep != nil {
+	if sweep := d.findSweep(d.getLastAdded()); sweep != nil {
 		return Coverage{EarliestDeadline: sweep.Deadline, SweptAt: sweep.StartedAt}
 	}
 	var sweep Sweep

@@ -39,6 +39,9 @@ func (t *Table) ListObservations(afterSequence uint64) []Observation {
 func (t *Table) MergeObservation(observation Observation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.isInEpoch(observation.Revision) {
+		return
+	}
 	leases := t.ensureDepot(observation.Depot)
 	if observation.IsConfirmation {
 		leases.addConfirmation(observation.Revision, observation.Deadline, 0)

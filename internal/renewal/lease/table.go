@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/consensus"
 )
 
 // Sweep is the result of refreshing every replica that the catalog listed on
@@ -59,11 +60,32 @@ type Table struct {
 	depots map[exnode.DepotID]*depotLeases
 	// sequence numbers the local observations for ListObservations.
 	sequence uint64
+	// epochStart identifies the epoch of the local catalog.
+	epochStart uint64
 }
 
 // NewTable returns a table for an empty catalog.
 func NewTable() *Table {
 	return &Table{depots: make(map[exnode.DepotID]*depotLeases)}
+}
+
+// ObserveRevision tells the table the revision of the local catalog. A catalog
+// that was rebuilt or restored from a backup starts a new epoch, and may list
+// replicas that the previous one had dropped. So all leases become unknown.
+func (t *Table) ObserveRevision(revision exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isInEpoch(revision) {
+		return
+	}
+	t.epochStart = consensus.GetEpochStart(uint64(revision))
+	for _, leases := range t.depots {
+		*leases = depotLeases{loaded: addition{revision: leases.getLastAdded(), listedAt: time.Now()}}
+	}
+}
+
+func (t *Table) isInEpoch(revision exnode.Version) bool {
+	return consensus.GetEpochStart(uint64(revision)) == t.epochStart
 }
 
 // ObserveLoad tells the table that the catalog was opened or restored, and may
@@ -97,8 +119,10 @@ func (t *Table) RecordSweep(depot exnode.DepotID, sweep Sweep) {
 	slices.SortFunc(sweep.Absent, compareKeys)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.sequence++
-	t.ensureDepot(depot).addSweep(sweep, t.sequence)
+	if t.isInEpoch(sweep.Revision) {
+		t.sequence++
+		t.ensureDepot(depot).addSweep(sweep, t.sequence)
+	}
 }
 
 // GetStatus returns the lease of the replica with the given key, which
