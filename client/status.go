@@ -34,6 +34,7 @@ type ClusterStatus struct {
 	RepairBacklogBytes     int64 // to copy until every readable extent is at k
 	DamagedFiles           []DamagedFile
 
+	Held         bool  // the catalog was restored or recovered, and frees no space until an admin releases it
 	LapsedLeases int64 // replicas ever lost to an expired lease
 	// MinLeaseRemaining is how long every replica on an online depot would last
 	// if all managers stopped. It is zero if no lease is known.
@@ -76,6 +77,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		UnderReplicatedExtents: response.GetUnderReplicatedExtents(),
 		LostExtents:            response.GetLostExtents(),
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
+		Held:                   response.GetHeld(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
 		Stale:                  err != nil,

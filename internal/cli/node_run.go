@@ -89,7 +89,8 @@ func (a *app) newDepotCommand() *cobra.Command {
 func (a *app) newManagerCommand() *cobra.Command {
 	run := a.newNodeRunCommand(identity.RoleManager)
 	run.Example = "  depotfs manager run --token TOKEN --address manager.site-b.example:7100"
-	return newParentCommand("manager", "Run and administer managers", run)
+	return newParentCommand("manager", "Run and administer managers",
+		run, a.newManagerListCommand(), a.newManagerRemoveCommand(), a.newManagerRecoverCommand())
 }
 
 func (a *app) newNodeRunCommand(role identity.Role) *cobra.Command {

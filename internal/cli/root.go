@@ -112,6 +112,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Deployment",
 		a.newInitCommand(),
 		a.newManagerCommand(),
+		a.newCatalogCommand(),
 		a.newDepotCommand(),
 		a.newTokenCommand(),
 		a.newNodeCommand(),

@@ -42,6 +42,7 @@ type statusReport struct {
 	LapsedLeases             int64               `json:"lapsed_leases"`
 	MinLeaseRemainingSeconds float64             `json:"min_lease_remaining_seconds"`
 	Stale                    bool                `json:"stale"`
+	Held                     bool                `json:"held"`
 	DamagedFiles             []damagedFileReport `json:"damaged_files,omitempty"`
 }
 
@@ -64,6 +65,7 @@ func newStatusReport(status client.ClusterStatus) statusReport {
 		RepairBacklogBytes:       status.RepairBacklogBytes,
 		LapsedLeases:             status.LapsedLeases,
 		MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(),
+		Held:                     status.Held,
 		Stale:                    status.Stale,
 	}
 	for _, file := range status.DamagedFiles {
@@ -80,6 +82,9 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 	addRow := func(label, format string, values ...any) { table.AddRow(label, fmt.Sprintf(format, values...)) }
 	if status.Stale {
 		addRow("Warning:", "the catalog has no quorum, so these figures may be out of date")
+	}
+	if status.Held {
+		addRow("Warning:", `the catalog was restored or recovered; no space is freed until "depotfs catalog release"`)
 	}
 	addRow("Files:", "%d, in %s", status.Files, terminal.FormatCount(status.Allocations, "allocation"))
 	addRow("Depots:", "%d of %d online, %s free of %s", status.OnlineDepots, status.Depots, terminal.FormatSize(status.FreeBytes), terminal.FormatSize(status.CapacityBytes))

@@ -14,12 +14,9 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 )
 
-// DefaultVoterCount lets a group survive the loss of two sites.
-const DefaultVoterCount = 5
-
 const (
-	// A standby already holds the whole state, so a needless replacement costs only two log entries.
-	defaultReplaceAfter     = 5 * time.Second
+	// defaultVoterCount lets a group survive the loss of two sites.
+	defaultVoterCount       = 5
 	defaultRetainedLogBytes = 32 << 20
 )
 
@@ -39,6 +36,9 @@ const (
 	stallTicks = 30
 	// A peer is caught up if it has applied what this node had 1 to 2 times lagTicks ago.
 	lagTicks = 20
+	// A voter is replaced once it has not been caught up for replacementTicks. A standby
+	// already holds the whole state, so a needless replacement costs only two log entries.
+	replacementTicks = 100
 )
 
 // Config describes one member of a group.
@@ -54,22 +54,19 @@ type Config struct {
 	StateMachine   StateMachine
 	// Client connects to the other managers. It must have no overall timeout.
 	Client *http.Client
-	// VoterCount is the number of voters that the leader maintains; 0 means DefaultVoterCount.
-	VoterCount int
-	// ReplaceAfter is how long a voter may be silent or behind before a standby replaces it; 0 means 5 s.
-	ReplaceAfter time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 
+	// Tests override the defaults of these.
+	voterCount       int
 	logFilesystem    vfs.FS
 	retainedLogBytes int64
 }
 
 func (c Config) applyDefaults() Config {
-	c.VoterCount = cmp.Or(c.VoterCount, DefaultVoterCount)
-	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, defaultReplaceAfter)
+	c.voterCount = cmp.Or(c.voterCount, defaultVoterCount)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.logFilesystem = cmp.Or(c.logFilesystem, vfs.Default)
 	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)

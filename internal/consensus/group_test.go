@@ -68,7 +68,7 @@ func runGroup(t *testing.T, memberCount, voterCount int, scenario func(*testing.
 				Self:             Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
 				Directory:        filepath.Join(directory, name),
 				MembershipPath:   filepath.Join(directory, name+".json"),
-				VoterCount:       voterCount,
+				voterCount:       voterCount,
 				Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 				retainedLogBytes: 8 << 10,
 			}}

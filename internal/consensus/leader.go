@@ -54,7 +54,7 @@ func (l *eventLoop) maintainMembership() {
 		change, isNeeded = l.findAddressChange()
 	}
 	if !isNeeded {
-		change, isNeeded = planVoterChange(members, l.config.VoterCount)
+		change, isNeeded = planVoterChange(members, l.config.voterCount)
 	}
 	if !isNeeded {
 		return

@@ -111,7 +111,7 @@ func TestEmptyDiskNeverCreatesGroup(t *testing.T) {
 func TestDiskFromSoleVoterPeriodDoesNotLeadAlone(t *testing.T) {
 	runGroup(t, 3, 1, func(_ *testing.T, group *testGroup) {
 		founder := group.members[0]
-		founder.config.VoterCount = 3
+		founder.config.voterCount = 3
 		oldDisk := founder.disk.cloneSynced()
 		founder.restartWithDisk(oldDisk.cloneSynced())
 		group.waitForVoters(group.members...)

@@ -33,7 +33,7 @@ type MemberStatus struct {
 	CaughtUp     bool
 	AppliedIndex uint64
 
-	// hasFailed means that the member has not been caught up for Config.ReplaceAfter.
+	// hasFailed means that the member has not been caught up for replacementTicks.
 	hasFailed bool
 }
 
@@ -125,7 +125,7 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 				Live:         peer.isLive(l.tick),
 				CaughtUp:     l.isCaughtUp(peer),
 				AppliedIndex: peer.status.GetApplied().GetIndex(),
-				hasFailed:    l.tick-peer.caughtUpTick > int(l.config.ReplaceAfter/tickInterval),
+				hasFailed:    l.tick-peer.caughtUpTick > replacementTicks,
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package groupclient
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -15,8 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
 )
-
-const leaderPollInterval = 200 * time.Millisecond
 
 // Backup describes a backup file.
 type Backup struct {
@@ -43,17 +40,17 @@ func (c Client) BackUpCatalog(ctx context.Context, path string) (Backup, error) 
 }
 
 func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (backup Backup, err error) {
-	address, err := c.waitForLeader(ctx)
+	leader, err := c.WaitForLeader(ctx)
 	if err != nil {
 		return backup, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(c.Timeout, func() {
-		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", address, c.Timeout)))
+		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", leader.Address, c.Timeout)))
 	})
 	defer stallTimer.Stop()
-	stream, err := c.newService(address).BackUpCatalog(ctx, &pb.BackUpCatalogRequest{})
+	stream, err := c.newService(leader.Address).BackUpCatalog(ctx, &pb.BackUpCatalogRequest{})
 	if err != nil {
 		return backup, cmp.Or(context.Cause(ctx), err)
 	}
@@ -67,19 +64,4 @@ func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (ba
 		backup = Backup{Revision: stream.Msg().GetRevision(), Bytes: backup.Bytes + int64(count)}
 	}
 	return backup, cmp.Or(context.Cause(ctx), stream.Err())
-}
-
-func (c Client) waitForLeader(ctx context.Context) (address string, err error) {
-	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
-		replies := c.SurveyManagers(ctx)
-		switch leader, hasLeader := FindLeader(replies); {
-		case hasLeader:
-			return leader.Address, nil
-		case FindMostAdvanced(replies) == nil:
-			return "", ExplainSilence(replies)
-		case time.Since(start) > c.Timeout:
-			return "", connect.NewError(connect.CodeUnavailable, errors.New("the catalog is unavailable: the managers have no leader"))
-		}
-	}
-	return "", ctx.Err()
 }

@@ -17,8 +17,14 @@ import (
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 )
 
-// maxStatusTimeout is how long a survey waits for a silent manager.
-const maxStatusTimeout = 5 * time.Second
+const (
+	// maxStatusTimeout is how long a survey waits for a silent manager.
+	maxStatusTimeout   = 5 * time.Second
+	leaderPollInterval = 200 * time.Millisecond
+)
+
+// ErrNoLeader means that managers answer, but none of them leads.
+var ErrNoLeader = connect.NewError(connect.CodeUnavailable, errors.New("the catalog is unavailable: the managers have no leader"))
 
 // Client reaches the managers of one cluster.
 type Client struct {
@@ -90,6 +96,24 @@ func FindLeader(replies []Reply) (Reply, bool) {
 		}
 	}
 	return Reply{}, false
+}
+
+// WaitForLeader surveys the managers until one leads, for up to c.Timeout.
+func (c Client) WaitForLeader(ctx context.Context) (Reply, error) {
+	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
+		replies := c.SurveyManagers(ctx)
+		if leader, hasLeader := FindLeader(replies); hasLeader {
+			return leader, nil
+		}
+		var err error = ErrNoLeader
+		if FindMostAdvanced(replies) == nil {
+			err = ExplainSilence(replies)
+		}
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(start) > c.Timeout {
+			return Reply{}, err
+		}
+	}
+	return Reply{}, ctx.Err()
 }
 
 // ExplainSilence returns the error for a survey that no manager answered. A

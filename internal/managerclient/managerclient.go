@@ -97,5 +97,14 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	return call.run(request.Context(), c.timeout, serverTime)
 }
 
+// ListAddresses returns the addresses of the managers that the client calls.
+func (c *Client) ListAddresses() []string {
+	addresses := make([]string, len(c.endpoints))
+	for index, endpoint := range c.endpoints {
+		addresses[index] = endpoint.address
+	}
+	return addresses
+}
+
 // Close closes idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }

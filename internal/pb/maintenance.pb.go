@@ -80,6 +80,7 @@ type GetStatusResponse struct {
 	LapsedLeases           int64                  `protobuf:"varint,11,opt,name=lapsed_leases,json=lapsedLeases,proto3" json:"lapsed_leases,omitempty"`
 	MinLeaseRemainingNanos *int64                 `protobuf:"varint,12,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the online depots; unset if no lease is known
 	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // a bounded sample, lost extents first
+	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"`                                                                             // the catalog was restored or recovered, and frees nothing
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -203,6 +204,13 @@ func (x *GetStatusResponse) GetDamagedFiles() []*DamagedFile {
 		return x.DamagedFiles
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 type DamagedFile struct {
@@ -1390,7 +1398,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xd0\x04\n" +
+	"allowStale\"\xe4\x04\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1406,7 +1414,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	" \x01(\x03R\x12repairBacklogBytes\x12#\n" +
 	"\rlapsed_leases\x18\v \x01(\x03R\flapsedLeases\x12>\n" +
 	"\x19min_lease_remaining_nanos\x18\f \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12<\n" +
-	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFilesB\x1c\n" +
+	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12\x12\n" +
+	"\x04held\x18\x14 \x01(\bR\x04heldB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +

@@ -59,6 +59,9 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	for _, depot := range s.config.Resolver.ListDepots(view) {
 		addDepot(status, depot)
 	}
+	if status.Held, err = view.IsHeld(); err != nil {
+		return nil, err
+	}
 	status.LapsedLeases, err = view.GetLapsedLeaseCount()
 	return status, err
 }

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/groupclient"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/manager"
+	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/node"
+	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+)
+
+func (a *app) newGroupClient(connection *access.Connection) groupclient.Client {
+	return groupclient.Client{
+		HTTP:      connection.Dialer.NewClient(identity.RoleManager),
+		Addresses: connection.Managers.ListAddresses(),
+		Timeout:   time.Duration(a.timeout),
+	}
+}
+
+type managerReport struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Address string `json:"address"`
+	Role    string `json:"role"`
+	// State is the manager's own account: ready, recovering, leaderless, or else unreachable.
+	State        string `json:"state"`
+	LogIndex     uint64 `json:"log_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+}
+
+func newManagerReport(member *pb.RaftMember, replies []groupclient.Reply) managerReport {
+	report := managerReport{Name: member.GetName(), Site: member.GetSite(), Address: member.GetAddress(), Role: "standby", State: "unreachable"}
+	if member.GetVoter() {
+		report.Role = "voter"
+	}
+	index := slices.IndexFunc(replies, func(reply groupclient.Reply) bool { return reply.Status.GetName() == report.Name })
+	if index < 0 {
+		return report
+	}
+	status := replies[index].Status
+	report.State, report.LogIndex, report.AppliedIndex = "ready", status.GetLast().GetIndex(), status.GetAppliedIndex()
+	switch {
+	case status.GetRecovering():
+		report.State = "recovering"
+	case status.GetLeader() == "":
+		report.State = "leaderless"
+	case status.GetLeader() == report.Name:
+		report.Role = "leader"
+	}
+	return report
+}
+
+func (a *app) newManagerListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the managers and their state",
+		Long:    "List the managers and their state. Without a leader it still lists them, and exits with code 7.",
+		Example: "  depotfs manager list",
+		Args:    cobra.NoArgs,
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
+			replies := a.newGroupClient(connection).SurveyManagers(ctx)
+			best := groupclient.FindMostAdvanced(replies)
+			if best == nil {
+				return groupclient.ExplainSilence(replies)
+			}
+			if err := a.printManagers(best.GetMembers(), replies); err != nil {
+				return err
+			}
+			if _, hasLeader := groupclient.FindLeader(replies); !hasLeader {
+				return resultPrintedError{groupclient.ErrNoLeader}
+			}
+			return nil
+		}),
+	}
+}
+
+func (a *app) printManagers(members []*pb.RaftMember, replies []groupclient.Reply) error {
+	var reports []managerReport
+	for _, member := range members {
+		reports = append(reports, newManagerReport(member, replies))
+	}
+	return printRows(a, reports, []any{"NAME", "SITE", "ADDRESS", "ROLE", "STATE", "LOG INDEX", "APPLIED"}, func(r managerReport) []any {
+		return []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex}
+	})
+}
+
+type managerRemovalReport struct {
+	Removed string `json:"removed"`
+}
+
+func (a *app) newManagerRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Remove a manager from the group",
+		Example: "  depotfs manager remove manager-03 && depotfs node revoke manager-03",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
+			name := arguments[0]
+			if err := a.removeManager(ctx, connection, name); err != nil {
+				return err
+			}
+			return a.printResult(managerRemovalReport{name}, "Removed %s. Stop it, and revoke its certificate with: depotfs node revoke %[1]s", name)
+		}),
+	}
+}
+
+// removeManager calls the other managers, because a manager cannot observe its own removal.
+func (a *app) removeManager(ctx context.Context, connection *access.Connection, name string) error {
+	leader, err := a.newGroupClient(connection).WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	var others []managerclient.Manager
+	for _, member := range leader.Status.GetMembers() {
+		if member.GetName() != name {
+			others = append(others, managerclient.Manager{Address: member.GetAddress()})
+		}
+	}
+	switch len(others) {
+	case len(leader.Status.GetMembers()):
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no manager is named %q", name))
+	case 0:
+		return errors.New("the last manager cannot be removed")
+	}
+	managers := managerclient.New(connection.Dialer, others, "", time.Duration(a.timeout))
+	defer managers.Close()
+	_, err = managerclient.NewService(managers, pbconnect.NewGroupServiceClient).RemoveManager(ctx, &pb.RemoveManagerRequest{Name: name})
+	return err
+}
+
+// rebuildFlags are shared by "manager recover" and "catalog restore".
+type rebuildFlags struct {
+	directory node.Directory
+	force     bool
+}
+
+func addRebuildFlags(command *cobra.Command) *rebuildFlags {
+	flags := &rebuildFlags{}
+	addNodeDirectoryFlag(command.Flags(), identity.RoleManager, &flags.directory)
+	command.Flags().BoolVar(&flags.force, "force", false, "proceed even if that discards a more recent copy of the catalog")
+	return flags
+}
+
+type rebuildReport struct {
+	Directory node.Directory `json:"dir"`
+}
+
+func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.Reader) error {
+	if err := flags.directory.WithStoppedManager(func(config manager.Config) error {
+		return manager.RebuildGroup(ctx, config, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
+	}); err != nil {
+		return err
+	}
+	return a.printResult(rebuildReport{flags.directory},
+		`This manager is now the only voter. Start it, check "depotfs catalog inventory", then run "depotfs catalog release"; no space is freed until then.`)
+}
+
+func (a *app) newManagerRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild the group from this stopped manager after a majority is lost for good",
+		Long: `Make this stopped manager the only voter. Run it on the survivor with the highest
+log index in "depotfs manager list".
+
+Every other manager replaces its catalog with this one when it next hears from it.
+Changes that only other managers held are lost.`,
+		Example: "  depotfs manager recover --dir /var/lib/depotfs/manager",
+		Args:    cobra.NoArgs,
+	}
+	flags := addRebuildFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error { return a.rebuildGroup(command.Context(), flags, nil) }
+	return command
+}
