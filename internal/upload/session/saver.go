@@ -105,13 +105,19 @@ func (s *Session) sendQueuedUpdates() {
 }
 
 func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
-	request := &pb.SaveFilesRequest{RequestId: managerclient.NewRequestID(), Token: s.token}
+	request := &pb.SaveFilesRequest{Token: s.token}
 	for _, queued := range batch {
 		request.Files = append(request.Files, queued.update)
 		request.ConfirmTimeoutNanos = max(request.ConfirmTimeoutNanos, int64(queued.confirmTimeout))
 	}
-	sentAt := time.Now()
-	response, err := s.cluster.Uploads.SaveFiles(s.ctx, request)
+	var sentAt time.Time
+	var response *pb.SaveFilesResponse
+	// A commit is refused while managers are live at fewer than k sites.
+	err := s.cluster.RetryWhileRefused(s.ctx, s.options.OnWait, func() (err error) {
+		request.RequestId, sentAt = managerclient.NewRequestID(), time.Now()
+		response, err = s.cluster.Uploads.SaveFiles(s.ctx, request)
+		return err
+	})
 	if err != nil {
 		return err
 	}
