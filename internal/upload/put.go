@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
-	"iter"
 	"os"
 	"path"
 	"path/filepath"
@@ -23,6 +22,9 @@ type treeUpload struct {
 	tree    *localsource.Tree
 	saved   map[entryKey]savedEntry // what the destination already has
 	resumed map[string]resumedFile  // by relative path
+
+	totals      Progress
+	unsentBytes int64
 }
 
 // Put saves a local file or tree. It sends only what the destination lacks, and continues an
@@ -37,14 +39,14 @@ func (e *Engine) Put(ctx context.Context, localPath string, destination Destinat
 		return Result{}, err
 	}
 	upload := session.Options{Root: root, Source: identifySource(localPath)}
-	totals := measureFiles(ctx, tree.Entries(), (*localsource.Entry).Size)
+	u := &treeUpload{reader: e.reader, tree: tree}
 	if !exists {
-		upload.ExpectedBytes = totals.TotalBytes
+		u.measureTree(ctx)
+		upload.ExpectedBytes = u.unsentBytes
 	}
 	return e.runOperation(ctx, upload, options, func(o *operation) error {
-		o.addProgress(totals)
-		u := &treeUpload{operation: o, reader: e.reader, tree: tree}
-		return u.run(exists, totals.TotalBytes)
+		u.operation = o
+		return u.run(exists)
 	})
 }
 
@@ -57,21 +59,22 @@ func identifySource(localPath string) []byte {
 	return sum[:]
 }
 
-// measureFiles counts the regular files among entries, and sums getByteCount over them.
-func measureFiles(ctx context.Context, entries iter.Seq2[*localsource.Entry, error], getByteCount func(*localsource.Entry) int64) (totals Progress) {
-	for entry, err := range entries {
+// measureTree sets totals and unsentBytes.
+func (u *treeUpload) measureTree(ctx context.Context) {
+	u.totals, u.unsentBytes = Progress{}, 0
+	for entry, err := range u.tree.Entries() {
 		if ctx.Err() != nil {
-			break
+			return
 		}
 		if err == nil && entry.Mode().IsRegular() {
-			totals.TotalFiles++
-			totals.TotalBytes += getByteCount(entry)
+			u.totals.TotalFiles++
+			u.totals.TotalBytes += entry.Size()
+			u.unsentBytes += sumLengths(u.findUnsentRanges(entry))
 		}
 	}
-	return totals
 }
 
-func (u *treeUpload) run(destinationExists bool, unsentBytes int64) (err error) {
+func (u *treeUpload) run(destinationExists bool) (err error) {
 	if destinationExists {
 		if u.saved, err = u.findSavedEntries(); err != nil {
 			return err
@@ -80,10 +83,11 @@ func (u *treeUpload) run(destinationExists bool, unsentBytes int64) (err error) 
 	if u.resumed, err = u.resumePendingFiles(); err != nil {
 		return err
 	}
-	if len(u.saved)+len(u.resumed) > 0 {
-		unsentBytes = measureFiles(u.ctx, u.tree.Entries(), u.countUnsentBytes).TotalBytes
+	if destinationExists || len(u.resumed) > 0 {
+		u.measureTree(u.ctx)
 	}
-	if err := u.session.Reserve(u.ctx, unsentBytes); err != nil {
+	u.addProgress(u.totals)
+	if err := u.session.Reserve(u.ctx, u.unsentBytes); err != nil {
 		return err
 	}
 	for entry, err := range u.tree.Entries() {
@@ -109,10 +113,6 @@ func (u *treeUpload) findUnsentRanges(entry *localsource.Entry) []byteRange {
 		return file.missing
 	}
 	return []byteRange{{0, entry.Size()}}
-}
-
-func (u *treeUpload) countUnsentBytes(entry *localsource.Entry) int64 {
-	return sumLengths(u.findUnsentRanges(entry))
 }
 
 func (u *treeUpload) saveEntry(entry *localsource.Entry) error {

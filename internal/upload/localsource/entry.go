@@ -3,6 +3,7 @@
 package localsource
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -92,26 +93,23 @@ func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
 	time.Sleep(time.Until(e.readableAt))
 	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
 	file, err := os.OpenFile(e.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%s: %w", e.Path, ErrChanged)
-	} else if err != nil {
-		return 0, err
+	if err != nil {
+		return 0, cmp.Or(e.CheckUnchanged(), err)
 	}
 	defer file.Close()
-
 	byteCount, readErr := file.ReadAt(buffer, offset)
-	info, err := file.Stat()
-	if err != nil {
+	if err := e.checkVersion(file.Stat()); err != nil {
 		return 0, err
-	}
-	if getFileVersion(info) != e.version {
-		return 0, fmt.Errorf("%s: %w", e.Path, ErrChanged)
 	}
 	return byteCount, readErr
 }
 
 // CheckUnchanged returns ErrChanged if the regular file is no longer the entry's version.
-func (e *Entry) CheckUnchanged() error {
-	_, err := e.ReadAt(nil, 0)
-	return err
+func (e *Entry) CheckUnchanged() error { return e.checkVersion(os.Stat(e.Path)) }
+
+func (e *Entry) checkVersion(info fs.FileInfo, statErr error) error {
+	if errors.Is(statErr, fs.ErrNotExist) || statErr == nil && getFileVersion(info) != e.version {
+		return fmt.Errorf("%s: %w", e.Path, ErrChanged)
+	}
+	return statErr
 }

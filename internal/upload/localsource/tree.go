@@ -8,11 +8,13 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync"
 )
 
 const (
 	// directoryPageSize is the number of names that a walk holds for each open directory.
 	directoryPageSize = 1024
+	namesPerGoroutine = 64
 	// maxCachedEntries is the size of the largest tree that is walked only once.
 	maxCachedEntries = 1 << 16
 )
@@ -66,7 +68,7 @@ func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 
 func (t *Tree) walkAndCache(yield func(*Entry, error) bool) {
 	var results []walkResult
-	isComplete := walkEntry(t.Root, func(entry *Entry, err error) bool {
+	isComplete := walkResult{entry: t.Root}.walk(func(entry *Entry, err error) bool {
 		if len(results) <= maxCachedEntries {
 			results = append(results, walkResult{entry, err})
 		}
@@ -77,8 +79,8 @@ func (t *Tree) walkAndCache(yield func(*Entry, error) bool) {
 	}
 }
 
-func walkEntry(entry *Entry, yield func(*Entry, error) bool) bool {
-	return yield(entry, nil) && (!entry.IsDir() || walkChildren(entry, yield))
+func (r walkResult) walk(yield func(*Entry, error) bool) bool {
+	return yield(r.entry, r.err) && (r.err != nil || !r.entry.IsDir() || walkChildren(r.entry, yield))
 }
 
 func walkChildren(parent *Entry, yield func(*Entry, error) bool) bool {
@@ -89,8 +91,8 @@ func walkChildren(parent *Entry, yield func(*Entry, error) bool) bool {
 	defer directory.Close()
 	for {
 		names, err := directory.Readdirnames(directoryPageSize)
-		for _, name := range names {
-			if !walkChild(parent, name, yield) {
+		for _, child := range statChildren(parent, names) {
+			if !child.walk(yield) {
 				return false
 			}
 		}
@@ -100,12 +102,19 @@ func walkChildren(parent *Entry, yield func(*Entry, error) bool) bool {
 	}
 }
 
-func walkChild(parent *Entry, name string, yield func(*Entry, error) bool) bool {
-	child, err := statDescendant(parent, name)
-	if err != nil {
-		return yield(nil, err)
+// statChildren overlaps the calls, each of which is a round trip on a network filesystem.
+func statChildren(parent *Entry, names []string) []walkResult {
+	children := make([]walkResult, len(names))
+	var group sync.WaitGroup
+	for start := 0; start < len(names); start += namesPerGoroutine {
+		group.Go(func() {
+			for index := start; index < min(start+namesPerGoroutine, len(names)); index++ {
+				children[index].entry, children[index].err = statDescendant(parent, names[index])
+			}
+		})
 	}
-	return walkEntry(child, yield)
+	group.Wait()
+	return children
 }
 
 func statDescendant(ancestor *Entry, relativePath string) (*Entry, error) {

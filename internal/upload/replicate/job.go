@@ -33,6 +33,7 @@ type Extent struct {
 	// Digest may be zero if Data is set. It is then computed while the bytes are sent.
 	Digest exnode.Digest
 	// Data, if set, supplies the bytes at [Offset, Offset+Length), possibly more than once.
+	// Its type must be comparable.
 	Data io.ReaderAt
 	// Sources are existing allocations from which depots can copy the bytes.
 	Sources []exnode.Replica

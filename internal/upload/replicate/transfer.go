@@ -3,7 +3,6 @@ package replicate
 import (
 	"cmp"
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -81,13 +80,13 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcome
 	for _, depot := range t.chain.depots {
 		request.Chain = append(request.Chain, depot.Depot)
 	}
+	bodies := newBodyReaders(t.extents, outcomes)
 	for index, extent := range t.extents {
 		keys := make([]exnode.WriteKey, len(request.Chain))
 		for hop, replica := range outcomes[index].replicas {
 			keys[hop] = replica.Key.WriteKey()
 		}
-		body := &bodyReader{extent: extent, outcome: &outcomes[index], padsOnError: len(t.extents) > 1}
-		request.Items[index] = depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: body, ExpectedDigest: extent.Digest}
+		request.Items[index] = depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest}
 	}
 	// The call's error is that of ctx or of a body, and the results are complete even then.
 	results, _ := client.Store(ctx, request)
@@ -98,36 +97,6 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcome
 			outcome.dataErr = cmp.Or(outcome.dataErr, ErrDataChanged)
 		}
 	}
-}
-
-// bodyReader reads an extent's Data and records the result in an outcome.
-type bodyReader struct {
-	extent  *Extent
-	outcome *outcome
-	// padsOnError supplies zeros after an error, so that one unreadable file does not abort the
-	// request that it shares with others. Its allocations are freed, never registered.
-	padsOnError bool
-}
-
-func (r *bodyReader) Read(buffer []byte) (int, error) {
-	remaining := r.extent.Length - r.outcome.readBytes
-	if remaining == 0 {
-		return 0, io.EOF
-	}
-	buffer = buffer[:min(int64(len(buffer)), remaining)]
-	if r.outcome.dataErr == nil {
-		if byteCount, err := r.extent.Data.ReadAt(buffer, r.extent.Offset+r.outcome.readBytes); byteCount < len(buffer) {
-			r.outcome.dataErr = cmp.Or(err, io.ErrUnexpectedEOF)
-		}
-	}
-	if r.outcome.dataErr != nil {
-		if !r.padsOnError {
-			return 0, r.outcome.dataErr
-		}
-		clear(buffer)
-	}
-	r.outcome.readBytes += int64(len(buffer))
-	return len(buffer), nil
 }
 
 func (t *transfer) copyExtents(ctx context.Context, client DepotClient, outcomes []outcome) {
