@@ -87,7 +87,7 @@ func (m *modelRun) moveRandomly(source string) {
 	}
 }
 
-func (m *modelRun) updateRandomly(path string) {
+func (m *modelRun) newRandomUpdate(path string) *pb.FileUpdate {
 	update := &pb.FileUpdate{Path: []byte(path), Restart: m.random.IntN(8) == 0}
 	for _, index := range m.random.Perm(3)[:min(3, m.random.IntN(6))] {
 		first := m.random.Uint32N(5)
@@ -96,6 +96,11 @@ func (m *modelRun) updateRandomly(path string) {
 	if m.random.IntN(3) > 0 {
 		update.Commit = catalogtest.NewCommit(3 * catalogtest.ExtentLength)
 	}
+	return update
+}
+
+func (m *modelRun) updateRandomly(path string) {
+	update := m.newRandomUpdate(path)
 	for range 1 + m.random.IntN(2) { // a client may repeat an update under a new request ID
 		if result := m.saveFile(update, omitDepot(m.random.Uint32N(20))); result.GetVersion() != 0 {
 			m.files[path] = exnode.ContentID(result.GetContentId())
@@ -131,6 +136,24 @@ func TestRandomCommandsMatchModelOnEveryManager(t *testing.T) {
 			require.True(t, bytes.Equal(expected, replayWithCrashes(t, run.random, nil, log.entries)), "replay from the start diverged")
 			require.True(t, bytes.Equal(expected, replayWithCrashes(t, run.random, midpointSnapshot, log.entries)), "replay from a snapshot diverged")
 		})
+	}
+}
+
+// Only a large batch prefetches keys.
+func TestBatchGivesTheSameResultsAsSingleUpdates(t *testing.T) {
+	batched, single := startSession(t), startSession(t)
+	run := modelRun{random: rand.New(rand.NewPCG(1, 0))}
+	var updates []*pb.FileUpdate
+	for range 5 {
+		for range 40 { // each batch also repeats the earlier ones
+			updates = append(updates, run.newRandomUpdate(run.choosePath()))
+		}
+		for index, actual := range batched.SaveFiles(batched.ctx, batched.token, updates...) {
+			expected := single.saveFile(updates[index])
+			require.Equal(t, expected.GetErrorMessage(), actual.GetErrorMessage())
+			require.Equal(t, expected.GetVersion() != 0, actual.GetVersion() != 0)
+		}
+		require.Equal(t, single.GetView().Counters(), batched.GetView().Counters())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 type reader struct {
 	source pebble.Reader
 	state
+	keySets []keySet // only in a transaction
 }
 
 // Scan is an iteration over rows. After an error it ends, incomplete.
@@ -24,6 +25,9 @@ type decoder[T any] func(suffix, value []byte) (T, error)
 
 // getRow looks up one row.
 func getRow[T any](r *reader, rowKey key, decode decoder[T]) (row T, found bool, err error) {
+	if r.isKnownAbsent(rowKey) {
+		return row, false, nil
+	}
 	value, closer, err := r.source.Get(rowKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return row, false, nil
@@ -107,6 +111,9 @@ func decodeMessage[M any, P interface {
 	message := P(new(M))
 	return message, proto.Unmarshal(value, message)
 }
+
+// decodeKeySuffix is the decoder that ignores values.
+func decodeKeySuffix(suffix, _ []byte) (string, error) { return string(suffix), nil }
 
 // decodeInt64Value is the decoder of a table whose values are integers.
 func decodeInt64Value(_, value []byte) (int64, error) { return decodeInt64(value), nil }

@@ -20,21 +20,20 @@ const keyPrefixSize = 8
 
 func encodeEpochKey(epoch uint64) key { return newKey(tableRegistration).withUint64(epoch) }
 
-func encodeRegistrationKey(epoch uint64, path string, extent Extent) key {
-	return encodeEpochKey(epoch).withString(path).withString("\x00").withUint64(uint64(extent.Offset)).withBytes(extent.Digest[:keyPrefixSize])
+func encodeRegistrationPrefix(epoch uint64, path string, offset int64) key {
+	return encodeEpochKey(epoch).withString(path).withString("\x00").withUint64(uint64(offset))
 }
 
 // deleteRegistrations deletes the records of an epoch that has ended.
 func (t *transaction) deleteRegistrations(epoch uint64) error {
 	keys := withPrefix(encodeEpochKey(epoch))
-	decodeKey := func(suffix, _ []byte) (key, error) { return newKey(tableRegistration).withBytes(suffix), nil }
-	recordKeys, more, err := Collect(scanRows(&t.reader, keys, decodeKey), BatchLimit)
+	suffixes, more, err := Collect(scanRows(&t.reader, keys, decodeKeySuffix), BatchLimit)
 	if more {
 		t.deleteRange(keys)
 		return nil
 	}
-	for _, recordKey := range recordKeys {
-		t.delete(recordKey)
+	for _, suffix := range suffixes {
+		t.delete(newKey(tableRegistration).withString(suffix))
 	}
 	return err
 }
@@ -64,7 +63,7 @@ func (t *transaction) prepareRegistrations(epoch uint64, content *Content, exten
 		}
 		extent.Content = content.ID
 		change := &registrations[index]
-		change.recordKey = encodeRegistrationKey(epoch, content.Path, extent)
+		change.recordKey = encodeRegistrationPrefix(epoch, content.Path, extent.Offset).withBytes(extent.Digest[:keyPrefixSize])
 		if hasPrevious && previous.End() > extent.Offset {
 			if !previous.hasSameBytes(extent) {
 				return nil, reject(connect.CodeFailedPrecondition, "extent at offset %d overlaps a different one, registered at offset %d", extent.Offset, previous.Offset)

@@ -40,6 +40,9 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err != nil {
 		return nil, err
 	}
+	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
+		return nil, err
+	}
 	t.recordHeartbeat(upload)
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))

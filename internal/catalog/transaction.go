@@ -73,6 +73,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
 
 func (t *transaction) set(rowKey key, value []byte) {
+	t.addToKeySets(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
 }
 
