@@ -67,7 +67,8 @@ type depotState struct {
 	rank         int
 	jitter       float64
 	inFlight     bool
-	finishedAt   time.Time // of the last attempt
+	firstSeenAt  time.Time
+	attemptedAt  time.Time // the start of the last attempt
 	failureCount int       // consecutive
 	overdue      bool      // as last reported to the directory
 }
@@ -150,6 +151,7 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 			timing:         newTiming(view.Settings()),
 			coverage:       r.config.Leases.GetCoverage(depot.ID),
 			maxLease:       depot.MaxLease,
+			firstSeenAt:    state.firstSeenAt,
 			depotStartedAt: entry.StartedAt,
 			rank:           state.rank,
 			managerCount:   len(r.peers) + 1,
@@ -160,7 +162,7 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 			r.config.Directory.SetRenewalFailing(depot.ID, overdue)
 		}
 		dueTime := plan.getDueTime()
-		if !state.inFlight && !now.Before(dueTime) && plan.mayAttempt(state.finishedAt, state.failureCount, now) {
+		if !state.inFlight && !now.Before(dueTime) && plan.mayAttempt(state.attemptedAt, state.failureCount, now) {
 			due = append(due, dueSweep{depot, dueTime})
 		}
 	}
@@ -192,7 +194,7 @@ func (r *Renewer) updateRanks() {
 
 func (r *Renewer) ensureState(id exnode.DepotID) *depotState {
 	if r.states[id] == nil {
-		r.states[id] = &depotState{rank: rankManager(id, r.config.Name, r.peers), jitter: rand.Float64()}
+		r.states[id] = &depotState{rank: rankManager(id, r.config.Name, r.peers), jitter: rand.Float64(), firstSeenAt: time.Now()}
 	}
 	return r.states[id]
 }
@@ -200,15 +202,16 @@ func (r *Renewer) ensureState(id exnode.DepotID) *depotState {
 func (r *Renewer) beginAttempt(id exnode.DepotID) (failureCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.states[id].inFlight = true
-	return r.states[id].failureCount
+	state := r.states[id]
+	state.inFlight, state.attemptedAt = true, time.Now()
+	return state.failureCount
 }
 
 func (r *Renewer) finishAttempt(depot catalog.Depot, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	state := r.states[depot.ID]
-	state.inFlight, state.finishedAt = false, time.Now()
+	state.inFlight = false
 	if err == nil {
 		state.failureCount, state.jitter = 0, rand.Float64()
 		return

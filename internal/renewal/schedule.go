@@ -22,7 +22,7 @@ const (
 	maxPollInterval   = time.Second
 	maxRetryDelay     = 10 * time.Second
 	minRequestTimeout = 2 * time.Second
-	maxRequestTimeout = 15 * time.Second
+	maxRequestTimeout = 30 * time.Second
 )
 
 // timing derives every renewal interval from the cluster's settings.
@@ -56,6 +56,8 @@ type schedule struct {
 	timing
 	coverage lease.Coverage
 	maxLease time.Duration // L
+	// firstSeenAt is when this manager process first found the depot in its catalog.
+	firstSeenAt time.Time
 	// depotStartedAt is when the depot process started, or zero if unknown.
 	depotStartedAt time.Time
 	// rank is this manager's position among managerCount, starting at 0.
@@ -65,15 +67,16 @@ type schedule struct {
 }
 
 // getDueTime returns when this manager must sweep the depot unless it learns of
-// another manager's sweep first. A depot with nothing known is due at the zero time.
+// another manager's sweep first.
 func (s schedule) getDueTime() time.Time {
 	period := s.getPeriod()
 	offset := period * time.Duration(s.rank) / time.Duration(s.managerCount)
 	if s.rank == 0 {
 		offset = -time.Duration(s.jitter * jitterFraction * float64(period))
 	}
-	// An urgent sweep still leaves time to poll each manager of a lower rank.
-	urgentDelay := time.Duration(s.rank+1) * 2 * s.getPollInterval()
+	// An urgent sweep still leaves time to hear from each manager of a lower rank.
+	gossipDelay := 2 * s.getPollInterval()
+	urgentDelay := time.Duration(s.rank) * gossipDelay
 
 	coverage := s.coverage
 	dueTimes := []time.Time{coverage.SweptAt.Add(period + offset)}
@@ -81,15 +84,19 @@ func (s schedule) getDueTime() time.Time {
 		dueTimes = append(dueTimes, coverage.EarliestDeadline.Add(offset-s.maxLease/3*2))
 	}
 	if !coverage.UnknownSince.IsZero() {
-		dueTimes = append(dueTimes, coverage.UnknownSince.Add(urgentDelay))
+		dueTimes = append(dueTimes, coverage.UnknownSince.Add(gossipDelay+urgentDelay))
 	}
 	if s.depotStartedAt.After(coverage.SweptAt) {
-		dueTimes = append(dueTimes, s.depotStartedAt.Add(urgentDelay-2*s.getPollInterval()))
+		dueTimes = append(dueTimes, s.depotStartedAt.Add(urgentDelay))
 	}
 	if coverage.AdditionCount >= maxAdditionCount+s.rank*maxAdditionCount/s.managerCount {
 		dueTimes = append(dueTimes, coverage.SweptAt.Add(urgentDelay))
 	}
-	return slices.MinFunc(dueTimes, time.Time.Compare)
+	dueTime := slices.MinFunc(dueTimes, time.Time.Compare)
+	if earliest := s.firstSeenAt.Add(urgentDelay); dueTime.Before(earliest) {
+		return earliest
+	}
+	return dueTime
 }
 
 func (s schedule) getPeriod() time.Duration { return min(s.maxLease/3, s.repairWindow/4) }
@@ -100,17 +107,18 @@ func (s schedule) isOverdue(now time.Time) bool {
 	return !deadline.IsZero() && deadline.Sub(now) < s.maxLease-2*s.getPeriod()
 }
 
-// mayAttempt reports whether the backoff after the last attempt has ended. Its
+// mayAttempt reports whether the backoff from the start of the last attempt has ended. Its
 // limit leaves many attempts within the L/3 that remains for the last rank.
-func (s schedule) mayAttempt(finishedAt time.Time, failureCount int, now time.Time) bool {
+func (s schedule) mayAttempt(attemptedAt time.Time, failureCount int, now time.Time) bool {
 	backoff := min(s.getPollInterval()<<min(failureCount, 10), s.maxLease/20, maxRetryDelay)
-	return s.depotStartedAt.After(finishedAt) || now.Sub(finishedAt) >= backoff
+	return s.depotStartedAt.After(attemptedAt) || now.Sub(attemptedAt) >= backoff
 }
 
-// getRequestTimeout returns the timeout of one refresh request. It doubles after
-// each failure, so a dead connection is replaced early but a slow depot succeeds.
+// getRequestTimeout returns the timeout of one refresh request. It grows after a
+// failure, so a dead connection is replaced early but a slow depot succeeds.
 func getRequestTimeout(maxLease time.Duration, failureCount int) time.Duration {
-	return min(max(maxLease/20, minRequestTimeout), maxRequestTimeout) << min(failureCount, 2)
+	scaled := min((maxLease/20)<<min(failureCount, 1), maxRequestTimeout)
+	return max(scaled, minRequestTimeout<<min(failureCount, 2))
 }
 
 // rankManager returns the position of self among itself and peers for one
