@@ -56,7 +56,7 @@ func (c *depotCluster) BuildRemoveCommand(name string) []string {
 	return c.buildCommand(c.Sites()[0], "rm", "-r", "/"+name)
 }
 
-func (c *depotCluster) ListServerPIDs() ([]int, error) { return listPIDs(c.Nodes()...) }
+func (c *depotCluster) ListServerPIDs() ([]int, error) { return measure.ListPIDs(c.Nodes()...) }
 
 func (c *depotCluster) getReaderSite(readerIndex int) exnode.Site {
 	sites := c.Sites()[1:]
@@ -105,21 +105,9 @@ func (c *depotCluster) pauseBusiestDepot() (resume func() error) {
 
 func readCPUTimes(nodes []localcluster.Node) ([]time.Duration, error) {
 	times := make([]time.Duration, len(nodes))
-	pids, err := listPIDs(nodes...)
+	pids, err := measure.ListPIDs(nodes...)
 	for index := 0; index < len(pids) && err == nil; index++ {
 		times[index], err = measure.SumCPUTime(pids[index : index+1])
 	}
 	return times, err
-}
-
-func listPIDs(nodes ...localcluster.Node) ([]int, error) {
-	pids := make([]int, len(nodes))
-	for index, node := range nodes {
-		process, err := node.Directory.InspectProcess()
-		if err != nil {
-			return nil, err
-		}
-		pids[index] = process.PID
-	}
-	return pids, nil
 }

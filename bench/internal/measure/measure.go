@@ -11,7 +11,22 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/localcluster"
 )
+
+// ListPIDs returns the process IDs of running nodes.
+func ListPIDs(nodes ...localcluster.Node) ([]int, error) {
+	pids := make([]int, len(nodes))
+	for index, node := range nodes {
+		process, err := node.Directory.InspectProcess()
+		if err != nil {
+			return nil, err
+		}
+		pids[index] = process.PID
+	}
+	return pids, nil
+}
 
 // SumCPUTime returns the user and system time that the processes have used so far.
 func SumCPUTime(pids []int) (time.Duration, error) {

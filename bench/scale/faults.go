@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/localcluster"
+)
+
+// pauseGroupSize is the number of depots of which one is paused at any time.
+const pauseGroupSize = 10
+
+// pauseDepots keeps a tenth of the depots stopped, each for up to L/4 at a time.
+func (s scenario) pauseDepots(ctx context.Context, cluster *localcluster.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, s.duration)
+	defer cancel()
+	var pauseCount atomic.Int64
+	var group errgroup.Group
+	for depots := range slices.Chunk(cluster.Depots(), pauseGroupSize) {
+		if len(depots) < pauseGroupSize {
+			break
+		}
+		group.Go(func() error {
+			// The step is never zero, which would join two pauses into a longer one.
+			for index := 0; ctx.Err() == nil; index += 1 + rand.N(pauseGroupSize-1) {
+				depot := depots[index%pauseGroupSize]
+				if err := cluster.Pause(depot); err != nil {
+					return err
+				}
+				pauseCount.Add(1)
+				sleepFor(ctx, s.maxLease/8+rand.N(s.maxLease/8))
+				if err := cluster.Resume(depot); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	log.Printf("  %d depot pauses", pauseCount.Load())
+	return err
+}
+
+// killManagers kills one or two managers in every lease period, each time for half of it.
+func (s scenario) killManagers(ctx context.Context, cluster *localcluster.Cluster) error {
+	faultCtx, cancel := context.WithTimeout(ctx, s.duration)
+	defer cancel()
+	killCount := 0
+	for managers := cluster.Managers(); sleepFor(faultCtx, s.maxLease/2); {
+		rand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
+		targets := managers[:1+rand.N(2)]
+		if err := cluster.Kill(targets...); err != nil {
+			return err
+		}
+		killCount += len(targets)
+		sleepFor(faultCtx, s.maxLease/2)
+		if err := cluster.Start(ctx, targets...); err != nil {
+			return err
+		}
+	}
+	log.Printf("  %d manager kills", killCount)
+	return cluster.WaitUntilReady(ctx)
+}

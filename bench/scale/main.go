@@ -1,0 +1,128 @@
+// Command scale measures lease renewal on a large, uneven cluster of real
+// processes that hold real allocations of 64 bytes. It needs Linux.
+//
+//	go run ./bench/scale startup    time to start 1,000 depots, and their idle cost
+//	go run ./bench/scale storm      5 million allocations on 60 s leases, with users and faults
+//	go run ./bench/scale cpu        CPU time per million renewals
+//	go run ./bench/scale catalog    50 million allocations in 10 million files
+//
+// Flags after the scenario override its parameters. The exit status is 1 if a
+// lease lapsed, a request failed or a read returned wrong bytes.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+type scenario struct {
+	siteCount, depotCount      int
+	fileCount, allocationCount int
+	// Each depot's maximum lease is maxLease times a factor from 1 to leaseSpread.
+	maxLease            time.Duration
+	leaseSpread         int
+	duration            time.Duration
+	hasUsers, hasFaults bool
+}
+
+var scenarios = map[string]scenario{
+	"startup": {maxLease: time.Minute, leaseSpread: 1},
+	"storm":   {maxLease: time.Minute, leaseSpread: 1, fileCount: 1e5, allocationCount: 5e6, duration: 10 * time.Minute, hasUsers: true, hasFaults: true},
+	"cpu":     {maxLease: time.Minute, leaseSpread: 1, fileCount: 1e5, allocationCount: 5e6, duration: time.Minute},
+	"catalog": {maxLease: 10 * time.Minute, leaseSpread: 1, fileCount: 1e7, allocationCount: 5e7, duration: 11 * time.Minute, hasUsers: true},
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	log.SetOutput(os.Stdout)
+	if len(os.Args) < 2 || scenarios[os.Args[1]] == (scenario{}) {
+		fmt.Fprintln(os.Stderr, "usage: scale startup|storm|cpu|catalog [flags]")
+		os.Exit(2)
+	}
+	s := scenarios[os.Args[1]]
+	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
+	flags.IntVar(&s.siteCount, "sites", 40, "number of sites")
+	flags.IntVar(&s.depotCount, "depots", 1000, "number of depots")
+	flags.IntVar(&s.fileCount, "files", s.fileCount, "number of files to save")
+	flags.IntVar(&s.allocationCount, "allocations", s.allocationCount, "number of allocations to create")
+	flags.DurationVar(&s.maxLease, "max-lease", s.maxLease, "L, the shortest maximum lease of any depot")
+	flags.IntVar(&s.leaseSpread, "lease-spread", s.leaseSpread, "ratio of the longest maximum lease to L")
+	flags.DurationVar(&s.duration, "duration", s.duration, "how long to observe the loaded cluster")
+	flags.BoolVar(&s.hasUsers, "users", s.hasUsers, "put, stat, list and read files meanwhile")
+	flags.BoolVar(&s.hasFaults, "faults", s.hasFaults, "pause depots and kill managers meanwhile")
+	binary := flags.String("binary", "", "depotfs executable (default: build this checkout)")
+	_ = flags.Parse(os.Args[2:]) // exits on an error
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := s.runOnNewCluster(ctx, *binary)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "scale:", err)
+		os.Exit(1)
+	}
+}
+
+func (s scenario) runOnNewCluster(ctx context.Context, binary string) error {
+	directory, err := os.MkdirTemp("", "depotfs-scale-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	if binary == "" {
+		if binary, err = testbinary.Build(directory); err != nil {
+			return err
+		}
+	}
+	startedAt := time.Now()
+	cluster, err := localcluster.Up(ctx, localcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), Binary: binary, Topology: s.buildTopology(), StopWithCaller: true,
+	})
+	if err != nil {
+		return err
+	}
+	log.Printf("%d depots at %d sites ready in %.1f s, in %s", len(cluster.Depots()), s.siteCount, time.Since(startedAt).Seconds(), directory)
+	return errors.Join(s.runPhases(ctx, cluster, filepath.Join(directory, "source")), cluster.Kill(cluster.Nodes()...))
+}
+
+// buildTopology gives the sites from 2 to 40 depots, whose capacities differ tenfold.
+func (s scenario) buildTopology() *localcluster.Topology {
+	const minSiteDepots, maxSiteDepots = 2, 40
+	sites := make([]localcluster.Site, s.siteCount)
+	siteLimit := max(maxSiteDepots, s.depotCount/s.siteCount+1)
+	getPriority := func(index int) float64 {
+		switch count := len(sites[index].Depots); {
+		case count < minSiteDepots:
+			return float64(s.siteCount * (minSiteDepots - count))
+		case count < siteLimit:
+			return float64(index+1) / float64(count)
+		default:
+			return 0
+		}
+	}
+	for depotIndex := range s.depotCount {
+		chosen := 0
+		for index := range sites {
+			if getPriority(index) > getPriority(chosen) {
+				chosen = index
+			}
+		}
+		sites[chosen].Name = localcluster.FormatSiteName(chosen)
+		sites[chosen].Depots = append(sites[chosen].Depots, localcluster.Depot{
+			Capacity: units.Size(1+depotIndex%10) << 30,
+			MaxLease: units.Duration(s.maxLease) * units.Duration(1+depotIndex%s.leaseSpread),
+		})
+	}
+	return &localcluster.Topology{Sites: sites}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/internal/localcluster"
+)
+
+// usage is the cumulative work of a cluster.
+type usage struct {
+	managerTime, depotTime time.Duration
+	renewalCount           float64
+}
+
+func readUsage(ctx context.Context, cluster *localcluster.Cluster) (usage, error) {
+	renewalCount, metricErr := measure.SumManagerMetric(ctx, cluster, "depotfs_renewal_renewed_leases_total")
+	managerTime, managerErr := sumCPUTime(cluster.Managers())
+	depotTime, depotErr := sumCPUTime(cluster.Depots())
+	return usage{managerTime, depotTime, renewalCount}, errors.Join(metricErr, managerErr, depotErr)
+}
+
+// reportCPU charges all the CPU time of all nodes during duration to renewal, heartbeats and audits included.
+func reportCPU(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
+	before, err := readUsage(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	sleepFor(ctx, duration)
+	after, err := readUsage(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	managerSeconds, depotSeconds := (after.managerTime - before.managerTime).Seconds(), (after.depotTime - before.depotTime).Seconds()
+	log.Printf("  busy cores: managers %.2f, depots %.2f", managerSeconds/duration.Seconds(), depotSeconds/duration.Seconds())
+	if renewalCount := after.renewalCount - before.renewalCount; renewalCount > 0 {
+		log.Printf("  %.0f renewals/s, %.2f CPU s per million", renewalCount/duration.Seconds(), (managerSeconds+depotSeconds)/renewalCount*1e6)
+	}
+	return nil
+}
+
+func reportMemory(cluster *localcluster.Cluster) error {
+	depotBytes, depotErr := readProcesses(cluster.Depots(), func(process procfs.Proc) (uint64, error) {
+		memory, err := process.ProcSMapsRollup()
+		return memory.PrivateClean + memory.PrivateDirty, err
+	})
+	managerBytes, managerErr := readProcesses(cluster.Managers(), func(process procfs.Proc) (uint64, error) {
+		status, err := process.NewStatus()
+		return status.VmHWM, err
+	})
+	if err := errors.Join(depotErr, managerErr); err != nil {
+		return err
+	}
+	log.Printf("  private memory per depot: median %.1f MiB, maximum %.1f MiB; peak resident memory of a manager: %d MiB",
+		float64(measure.Percentile(depotBytes, 50))/(1<<20), float64(slices.Max(depotBytes))/(1<<20), slices.Max(managerBytes)>>20)
+	return nil
+}
+
+func readProcesses(nodes []localcluster.Node, readValue func(procfs.Proc) (uint64, error)) ([]uint64, error) {
+	pids, err := measure.ListPIDs(nodes...)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]uint64, len(nodes))
+	for index, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return nil, err
+		}
+		if values[index], err = readValue(process); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func sumCPUTime(nodes []localcluster.Node) (time.Duration, error) {
+	pids, err := measure.ListPIDs(nodes...)
+	if err != nil {
+		return 0, err
+	}
+	return measure.SumCPUTime(pids)
+}
