@@ -29,3 +29,16 @@ term. Without that growth, no leader is elected when an fsync takes 1.6 s
 
 A leader that can send but not receive remains the slowest case, because its heartbeats continue until its own quorum
 check fails.
+
+## Check on real processes
+
+Five managers and six depots under `bench/wan -rtt 80ms -mbit 500`, on a shared 32-core machine with a load average above
+20. A throwaway client ran 96 loops of a 1,000-byte put and a stat, about 300 requests/s. No request failed. The slowest
+request around each of three faults:
+
+| Leader | put | stat |
+|---|---|---|
+| Healthy (one interval) | 0.59 s | 0.26 s |
+| Killed | 1.51, 2.05, 2.10 s | 1.33, 1.38, 1.37 s |
+| Paused for 6 s | 1.96, 1.58, 2.72 s | 1.33, 1.38, 1.88 s |
+| Stopped gracefully | 1.06, 1.29, 1.22 s | 0.62, 0.71, 0.67 s |
