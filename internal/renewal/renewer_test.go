@@ -124,7 +124,8 @@ func TestPartialSweepExtendsNoReportedLease(t *testing.T) {
 func TestSuspectReplicasAreRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 1, 1)
-		for row := range s.managers[0].fixture.GetView().ScanDepotIndex(1, catalog.IndexRow{}) {
+		for row, err := range s.managers[0].fixture.GetView().ScanDepotIndex(1, catalog.IndexRow{}) {
+			require.NoError(t, err)
 			command := encodeAbsences(1, []absence{{IndexRow: row}})
 			command.GetMarkReplicas().GetMarks()[0].State = pb.ReplicaState_REPLICA_STATE_CORRUPT
 			s.applyCommand(command)

@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+var (
+	testSecret = exnode.DepotSecret{1}
+	testID     = testSecret.DepotID()
+	testLogger = slog.New(slog.DiscardHandler)
+)
+
+func newService() *Service {
+	return &Service{Directory: New(testLogger), ListManagers: func() []string { return nil }, Revocations: &identity.Revocations{}}
+}
+
+func newRequest() *pb.HeartbeatRequest {
+	return &pb.HeartbeatRequest{DepotSecret: testSecret[:], Address: "depot.example:7101", Incarnation: 1, CapacityBytes: 100, MaxLeaseNanos: int64(time.Hour)}
+}
+
+func sendHeartbeat(t *testing.T, service *Service, request *pb.HeartbeatRequest) *pb.HeartbeatResponse {
+	t.Helper()
+	response, err := service.Heartbeat(t.Context(), request)
+	require.NoError(t, err)
+	return response
+}
+
+func TestSilentDepotGoesOfflineUntilItsNextHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, neverHeard := newService(), exnode.NewDepotID()
+		directory := service.Directory
+		go directory.Run(t.Context())
+		sendHeartbeat(t, service, newRequest())
+		time.Sleep(3 * time.Second)
+		require.True(t, directory.Get(testID).Online)
+		require.Zero(t, directory.Get(neverHeard))
+
+		time.Sleep(2 * time.Second)
+		require.True(t, directory.Get(testID).IsOffline())
+		require.True(t, directory.Get(neverHeard).IsOffline())
+		require.Empty(t, directory.ListOnline())
+
+		offlineSince := directory.Get(testID).OfflineSince
+		directory.ReportUnreachable(testID)
+		require.Equal(t, offlineSince, directory.Get(testID).OfflineSince)
+
+		sendHeartbeat(t, service, newRequest())
+		require.Len(t, directory.ListOnline(), 1)
+	})
+}
+
+func TestPausedManagerKeepsDepotsOnline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newService()
+		sendHeartbeat(t, service, newRequest())
+		time.Sleep(time.Hour)
+		service.Directory.advanceTick()
+		require.True(t, service.Directory.Get(testID).Online)
+	})
+}
+
+func TestOnlyTheLatestConnectionClosingMarksADepotOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, request := newService(), newRequest()
+		request.ClusterDigest = sendHeartbeat(t, service, request).GetCluster().GetDigest()
+		var disconnects []context.CancelFunc
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			disconnects = append(disconnects, cancel)
+			go func() { _, _ = service.Heartbeat(ctx, request) }()
+			synctest.Wait()
+		}
+		for index, disconnect := range disconnects {
+			disconnect()
+			synctest.Wait()
+			require.Equal(t, index == 1, service.Directory.Get(testID).IsOffline())
+		}
+	})
+}
+
+func TestStartTimeChangesOnlyWithTheIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, request, startedAt := newService(), newRequest(), time.Now()
+		sendHeartbeat(t, service, request)
+		time.Sleep(time.Second)
+		sendHeartbeat(t, service, request)
+		require.Equal(t, startedAt, service.Directory.Get(testID).StartedAt)
+		request.Incarnation++
+		sendHeartbeat(t, service, request)
+		require.Equal(t, time.Now(), service.Directory.Get(testID).StartedAt)
+	})
+}
+
+func TestKnowingADepotIDIsNotEnoughToClaimIt(t *testing.T) {
+	service, request := newService(), newRequest()
+	request.DepotSecret = testID[:]
+	sendHeartbeat(t, service, request)
+	require.Zero(t, service.Directory.Get(testID))
+}
+
+func TestInvalidHeartbeatIsRejected(t *testing.T) {
+	for name, modify := range map[string]func(*pb.HeartbeatRequest){
+		"short secret":        func(r *pb.HeartbeatRequest) { r.DepotSecret = []byte{1} },
+		"no port":             func(r *pb.HeartbeatRequest) { r.Address = "depot.example" },
+		"zero lease":          func(r *pb.HeartbeatRequest) { r.MaxLeaseNanos = 0 },
+		"free above capacity": func(r *pb.HeartbeatRequest) { r.FreeBytes = 101 },
+	} {
+		request := newRequest()
+		modify(request)
+		_, err := newService().Heartbeat(t.Context(), request)
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), name)
+	}
+}
+
+func FuzzDecodeHeartbeat(f *testing.F) {
+	seed, err := proto.Marshal(newRequest())
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		request := &pb.HeartbeatRequest{}
+		if proto.Unmarshal(data, request) != nil {
+			return
+		}
+		if beat, err := decodeHeartbeat(request, "site"); err == nil {
+			require.Positive(t, beat.status.MaxLease)
+			require.GreaterOrEqual(t, beat.uptime, time.Duration(0))
+		}
+	})
+}

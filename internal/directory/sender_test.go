@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/identity/identitytest"
+	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transport"
+)
+
+func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
+	authority := identitytest.NewAuthority(t)
+	var workers sync.WaitGroup
+	t.Cleanup(workers.Wait)
+	services := []*Service{newService(), newService()}
+	var listeners []net.Listener
+	var addresses []string
+	for range services {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	for index, service := range services {
+		service.ListManagers, service.Stopping = func() []string { return addresses }, t.Context().Done()
+		_, handler := pbconnect.NewDirectoryServiceHandler(service)
+		credentials := identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")
+		server := transport.Server{Credentials: credentials, Revocations: service.Revocations, Handler: handler}
+		workers.Go(func() { _ = server.Serve(t.Context(), listeners[index]) })
+	}
+
+	status := Status{CapacityBytes: 10, FreeBytes: 4, AllocationCount: 3, MaxLease: time.Hour, ActiveTransfers: 2}
+	managerLists := make(chan []string, 1)
+	var revocations identity.Revocations
+	sender := Sender{
+		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "depot", "site-02")},
+		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return status },
+		Managers:          addresses[:1],
+		OnManagersChanged: func(managers []string) { managerLists <- managers },
+		OnRevocations:     func(names []string) { revocations.Add(names...) },
+		Logger:            testLogger,
+	}
+	ctx, stopSender := context.WithCancel(t.Context())
+	defer stopSender()
+	workers.Go(func() { sender.Run(ctx) })
+	waitUntil := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
+
+	require.ElementsMatch(t, addresses, <-managerLists)
+	directory := services[1].Directory
+	waitUntil(func() bool { return directory.Get(testID).Online })
+	require.Equal(t, exnode.Depot{ID: testID, Site: "site-02", Address: sender.Address}, directory.Get(testID).Depot)
+	require.Equal(t, status, directory.Get(testID).Status)
+
+	services[1].Revocations.Add("former-user")
+	waitUntil(func() bool { return revocations.Contains("former-user") })
+
+	stopSender()
+	waitUntil(func() bool { return directory.Get(testID).IsOffline() })
+}
+
+func TestManagerIsDroppedOnlyWhenAMajorityOmitsIt(t *testing.T) {
+	current := []string{"a", "b", "c"}
+	for name, test := range map[string]struct {
+		lists    map[string][]string
+		expected []string
+	}{
+		"one lagging list": {map[string][]string{"a": {"a"}}, current},
+		"empty lists":      {map[string][]string{"a": nil, "b": nil}, current},
+		"added":            {map[string][]string{"a": {"a", "b", "c", "d"}}, []string{"a", "b", "c", "d"}},
+		"removed":          {map[string][]string{"a": {"a", "b"}, "b": {"a", "b"}, "c": current}, []string{"a", "b"}},
+	} {
+		require.Equal(t, test.expected, mergeManagerLists(current, test.lists), name)
+	}
+}

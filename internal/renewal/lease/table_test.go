@@ -1,0 +1,103 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+var testDepot = exnode.DepotID{1}
+
+// Managers with differently lagging catalogs sweep, confirm and gossip in a
+// random order. The model keeps the true deadline of each replica.
+func TestBoundsNeverOverstateALease(t *testing.T) {
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			tables := []*Table{NewTable(), NewTable(), NewTable()}
+			applied := make([]int, len(tables))
+			var deadlines []time.Time // of the replica added by revision index+1
+			for range 200 {
+				time.Sleep(time.Duration(random.IntN(3)) * time.Second)
+				index := random.IntN(len(tables))
+				table, granted := tables[index], time.Now().Add(time.Duration(1+random.IntN(60))*time.Second)
+				switch random.IntN(6) {
+				case 0:
+					deadlines = append(deadlines, granted)
+					table.RecordConfirmation(testDepot, exnode.Version(len(deadlines)), granted)
+				case 1, 2:
+					applied[index] = min(applied[index]+1, len(deadlines))
+					table.ObserveAddition(testDepot, exnode.Version(applied[index]))
+				case 3:
+					extendDeadlines(deadlines[:applied[index]], granted)
+					table.RecordSweep(testDepot, Sweep{Revision: exnode.Version(applied[index]), StartedAt: time.Now(), Deadline: granted})
+				case 4:
+					for _, observation := range tables[random.IntN(len(tables))].ListObservations(0) {
+						table.MergeObservation(observation)
+					}
+				case 5:
+					applied[index] += random.IntN(len(deadlines) - applied[index] + 1)
+					table.ObserveLoad(testDepot, exnode.Version(applied[index]))
+				}
+				requireLowerBounds(t, table, deadlines[:applied[index]])
+			}
+		})
+	}
+}
+
+func extendDeadlines(deadlines []time.Time, granted time.Time) {
+	for index, deadline := range deadlines {
+		if granted.After(deadline) {
+			deadlines[index] = granted
+		}
+	}
+}
+
+func requireLowerBounds(t *testing.T, table *Table, deadlines []time.Time) {
+	coverage := table.GetCoverage(testDepot)
+	for index, deadline := range deadlines {
+		status := table.GetStatus(testDepot, exnode.Version(index+1), exnode.ManageKey{})
+		require.False(t, status.Deadline.After(deadline), "status of revision %d", index+1)
+		if coverage.UnknownSince.IsZero() {
+			require.True(t, status.IsKnown(), "revision %d", index+1)
+			require.False(t, coverage.EarliestDeadline.IsZero() || coverage.EarliestDeadline.After(deadline), "coverage of revision %d", index+1)
+		}
+	}
+}
+
+func TestSweepReplacesEarlierObservations(t *testing.T) {
+	table, now := NewTable(), time.Now()
+	absent := exnode.NewManageKey()
+	for revision := exnode.Version(1); revision <= 3; revision++ {
+		table.ObserveAddition(testDepot, revision)
+		table.RecordConfirmation(testDepot, revision, now.Add(time.Minute))
+	}
+	table.RecordSweep(testDepot, Sweep{Revision: 2, StartedAt: now, Deadline: now.Add(time.Hour), Absent: []exnode.ManageKey{absent}})
+
+	require.Equal(t, Status{Deadline: now.Add(time.Hour)}, table.GetStatus(testDepot, 2, exnode.ManageKey{}))
+	require.Equal(t, Status{Absent: true}, table.GetStatus(testDepot, 2, absent))
+	require.Equal(t, Coverage{EarliestDeadline: now.Add(time.Minute), SweptAt: now, AdditionCount: 1}, table.GetCoverage(testDepot))
+	require.Len(t, table.ListObservations(0), 2)
+	require.Len(t, table.ListObservations(3), 1)
+}
+
+func TestNewEpochMakesLeasesUnknown(t *testing.T) {
+	const newEpochRevision = 1 << 60
+	table, previous := NewTable(), NewTable()
+	sweep := Sweep{Revision: 9, StartedAt: time.Now(), Deadline: time.Now().Add(time.Hour)}
+	table.RecordSweep(testDepot, sweep)
+	previous.RecordSweep(testDepot, sweep)
+
+	table.ObserveLoad(testDepot, 5)
+	table.ObserveRevision(newEpochRevision)
+	table.MergeObservation(previous.ListObservations(0)[0])
+	table.RecordSweep(testDepot, sweep)
+
+	require.False(t, table.GetStatus(testDepot, 5, exnode.ManageKey{}).IsKnown())
+	require.NotZero(t, table.GetCoverage(testDepot).UnknownSince)
+}
