@@ -14,7 +14,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/localcluster"
 )
 
 const (
@@ -26,18 +25,18 @@ const (
 )
 
 // loadFiles saves one local tree treeCount times, through the ordinary upload path.
-func (s scenario) loadFiles(ctx context.Context, cluster *localcluster.Cluster, sourceDirectory string) error {
+func (s scenario) loadFiles(ctx context.Context, cluster *target, sourceDirectory string) error {
 	extentCount := (s.allocationCount/treeCount + replicaCount - 1) / replicaCount
 	if err := writeTree(sourceDirectory, max(1, s.fileCount/treeCount), extentCount); err != nil {
 		return err
 	}
-	startedAt, sites := time.Now(), cluster.Sites()
+	startedAt := time.Now()
 	var savedFiles, savedTrees atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentUploads)
 	for index := range treeCount {
 		group.Go(func() error {
-			uploader, err := cluster.NewClient(sites[index%len(sites)])
+			uploader, err := cluster.newClient(index)
 			if err != nil {
 				return err
 			}

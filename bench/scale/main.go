@@ -8,6 +8,9 @@
 //
 // Flags after the scenario override its parameters. The exit status is 1 if a
 // lease lapsed, a request failed or a read returned wrong bytes.
+//
+// With -config, a scenario uses an existing cluster and leaves faults to the
+// caller. It loads the cluster unless /load exists; -duration 0 only loads it.
 package main
 
 import (
@@ -63,10 +66,11 @@ func main() {
 	flags.BoolVar(&s.hasUsers, "users", s.hasUsers, "put, stat, list and read files meanwhile")
 	flags.BoolVar(&s.hasFaults, "faults", s.hasFaults, "pause depots and kill managers meanwhile")
 	binary := flags.String("binary", "", "depotfs executable (default: build this checkout)")
+	configPath := flags.String("config", "", "client configuration of an existing cluster to use")
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := s.runOnNewCluster(ctx, *binary)
+	err := s.runScenario(ctx, *binary, *configPath)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "scale:", err)
@@ -74,26 +78,42 @@ func main() {
 	}
 }
 
-func (s scenario) runOnNewCluster(ctx context.Context, binary string) error {
+func (s scenario) runScenario(ctx context.Context, binary, configPath string) (err error) {
 	directory, err := os.MkdirTemp("", "depotfs-scale-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if binary == "" {
-		if binary, err = testbinary.Build(directory); err != nil {
+	var local *localcluster.Cluster
+	if configPath == "" {
+		if local, err = s.startCluster(ctx, binary, directory); err != nil {
 			return err
 		}
+		defer func() { err = errors.Join(err, local.Kill(local.Nodes()...)) }()
+		configPath = local.ClientConfigPath(local.Sites()[0])
 	}
-	startedAt := time.Now()
-	cluster, err := localcluster.Up(ctx, localcluster.Options{
-		Directory: filepath.Join(directory, "cluster"), Binary: binary, Topology: s.buildTopology(), StopWithCaller: true,
-	})
+	cluster, err := connectTarget(ctx, configPath, local)
 	if err != nil {
 		return err
 	}
-	log.Printf("%d depots at %d sites ready in %.1f s, in %s", len(cluster.Depots()), s.siteCount, time.Since(startedAt).Seconds(), directory)
-	return errors.Join(s.runPhases(ctx, cluster, filepath.Join(directory, "source")), cluster.Kill(cluster.Nodes()...))
+	defer cluster.admin.Close()
+	return s.runPhases(ctx, cluster, filepath.Join(directory, "source"))
+}
+
+func (s scenario) startCluster(ctx context.Context, binary, directory string) (cluster *localcluster.Cluster, err error) {
+	if binary == "" {
+		if binary, err = testbinary.Build(directory); err != nil {
+			return nil, err
+		}
+	}
+	startedAt := time.Now()
+	cluster, err = localcluster.Up(ctx, localcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), Binary: binary, Topology: s.buildTopology(), StopWithCaller: true,
+	})
+	if err == nil {
+		log.Printf("%d depots at %d sites ready in %.1f s, in %s", s.depotCount, s.siteCount, time.Since(startedAt).Seconds(), directory)
+	}
+	return cluster, err
 }
 
 // buildTopology gives the sites from 2 to 40 depots, whose capacities differ tenfold.

@@ -12,8 +12,8 @@ import (
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/localcluster"
 )
 
 // maxSampledFiles bounds the listing from which the samples are taken.
@@ -32,10 +32,10 @@ type sample struct {
 }
 
 // newLeaseMonitor samples the last listed replica of each depot, which a sweep reaches late.
-func newLeaseMonitor(ctx context.Context, cluster *localcluster.Cluster, admin *client.Client) (*leaseMonitor, error) {
+func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error) {
 	keys := make(map[exnode.DepotID]exnode.ReadKey)
 	entryCount := 0
-	for entry, err := range admin.List(ctx, loadRoot, client.ListOptions{Recursive: true, IncludeExtents: true}) {
+	for entry, err := range cluster.admin.List(ctx, loadRoot, client.ListOptions{Recursive: true, IncludeExtents: true}) {
 		if err != nil {
 			return nil, err
 		}
@@ -48,11 +48,11 @@ func newLeaseMonitor(ctx context.Context, cluster *localcluster.Cluster, admin *
 			break
 		}
 	}
-	depots, err := admin.ListDepots(ctx)
+	depots, err := cluster.admin.ListDepots(ctx)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := cluster.Connect(cluster.Sites()[0])
+	connection, err := access.Connect(cluster.config)
 	if err != nil {
 		return nil, err
 	}

@@ -10,31 +10,28 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/localcluster"
 )
 
 // referenceDuration is the length of each measurement on the empty cluster.
 const referenceDuration = 10 * time.Second
 
-func (s scenario) runPhases(ctx context.Context, cluster *localcluster.Cluster, sourceDirectory string) error {
-	admin, err := cluster.NewClient(cluster.Sites()[0])
-	if err != nil {
-		return err
-	}
-	defer admin.Close()
-	if !s.hasFaults {
+func (s scenario) runPhases(ctx context.Context, cluster *target, sourceDirectory string) error {
+	_, err := cluster.admin.Stat(ctx, loadRoot)
+	if errors.Is(err, client.ErrNotFound) {
 		log.Print("empty cluster:")
-		if err := s.runWorkload(ctx, cluster, referenceDuration); err != nil {
+		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.local)); err != nil || s.fileCount == 0 {
 			return err
 		}
+		err = s.loadFiles(ctx, cluster, sourceDirectory)
 	}
-	if err := reportMemory(cluster); err != nil || s.fileCount == 0 {
+	if err != nil || s.duration == 0 {
 		return err
 	}
-	if err := s.loadFiles(ctx, cluster, sourceDirectory); err != nil {
-		return err
-	}
-	monitor, err := newLeaseMonitor(ctx, cluster, admin)
+	return s.observeLoadedCluster(ctx, cluster)
+}
+
+func (s scenario) observeLoadedCluster(ctx context.Context, cluster *target) error {
+	monitor, err := newLeaseMonitor(ctx, cluster)
 	if err != nil {
 		return err
 	}
@@ -42,21 +39,21 @@ func (s scenario) runPhases(ctx context.Context, cluster *localcluster.Cluster, 
 	var group errgroup.Group
 	group.Go(func() error { return s.runWorkload(ctx, cluster, s.duration) })
 	group.Go(func() error { return monitor.watchLeases(ctx, s.duration) })
-	if s.hasFaults {
-		group.Go(func() error { return s.pauseDepots(ctx, cluster) })
-		group.Go(func() error { return s.killManagers(ctx, cluster) })
+	if s.hasFaults && cluster.local != nil {
+		group.Go(func() error { return s.pauseDepots(ctx, cluster.local) })
+		group.Go(func() error { return s.killManagers(ctx, cluster.local) })
 	}
-	return errors.Join(group.Wait(), reportMemory(cluster), checkAllocations(ctx, admin))
+	return errors.Join(group.Wait(), reportMemory(cluster.local), checkAllocations(ctx, cluster.admin))
 }
 
-func (s scenario) runWorkload(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
+func (s scenario) runWorkload(ctx context.Context, cluster *target, duration time.Duration) error {
 	switch {
 	case s.hasUsers:
 		return runUsers(ctx, cluster, duration)
-	case s.hasFaults: // a killed process takes its CPU time with it
+	case s.hasFaults || cluster.local == nil: // the CPU time of a killed or remote process cannot be read
 		return nil
 	default:
-		return reportCPU(ctx, cluster, duration)
+		return reportCPU(ctx, cluster.local, duration)
 	}
 }
 

@@ -46,6 +46,9 @@ func reportCPU(ctx context.Context, cluster *localcluster.Cluster, duration time
 }
 
 func reportMemory(cluster *localcluster.Cluster) error {
+	if cluster == nil {
+		return nil
+	}
 	depotBytes, depotErr := readProcesses(cluster.Depots(), func(process procfs.Proc) (uint64, error) {
 		memory, err := process.ProcSMapsRollup()
 		return memory.PrivateClean + memory.PrivateDirty, err

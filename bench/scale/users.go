@@ -17,7 +17,6 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/localcluster"
 )
 
 const (
@@ -40,13 +39,13 @@ var operations = []struct {
 }{{"put", (*user).putFile}, {"stat", (*user).statFile}, {"ls", (*user).listDirectory}, {"read", (*user).readFile}}
 
 // runUsers repeats the operations from several sites for duration, and reports their latencies.
-func runUsers(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
+func runUsers(ctx context.Context, cluster *target, duration time.Duration) error {
 	var mutex sync.Mutex
 	latencies := make(map[string][]float64)
-	deadline, sites := time.Now().Add(duration), cluster.Sites()
+	deadline := time.Now().Add(duration)
 	var group errgroup.Group
 	for index := range userCount {
-		userClient, err := cluster.NewClient(sites[index*len(sites)/userCount])
+		userClient, err := cluster.newClient(index * len(cluster.sites) / userCount)
 		if err != nil {
 			return err
 		}
