@@ -88,7 +88,7 @@ func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
 		defer cancel(nil)
 		stallTimer := time.AfterFunc(timeout, func() { cancel(depotclient.ErrStalled) })
 		defer stallTimer.Stop()
-		results, err := a.config.Depots.Load(ctx, depot, items, func(int, int64, []byte) error {
+		results, err := a.config.Depots.LoadInBackground(ctx, depot, items, func(int, int64, []byte) error {
 			stallTimer.Reset(timeout)
 			return nil
 		})

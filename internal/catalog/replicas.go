@@ -49,20 +49,40 @@ func (r *reader) GetLapsedLeaseCount() (int64, error) {
 	return count, err
 }
 
+// replicaEditor changes the replicas of many extents. It reads and writes a
+// content's record once for each run of its extents, and must be flushed at the end.
+type replicaEditor struct {
+	t       *transaction
+	content Content
+}
+
 // editReplicas replaces the replicas of an extent by the result of edit, which
 // may modify the list that it is given. It does nothing if the extent does not exist.
-func (t *transaction) editReplicas(reference *pb.ExtentReference, edit func(Content, Extent) []Replica) error {
-	content, extent, found, err := t.GetLiveExtent(decodeExtentReference(reference))
+func (e *replicaEditor) editReplicas(reference *pb.ExtentReference, edit func(Content, Extent) []Replica) error {
+	id := decodeExtentReference(reference)
+	if id.Content != e.content.ID {
+		e.flush()
+		content, found, err := e.t.GetContent(id.Content)
+		if e.content = content; !found {
+			return err
+		}
+	}
+	extent, found, err := e.t.GetExtent(id)
 	if !found {
 		return err
 	}
 	draft := extent
 	draft.Replicas = slices.Clone(extent.Replicas)
-	if replicas := edit(content, draft); !slices.Equal(replicas, extent.Replicas) {
-		t.writeReplicas(&content, extent, replicas)
-		t.writeContent(&content)
+	if replicas := edit(e.content, draft); !slices.Equal(replicas, extent.Replicas) {
+		e.t.writeReplicas(&e.content, extent, replicas)
 	}
 	return nil
+}
+
+func (e *replicaEditor) flush() {
+	if e.content.Version == e.t.revision {
+		e.t.writeContent(&e.content)
+	}
 }
 
 func (t *transaction) markReplicas(command *pb.MarkReplicasCommand) error {
@@ -70,12 +90,14 @@ func (t *transaction) markReplicas(command *pb.MarkReplicasCommand) error {
 	if err != nil {
 		return err
 	}
+	editor := replicaEditor{t: t}
+	defer editor.flush()
 	for _, mark := range command.GetMarks() {
 		replica, err := t.decodeReplicaReference(mark.GetReplica())
 		if err != nil {
 			return err
 		}
-		err = t.editReplicas(mark.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
+		err = editor.editReplicas(mark.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
 			index := extent.FindReplica(replica.Depot, replica.Key)
 			if index < 0 {
 				return extent.Replicas
@@ -114,13 +136,15 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 	if age := t.time.Sub(Time(command.GetTime())); age > validity {
 		return reject(connect.CodeAborted, "the new replicas were confirmed %v ago, the limit is %v", age, validity)
 	}
+	editor := replicaEditor{t: t}
+	defer editor.flush()
 	for _, addition := range command.GetAdditions() {
 		replica, err := t.decodeReplicaReference(addition.GetReplica())
 		if err != nil {
 			return err
 		}
 		isListed := false
-		err = t.editReplicas(addition.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
+		err = editor.editReplicas(addition.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
 			isListed = extent.FindReplica(replica.Depot, replica.Key) >= 0
 			if isListed || !bytes.Equal(extent.Digest[:], addition.GetDigest()) {
 				return extent.Replicas
@@ -139,8 +163,10 @@ func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
 }
 
 func (t *transaction) removeReplicas(command *pb.RemoveReplicasCommand) error {
+	editor := replicaEditor{t: t}
+	defer editor.flush()
 	for _, removal := range command.GetRemovals() {
-		err := t.editReplicas(removal.GetExtent(), func(content Content, extent Extent) []Replica {
+		err := editor.editReplicas(removal.GetExtent(), func(content Content, extent Extent) []Replica {
 			remaining := slices.DeleteFunc(slices.Clone(extent.Replicas), func(replica Replica) bool {
 				return containsKey(removal.GetRemovedKeys(), replica.Key)
 			})

@@ -27,7 +27,7 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	load := loadResponse{
 		reader:   s.store.NewReader(),
 		output:   chunk.NewWriter(exchange),
-		transfer: s.traffic.beginTransfer(request.Context(), false, s.metrics.readBytes),
+		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
 	}
 	defer load.close()
 	writer.Header().Set("Content-Type", binaryContentType)

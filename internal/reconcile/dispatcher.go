@@ -91,6 +91,7 @@ func (d *dispatcher) runRound(ctx context.Context) {
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
 
 	current := newRound(d, newSnapshot(view, d.config.Resolver), userTransfers)
+	defer current.snapshot.Close()
 	d.queue.offer(current.acceptTask)
 	d.queue.add(current.requeued)
 	for _, batches := range current.copiesBySource {

@@ -16,20 +16,21 @@ type extentState struct {
 	conditions depotConditions
 }
 
-// snapshot joins a catalog view to the conditions of the depots.
+// snapshot joins a catalog view to the conditions of the depots. It must be closed before the view.
 type snapshot struct {
+	*catalog.ExtentReader
 	view       *catalog.View
 	resolver   *renewal.Resolver
 	conditions depotConditions
 }
 
 func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
-	return &snapshot{view: view, resolver: resolver, conditions: readConditions(view, resolver)}
+	return &snapshot{ExtentReader: view.NewExtentReader(), view: view, resolver: resolver, conditions: readConditions(view, resolver)}
 }
 
 // readExtent returns nil if the extent's file has been replaced or removed.
 func (s *snapshot) readExtent(id catalog.ExtentID) (*extentState, error) {
-	content, extent, found, err := s.view.GetLiveExtent(id)
+	content, extent, found, err := s.GetLiveExtent(id)
 	if !found {
 		return nil, err
 	}

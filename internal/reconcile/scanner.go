@@ -14,9 +14,7 @@ const (
 	minScanInterval = 20 * time.Millisecond
 	// retryInterval starts a scan although nothing has changed, which retries failed work.
 	retryInterval = time.Second
-	// After a scan, a scanner rests for this many times as long: if the scan found work, and if it did not.
-	busyRestFactor = 3
-	idleRestFactor = 30
+	restFactor    = 4
 )
 
 type scanFunc func(*snapshot, func(*extentState) error) error
@@ -25,7 +23,6 @@ type scanFunc func(*snapshot, func(*extentState) error) error
 type scanResult struct {
 	conditions  depotConditions
 	superseded  <-chan struct{}
-	taskCount   int
 	repairBytes int64
 }
 
@@ -55,13 +52,14 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	current := newSnapshot(view, r.config.Resolver)
+	defer current.Close()
 	result := scanResult{conditions: current.conditions, superseded: view.Superseded()}
 	var tasks []task
 	var settled []*pb.ExtentReference
 	err := scan(current, func(extent *extentState) error {
 		if work := planExtent(extent); work.needsWork() {
 			tasks = append(tasks, task{extent.ExtentID, work.priority, extent.content.Size})
-			if result.taskCount++; work.priority.isRepair() {
+			if work.priority.isRepair() {
 				result.repairBytes += extent.Length * int64(work.missingCount)
 			}
 		} else if len(settled) < scanBatchSize && extent.findAffectedReplica() < 0 && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
@@ -80,11 +78,10 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 	return result, err
 }
 
+// waitForNextScan rests for restFactor times as long as the last scan took, or
+// only as long as it took if a depot's condition changes.
 func (r *Reconciler) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
-	rest := idleRestFactor * scanDuration
-	if last.taskCount > 0 {
-		rest = busyRestFactor * scanDuration
-	}
+	rest := restFactor * scanDuration
 	finishedAt := time.Now()
 	sleep(ctx, max(minScanInterval, scanDuration))
 	for ctx.Err() == nil && time.Since(finishedAt) < max(rest, retryInterval) && !r.haveConditionsChanged(last.conditions) {

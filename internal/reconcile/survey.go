@@ -62,6 +62,7 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 	}
 
 	current := newSnapshot(view, resolver)
+	defer current.Close()
 	err := cmp.Or(current.scanAffected(countExtent), current.scanUnsettled(func(extent *extentState) error {
 		if extent.findAffectedReplica() >= 0 {
 			return nil

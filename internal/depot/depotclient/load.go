@@ -47,8 +47,17 @@ var blockBuffers = sync.Pool{New: func() any { return new([exnode.BlockSize]byte
 // There is always one result per item. If the call fails, or deliver does, the
 // error is returned and is also the result of every unfinished item.
 func (c *Client) Load(ctx context.Context, depot exnode.Depot, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
+	return c.loadFromPath(ctx, depot, wire.LoadPath, items, deliver)
+}
+
+// LoadInBackground is like Load, but yields to user transfers and does not count as one.
+func (c *Client) LoadInBackground(ctx context.Context, depot exnode.Depot, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
+	return c.loadFromPath(ctx, depot, wire.LoadPath+"?background=true", items, deliver)
+}
+
+func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path string, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
 	call := loadCall{items: items, deliver: deliver, results: make([]LoadResult, len(items))}
-	err := call.run(ctx, addressedClient{c.loads, depot.ID}, depot.Address)
+	err := call.run(ctx, addressedClient{c.loads, depot.ID}, "https://"+depot.Address+path)
 	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
 		err = failure.error
 	} else if err != nil {
@@ -77,7 +86,7 @@ type loadCall struct {
 	buffer    *[exnode.BlockSize]byte
 }
 
-func (c *loadCall) run(ctx context.Context, client addressedClient, address string) error {
+func (c *loadCall) run(ctx context.Context, client addressedClient, url string) error {
 	encoded := make([]byte, 0, len(c.items)*wire.LoadItemSize)
 	for index, item := range c.items {
 		if err := item.encode().Validate(); err != nil {
@@ -85,7 +94,7 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, address stri
 		}
 		encoded = wire.AppendLoadItem(encoded, item.encode())
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+wire.LoadPath, bytes.NewReader(encoded))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
 		return err
 	}
