@@ -32,7 +32,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 	t.stallTimeout = ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
-	t.startedAt = time.Now()
+	t.startedAt, t.completedAtStart = time.Now(), s.limit.completedCount
 	t.progressedAt = t.startedAt
 
 	ctx, cancel := context.WithCancelCause(s.ctx)
@@ -67,7 +67,7 @@ func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	s.chains.release(t.chain, unusedBytes)
 	if slices.Max(unusedBytes) == 0 {
 		duration := time.Since(t.startedAt)
-		s.limit.recordTransfer(t.byteCount, duration, s.queue.findReadyGroup() != nil)
+		s.limit.recordTransfer(t.byteCount, duration, t.completedAtStart, s.queue.findReadyGroup() != nil)
 		s.stragglers.recordRate(computeRate(t.byteCount, duration))
 	}
 	delete(s.transfers, t)

@@ -39,10 +39,14 @@ func (d *stragglerDetector) shouldReplace(deliveredBytes, totalBytes int64, elap
 	}
 	// A replacement starts from the first byte, so it must beat this rate to finish sooner.
 	breakEvenRate := computeRate(deliveredBytes, elapsed) * float64(totalBytes) / float64(totalBytes-deliveredBytes)
-	if rates := slices.Sorted(slices.Values(d.recentRates)); len(rates) > 0 && breakEvenRate*stragglerFactor < rates[len(rates)/2] {
+	var medianRate float64
+	if rates := slices.Sorted(slices.Values(d.recentRates)); len(rates) > 0 {
+		medianRate = rates[len(rates)/2]
+	}
+	if breakEvenRate*stragglerFactor < medianRate {
 		return true
 	}
-	if breakEvenRate < d.rateFloor {
+	if max(breakEvenRate, medianRate) < d.rateFloor {
 		d.rateFloor = breakEvenRate / stragglerFactor
 		return true
 	}

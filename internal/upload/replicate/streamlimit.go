@@ -1,52 +1,65 @@
 package replicate
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
 
 const (
-	minStreams     = 4
-	initialStreams = 8
-	maxStreams     = 256
+	minStreams = 8
+	maxStreams = 256
 
-	// saturationRatio is the share of its best rate below which a stream counts as queueing.
-	saturationRatio = 0.5
-	// rateSmoothing is the weight of a new sample in the moving average.
-	rateSmoothing = 0.25
+	// streamGain is the ratio of the limit to the number of streams that the present rate needs.
+	streamGain = 2
+	// smoothingWeight is the weight of a new sample in a moving average.
+	smoothingWeight = 0.125
 )
 
-// streamLimit adapts the number of concurrent transfers to the path, as TCP Vegas adapts a window.
-// While the bottleneck has spare capacity, another stream does not slow the others, and the limit
-// doubles with each round of transfers. It settles where a stream gets half of its best rate,
-// which is about twice the count that fills the bottleneck. More streams would only delay each
+// streamLimit adapts the number of concurrent transfers to the path, as BBR sizes a window. By
+// Little's law, the present rate of completions needs that rate times the duration of a transfer
+// that does not queue. While the bottleneck has spare capacity that is every stream, so the limit
+// keeps growing; afterwards it stays. More streams would only cause packet loss and delay each
 // extent, and with it the readers that follow the upload.
 type streamLimit struct {
-	value int
+	value          int
+	completedCount int
+	neededStreams  movingAverage
 	// Round trips dominate a short transfer, so rates are compared within a power of two of size.
-	ratesBySize [64]struct{ average, best float64 }
+	ratesBySize [64]struct {
+		average movingAverage
+		best    float64
+	}
 }
 
-func newStreamLimit() streamLimit { return streamLimit{value: initialStreams} }
+func newStreamLimit() streamLimit { return streamLimit{value: minStreams, neededStreams: minStreams} }
 
-// recordTransfer takes a successful transfer. isLimiting says that extents are waiting for a stream.
-func (l *streamLimit) recordTransfer(byteCount int64, duration time.Duration, isLimiting bool) {
+// recordTransfer takes a successful transfer, which started when completedCount was
+// completedAtStart. isLimiting says that extents are waiting for a stream.
+func (l *streamLimit) recordTransfer(byteCount int64, duration time.Duration, completedAtStart int, isLimiting bool) {
+	l.completedCount++
 	rate := computeRate(byteCount, duration)
 	rates := &l.ratesBySize[bits.Len64(uint64(byteCount-1))]
-	if rates.average == 0 {
-		rates.average = rate
-	}
-	rates.average += rateSmoothing * (rate - rates.average)
-	rates.best = max(rates.best, rates.average)
+	rates.best = max(rates.best, rates.average.addSample(rate))
 
-	switch isQueueing := rates.average < saturationRatio*rates.best; {
-	case isQueueing && l.value == minStreams:
-		rates.best = rates.average // the path itself has become slower
-	case isQueueing:
-		l.value--
-	case isLimiting:
+	target := streamGain * l.neededStreams.addSample(float64(l.completedCount-completedAtStart)*rate/rates.best)
+	switch {
+	case target > float64(l.value) && isLimiting:
 		l.value = min(l.value+1, maxStreams)
+	case target < float64(l.value-1) && l.value > minStreams:
+		l.value--
+	case target < minStreams:
+		rates.best = float64(rates.average) // the path itself may have become slower
 	}
+}
+
+// movingAverage is exponentially weighted. The zero value has no samples.
+type movingAverage float64
+
+func (a *movingAverage) addSample(sample float64) float64 {
+	previous := cmp.Or(float64(*a), sample)
+	*a = movingAverage(previous + smoothingWeight*(sample-previous))
+	return float64(*a)
 }
 
 // computeRate returns bytes per second.

@@ -15,7 +15,7 @@ func TestStreamLimitFollowsTheBottleneck(t *testing.T) {
 	for _, neededStreams := range []float64{40, 6, 100} {
 		for range 1000 {
 			rate := streamRate * min(1, neededStreams/float64(limit.value))
-			limit.recordTransfer(byteCount, time.Duration(byteCount/rate*float64(time.Second)), true)
+			limit.recordTransfer(byteCount, time.Duration(byteCount/rate*float64(time.Second)), limit.completedCount+1-limit.value, true)
 		}
 		require.GreaterOrEqual(t, float64(limit.value), neededStreams)
 		require.LessOrEqual(t, float64(limit.value), 3*neededStreams)
@@ -25,9 +25,9 @@ func TestStreamLimitFollowsTheBottleneck(t *testing.T) {
 func TestStreamLimitDoesNotGrowWhileUnused(t *testing.T) {
 	limit := newStreamLimit()
 	for range 100 {
-		limit.recordTransfer(1, time.Millisecond, false)
+		limit.recordTransfer(1, time.Millisecond, 0, false)
 	}
-	require.Equal(t, initialStreams, limit.value)
+	require.Equal(t, minStreams, limit.value)
 }
 
 func TestStragglerDetection(t *testing.T) {
