@@ -99,10 +99,10 @@ func (e entry) setMode(mode fs.FileMode) error {
 	return e.call("chmod", func(parent int) error { return unix.Fchmodat(parent, e.name, uint32(mode.Perm()), 0) })
 }
 
-func (e entry) setModTime(modTime time.Time) error {
+func (e entry) setModTime(modTime time.Time, flags int) error {
 	timestamp := unix.Timespec{Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}
 	return e.call("set modification time of", func(parent int) error {
-		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
+		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, flags)
 	})
 }
 
@@ -111,7 +111,7 @@ func (e entry) setModTime(modTime time.Time) error {
 func (e entry) updateAttributes(attributes exnode.Attributes) error {
 	stat, err := e.stat()
 	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
-		err = e.setModTime(attributes.ModTime)
+		err = e.setModTime(attributes.ModTime, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	if err == nil && !hasType(stat, unix.S_IFLNK) && fs.FileMode(stat.Mode).Perm() != attributes.Mode {
 		err = e.setMode(attributes.Mode)

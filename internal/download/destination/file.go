@@ -36,16 +36,22 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		if err := final.replaceWith(partial); err != nil {
 			return errors.Join(err, partial.remove())
 		}
-		return final.setModTime(attributes.ModTime)
+		return final.updateAttributes(attributes)
 	})
 }
 
 // WriteFile atomically creates or replaces a file whose content is in memory.
 func (t *Tree) WriteFile(name string, content []byte, attributes exnode.Attributes) error {
+	if err := t.MakeDirectory(path.Dir(name)); err != nil {
+		return err
+	}
+	if t.withEntry(name, func(final entry) error { return final.createComplete(content, attributes) }) == nil {
+		return nil
+	}
 	partial := t.NewPartial(name)
 	defer partial.Close()
 	if err := partial.Write(0, content); err != nil {
-		return err
+		return errors.Join(err, partial.Remove())
 	}
 	return partial.Publish(int64(len(content)), attributes)
 }

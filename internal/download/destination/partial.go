@@ -7,10 +7,22 @@ import (
 	"os"
 	"path"
 	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
+)
+
+// One file accepts one write call at a time, which caps a download to tmpfs.
+// Mapped writes run beside it but cost twice the CPU, so they start only when
+// writes queue up (journal/download-writes.md).
+const (
+	minBacklogForMapping = 4
+	maxMappedWrites      = 3
+	// growthStep makes resizing rare, since it waits for the write in progress.
+	growthStep = 256 << 20
 )
 
 // Partial is an incomplete file under a hidden name. It survives an interrupted
@@ -23,12 +35,16 @@ type Partial struct {
 	// resumableSize is the size of the file that Resume found.
 	resumableSize int64
 
-	// mutex guards opening the file. It also serializes writes, which would
-	// otherwise spin on the kernel's inode lock.
-	mutex sync.Mutex
-	final entry
-	file  *os.File // locked against other processes; nil until first needed
-	size  int64
+	// writeMutex parks the writers that would otherwise spin on the kernel's inode lock.
+	writeMutex  sync.Mutex
+	writerCount atomic.Int32
+
+	mutex        sync.Mutex // guards the fields below
+	final        entry
+	file         *os.File            // locked against other processes; nil until first needed
+	size         int64               // once every write in progress has ended
+	mappableSize int64               // the file is known to be this long
+	mappedWrites *semaphore.Weighted // nil unless mapping helps
 }
 
 // NewPartial returns the partial file of name. It holds no descriptor until it is used.
@@ -59,14 +75,49 @@ func (p *Partial) Contains(extent exnode.Extent) bool {
 
 // Write stores verified data at offset.
 func (p *Partial) Write(offset int64, data []byte) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err := p.ensureOpen(os.O_CREATE); err != nil {
+	backlog := p.writerCount.Add(1)
+	defer p.writerCount.Add(-1)
+	if err := p.prepareWrite(offset + int64(len(data))); err != nil {
 		return err
 	}
-	p.size = max(p.size, offset+int64(len(data)))
+	if backlog >= minBacklogForMapping && p.tryMappedWrite(offset, data) {
+		return nil
+	}
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
 	_, err := p.file.WriteAt(data, offset)
 	return p.describeError(err)
+}
+
+func (p *Partial) prepareWrite(end int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	err := p.ensureOpen(os.O_CREATE)
+	p.size = max(p.size, end)
+	return err
+}
+
+// tryMappedWrite leaves any failure for an ordinary write to repeat and report.
+func (p *Partial) tryMappedWrite(offset int64, data []byte) bool {
+	if p.mappedWrites == nil || !p.mappedWrites.TryAcquire(1) {
+		return false
+	}
+	defer p.mappedWrites.Release(1)
+	return p.growFile(offset+int64(len(data))) == nil && writeMapped(p.file, offset, data) == nil
+}
+
+func (p *Partial) growFile(minSize int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.mappableSize >= minSize {
+		return nil
+	}
+	if err := p.file.Truncate(p.size + growthStep); err != nil {
+		return err
+	}
+	p.size += growthStep
+	p.mappableSize = p.size
+	return nil
 }
 
 // Publish gives the file its size, attributes and final name. Every byte below
@@ -84,7 +135,7 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		return p.describeError(err)
 	}
 	partial := p.final.getPartialEntry()
-	if err := partial.setModTime(attributes.ModTime); err != nil {
+	if err := partial.setModTime(attributes.ModTime, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
 	if err := p.final.replaceWith(partial); err != nil {
@@ -134,6 +185,8 @@ func (p *Partial) ensureOpen(flags int) error {
 	p.final = final
 	if p.file, p.size, err = openLocked(final.getPartialEntry(), flags); err != nil {
 		final.parent.Close()
+	} else if benefitsFromMapping(p.file) {
+		p.mappedWrites = semaphore.NewWeighted(maxMappedWrites)
 	}
 	return p.describeError(err)
 }

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/download/fetch/fetchtest"
 )
 
 var fileAttributes = exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: time.Unix(1e9, 0)}
@@ -87,4 +90,23 @@ func TestReadOnlyDirectoryAcceptsARerunAndAnExistingRootKeepsItsMode(t *testing.
 		require.NoError(t, err)
 		require.Equal(t, expected, info.Mode().Perm())
 	}
+}
+
+func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
+	const partSize, partCount = 100_003, 64
+	root, expected := t.TempDir(), fetchtest.GenerateData(1, partSize*partCount)
+	tree := openTestTree(t, root)
+	partial := tree.NewPartial("a")
+	defer partial.Close()
+	require.NoError(t, partial.Write(0, nil))
+	partial.mappedWrites = semaphore.NewWeighted(maxMappedWrites) // as on tmpfs
+	partial.writerCount.Store(minBacklogForMapping)
+	var writers errgroup.Group
+	for index := range int64(partCount) {
+		writers.Go(func() error { return partial.Write(index*partSize, expected[index*partSize:][:partSize]) })
+	}
+	require.NoError(t, writers.Wait())
+	require.NoError(t, partial.Publish(partSize*partCount, fileAttributes))
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/a", string(expected))
 }

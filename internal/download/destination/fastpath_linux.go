@@ -1,0 +1,57 @@
+package destination
+
+import (
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// createComplete writes an unnamed file and then links it. That takes the
+// directory's lock once instead of twice, and allocates the inode outside it.
+// It fails, leaving nothing, if the name exists or the file system lacks O_TMPFILE.
+func (e entry) createComplete(content []byte, attributes exnode.Attributes) error {
+	file, err := entry{parent: e.parent, name: "."}.open(unix.O_TMPFILE | os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	unnamed := entry{parent: e.parent, name: "/proc/self/fd/" + strconv.Itoa(int(file.Fd()))}
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	if err := unnamed.setModTime(attributes.ModTime, 0); err != nil {
+		return err
+	}
+	if err := file.Chmod(attributes.Mode); err != nil {
+		return err
+	}
+	return e.call("link", func(parent int) error {
+		return unix.Linkat(parent, unnamed.name, parent, e.name, unix.AT_SYMLINK_FOLLOW)
+	})
+}
+
+// benefitsFromMapping reports whether file is on tmpfs, the only file system
+// on which mapped writes were measured to add throughput.
+func benefitsFromMapping(file *os.File) bool {
+	var stat unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &stat) == nil && stat.Type == unix.TMPFS_MAGIC
+}
+
+// writeMapped writes within the file's size, without taking the inode lock.
+func writeMapped(file *os.File, offset int64, data []byte) error {
+	pageOffset := int(offset % int64(os.Getpagesize()))
+	mapping, err := unix.Mmap(int(file.Fd()), offset-int64(pageOffset), pageOffset+len(data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(mapping) //nolint:errcheck // it fails only for an invalid address
+	// Populating reports a full file system as an error, where a page fault would raise SIGBUS.
+	if err := unix.Madvise(mapping, unix.MADV_POPULATE_WRITE); err != nil {
+		return err
+	}
+	copy(mapping[pageOffset:], data)
+	return nil
+}
