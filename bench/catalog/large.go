@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/sampledata"
+)
+
+var smallestExtentsFlag = fmt.Sprint("--extent-size=", exnode.MinExtentSize)
+
+func (b *benchmark) runLargeFile(ctx context.Context) error {
+	return b.timeCommands(ctx, 1, b.count*exnode.MinExtentSize)
+}
+
+func (b *benchmark) runLargeDirectory(ctx context.Context) error {
+	return b.timeCommands(ctx, b.count, exnode.MinExtentSize)
+}
+
+// generateFiles creates a directory of random files named by their index.
+func (b *benchmark) generateFiles(fileCount, fileSize int) (string, error) {
+	directory, data := filepath.Join(b.scratch, "source"), make([]byte, fileSize)
+	err := os.Mkdir(directory, 0o755)
+	for index := 0; index < fileCount && err == nil; index++ {
+		rand.Read(data)
+		err = os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), data, 0o644)
+	}
+	return directory, err
+}
+
+// timeCommands runs every command on one tree, while another user works on small files.
+func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) error {
+	source, err := b.generateFiles(fileCount, fileSize)
+	if err != nil {
+		return err
+	}
+	destination := filepath.Join(b.scratch, "destination")
+	fmt.Println("| Command | Seconds | µs per extent | Other user p99, ms | Other user worst, ms | Peak manager MiB |\n|---|---|---|---|---|---|")
+	for _, arguments := range [][]string{
+		{"put", smallestExtentsFlag, source, "/large"},
+		{"ls", "-l", "/large"},
+		{"du", "/large"},
+		{"stat", "-r", "/large"},
+		{"cat", "--offset", fmt.Sprint(fileSize - exnode.MinExtentSize), "/large/0"},
+		{"get", "/large", destination},
+		{"export", "/large", filepath.Join(b.scratch, "exnode")},
+		{"refresh", "/large"},
+		{"verify", "/large"},
+		{"augment", "/large"},
+		{"trim", "/large"},
+		{"mv", "/large", "/moved"},
+		{"rm", "-r", "/moved"},
+	} {
+		if err := b.timeStep(ctx, arguments[0], b.newCommand(ctx, arguments...).Run); err != nil {
+			return err
+		}
+	}
+	if err := b.timeStep(ctx, "space returned", func() error { return b.waitUntilFreed(ctx) }); err != nil {
+		return err
+	}
+	return sampledata.Compare(source, destination)
+}
+
+func (b *benchmark) timeStep(ctx context.Context, name string, step func() error) error {
+	start := time.Now()
+	other, err := measureUsers(ctx, []*client.Client{b.client}, step)
+	elapsed := time.Since(start)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	peakMiB, err := b.readPeakManagerMiB()
+	fmt.Printf("| %s | %.3f | %.1f | %.0f | %.0f | %d |\n", name, elapsed.Seconds(), float64(elapsed.Microseconds())/float64(b.count),
+		other.getPercentile(99, operations...), other.getPercentile(100, operations...), peakMiB)
+	return err
+}
+
+// waitUntilFreed waits until the depots hold only what the other user has recently saved.
+func (b *benchmark) waitUntilFreed(ctx context.Context) error {
+	const otherUserAllocations = 5000
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		depots, err := b.client.ListDepots(ctx)
+		var allocationCount int64
+		for _, depot := range depots {
+			allocationCount += depot.Allocations
+		}
+		if err != nil || allocationCount < otherUserAllocations {
+			return err
+		}
+	}
+}
+
+// readPeakManagerMiB returns the largest resident set that any manager has had.
+func (b *benchmark) readPeakManagerMiB() (int, error) {
+	peakKiB := 0
+	for _, manager := range b.cluster.Managers() {
+		process, err := manager.Directory.InspectProcess()
+		if err != nil {
+			return 0, err
+		}
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.PID))
+		if err != nil {
+			return 0, err
+		}
+		var kib int
+		_, field, _ := strings.Cut(string(status), "VmHWM:")
+		if _, err := fmt.Sscan(field, &kib); err != nil {
+			return 0, fmt.Errorf("read VmHWM of %s: %w", manager.Name, err)
+		}
+		peakKiB = max(peakKiB, kib)
+	}
+	return peakKiB >> 10, nil
+}
