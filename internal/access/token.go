@@ -25,7 +25,7 @@ const (
 	secretSize  = 16
 )
 
-var errMalformedToken = errors.New("malformed token: expected the whole line, starting with " + tokenPrefix)
+var errMalformedToken = errors.New(`malformed token: expected the whole text, starting with "` + tokenPrefix + `"`)
 
 // Token lets its holder join a cluster. It pins the cluster's authority, so
 // the secret is only ever sent to a real manager.

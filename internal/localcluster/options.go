@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/units"
@@ -19,7 +20,6 @@ const (
 	DefaultSites         = 6
 	DefaultDepotsPerSite = 2
 	DefaultCapacity      = 100 << 30
-	voterCount           = 5
 )
 
 var defaultAddress = netip.MustParseAddr("127.0.0.1")
@@ -124,7 +124,7 @@ func (o Options) buildPlan() (plan, error) {
 		}
 	}
 	if len(p.managers) == 0 {
-		for index := range cmp.Or(o.Managers, min(voterCount, len(p.sites))) {
+		for index := range cmp.Or(o.Managers, min(consensus.DefaultVoterCount, len(p.sites))) {
 			p.managers = append(p.managers, p.sites[index%len(p.sites)])
 		}
 	}

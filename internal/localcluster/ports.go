@@ -22,8 +22,8 @@ const (
 	portBlockSize = 32
 )
 
-// portAllocator assigns ports to the nodes of one cluster.
-type portAllocator struct {
+// PortAllocator assigns ports to the nodes of one cluster.
+type PortAllocator struct {
 	registry   string // the directory of reservations
 	owner      string // the target of this cluster's reservations
 	candidates []int  // the blocks that have not been tried
@@ -31,17 +31,16 @@ type portAllocator struct {
 	ports      []uint16
 }
 
-func newPortAllocator(registry, owner string) *portAllocator {
-	_ = os.MkdirAll(registry, 0o700) // without a registry, every block counts as reserved
-	return &portAllocator{registry: registry, owner: owner, candidates: rand.Perm(portCount / portBlockSize)}
+// NewPortAllocator returns an allocator whose reservations last as long as the path owner exists.
+func NewPortAllocator(owner string) *PortAllocator {
+	// Ports are machine-wide, so the registry must not follow $TMPDIR or $HOME.
+	registry := fmt.Sprintf("/tmp/depotfs-ports-%d", os.Getuid())
+	_ = os.Mkdir(registry, 0o700) // without a registry, every block counts as reserved
+	return &PortAllocator{registry: registry, owner: owner, candidates: rand.Perm(portCount / portBlockSize)}
 }
 
-func getPortRegistry() string {
-	return filepath.Join(os.TempDir(), fmt.Sprintf("depotfs-ports-%d", os.Getuid()))
-}
-
-// allocateAddress returns a free host:port.
-func (a *portAllocator) allocateAddress(host netip.Addr) (string, error) {
+// AllocateAddress returns a free host:port.
+func (a *PortAllocator) AllocateAddress(host netip.Addr) (string, error) {
 	if err := probeAddress(netip.AddrPortFrom(host, 0)); err != nil {
 		return "", err
 	}
@@ -64,7 +63,7 @@ func (a *portAllocator) allocateAddress(host netip.Addr) (string, error) {
 }
 
 // takeBlock reserves a block. If none is left, it shares one with another cluster, which may be stopped.
-func (a *portAllocator) takeBlock() (block int, found bool) {
+func (a *PortAllocator) takeBlock() (block int, found bool) {
 	for len(a.candidates) > 0 {
 		block, a.candidates = a.candidates[0], a.candidates[1:]
 		if a.reserveBlock(block) {
@@ -79,7 +78,7 @@ func (a *portAllocator) takeBlock() (block int, found bool) {
 	return block, true
 }
 
-func (a *portAllocator) reserveBlock(block int) bool {
+func (a *PortAllocator) reserveBlock(block int) bool {
 	lock := flock.New(filepath.Join(a.registry, "lock"))
 	if lock.Lock() != nil {
 		return false

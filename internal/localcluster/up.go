@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -141,10 +142,10 @@ func (c *Cluster) createManifest(sites []Site, nodes []plannedNode) error {
 	for _, site := range sites {
 		c.manifest.Sites = append(c.manifest.Sites, site.Name)
 	}
-	ports := newPortAllocator(getPortRegistry(), c.joinPath(lockFile))
+	ports := NewPortAllocator(c.joinPath(lockFile))
 	for index := range nodes {
 		member := &nodes[index]
-		address, err := ports.allocateAddress(cmp.Or(member.config.SourceAddress, defaultAddress))
+		address, err := ports.AllocateAddress(cmp.Or(member.config.SourceAddress, defaultAddress))
 		if err != nil {
 			return fmt.Errorf("site %s: %w", member.Site, err)
 		}
@@ -161,11 +162,12 @@ func (c *Cluster) writeClientConfigs(sites []Site) error {
 	if err != nil {
 		return err
 	}
-	config.Managers = nil
+	config.Managers, config.CredentialsFile = nil, filepath.Base(config.CredentialsFile)
 	for _, manager := range c.Managers() {
 		config.Managers = append(config.Managers, client.Manager{Address: manager.Address, Site: manager.Site})
 	}
 	err = errors.Join(config.Save(adminPath), os.Mkdir(c.joinPath(clientsDirectory), 0o700))
+	config.CredentialsFile = filepath.Join("..", adminDirectory, config.CredentialsFile)
 	for _, site := range sites {
 		config.Site, config.SourceAddress = site.Name, site.Address
 		err = cmp.Or(err, config.Save(c.ClientConfigPath(site.Name)))

@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/depot/platform"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/units"
@@ -107,10 +108,10 @@ func (d Directory) LoadConfig() (Config, error) {
 	return config, nil
 }
 
-// SaveConfig replaces node.json.
+// SaveConfig replaces node.json, and makes every file of the node directory durable.
 func (d Directory) SaveConfig(config Config) error {
 	config.Version = formatVersion
-	return jsonfile.Write(d.resolvePath(configFile), config)
+	return errors.Join(jsonfile.Write(d.resolvePath(configFile), config), platform.SyncDirectory(string(d)))
 }
 
 // CredentialsPath returns the path of the node's key and certificates.

@@ -73,94 +73,6 @@ func (x *ManagerEndpoint) GetSite() string {
 	return ""
 }
 
-type ListManagerEndpointsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListManagerEndpointsRequest) Reset() {
-	*x = ListManagerEndpointsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListManagerEndpointsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListManagerEndpointsRequest) ProtoMessage() {}
-
-func (x *ListManagerEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListManagerEndpointsRequest.ProtoReflect.Descriptor instead.
-func (*ListManagerEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{1}
-}
-
-type ListManagerEndpointsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Managers      []*ManagerEndpoint     `protobuf:"bytes,1,rep,name=managers,proto3" json:"managers,omitempty"`
-	VoterCount    uint32                 `protobuf:"varint,2,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListManagerEndpointsResponse) Reset() {
-	*x = ListManagerEndpointsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListManagerEndpointsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListManagerEndpointsResponse) ProtoMessage() {}
-
-func (x *ListManagerEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListManagerEndpointsResponse.ProtoReflect.Descriptor instead.
-func (*ListManagerEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ListManagerEndpointsResponse) GetManagers() []*ManagerEndpoint {
-	if x != nil {
-		return x.Managers
-	}
-	return nil
-}
-
-func (x *ListManagerEndpointsResponse) GetVoterCount() uint32 {
-	if x != nil {
-		return x.VoterCount
-	}
-	return 0
-}
-
 // JoinToken is the content of the text that an admin gives to a new user or node.
 type JoinToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -173,7 +85,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[3]
+	mi := &file_depotfs_v1_access_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +97,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[3]
+	mi := &file_depotfs_v1_access_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +110,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *JoinToken) GetSecret() []byte {
@@ -235,7 +147,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[4]
+	mi := &file_depotfs_v1_access_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +159,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[4]
+	mi := &file_depotfs_v1_access_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +172,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Grant) GetRole() string {
@@ -301,7 +213,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[5]
+	mi := &file_depotfs_v1_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +225,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[5]
+	mi := &file_depotfs_v1_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +238,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CertificateRequest) GetPublicKey() []byte {
@@ -354,7 +266,7 @@ type IssuedCertificate struct {
 
 func (x *IssuedCertificate) Reset() {
 	*x = IssuedCertificate{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[6]
+	mi := &file_depotfs_v1_access_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +278,7 @@ func (x *IssuedCertificate) String() string {
 func (*IssuedCertificate) ProtoMessage() {}
 
 func (x *IssuedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[6]
+	mi := &file_depotfs_v1_access_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +291,7 @@ func (x *IssuedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedCertificate.ProtoReflect.Descriptor instead.
 func (*IssuedCertificate) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IssuedCertificate) GetCertificate() []byte {
@@ -416,7 +328,7 @@ type EnrollRequest struct {
 
 func (x *EnrollRequest) Reset() {
 	*x = EnrollRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[7]
+	mi := &file_depotfs_v1_access_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +340,7 @@ func (x *EnrollRequest) String() string {
 func (*EnrollRequest) ProtoMessage() {}
 
 func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[7]
+	mi := &file_depotfs_v1_access_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +353,7 @@ func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
 func (*EnrollRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EnrollRequest) GetSecret() []byte {
@@ -490,7 +402,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[8]
+	mi := &file_depotfs_v1_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +414,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[8]
+	mi := &file_depotfs_v1_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +427,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTokenRequest) GetSecretHash() []byte {
@@ -548,7 +460,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +472,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +485,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTokenResponse) GetManagers() []*ManagerEndpoint {
@@ -597,7 +509,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +521,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +534,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Principal) GetName() string {
@@ -675,7 +587,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +599,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +612,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
 }
 
 type ListPrincipalsResponse struct {
@@ -712,7 +624,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +636,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +649,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPrincipalsResponse) GetEntries() []*ListPrincipalsResponse_Entry {
@@ -757,7 +669,7 @@ type RevokePrincipalRequest struct {
 
 func (x *RevokePrincipalRequest) Reset() {
 	*x = RevokePrincipalRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +681,7 @@ func (x *RevokePrincipalRequest) String() string {
 func (*RevokePrincipalRequest) ProtoMessage() {}
 
 func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +694,7 @@ func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalRequest.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokePrincipalRequest) GetName() string {
@@ -807,7 +719,7 @@ type RevokePrincipalResponse struct {
 
 func (x *RevokePrincipalResponse) Reset() {
 	*x = RevokePrincipalResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +731,7 @@ func (x *RevokePrincipalResponse) String() string {
 func (*RevokePrincipalResponse) ProtoMessage() {}
 
 func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +744,7 @@ func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalResponse.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
 }
 
 type SetQuotaRequest struct {
@@ -846,7 +758,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +770,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +783,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetQuotaRequest) GetRequestId() []byte {
@@ -903,7 +815,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +827,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +840,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
 }
 
 // TokenRecord is the catalog's record of a token.
@@ -943,7 +855,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +867,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +880,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TokenRecord) GetGrant() *Grant {
@@ -1004,7 +916,7 @@ type EnrollCommand struct {
 
 func (x *EnrollCommand) Reset() {
 	*x = EnrollCommand{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +928,7 @@ func (x *EnrollCommand) String() string {
 func (*EnrollCommand) ProtoMessage() {}
 
 func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +941,7 @@ func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCommand.ProtoReflect.Descriptor instead.
 func (*EnrollCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnrollCommand) GetSecretHash() []byte {
@@ -1063,7 +975,7 @@ type ListPrincipalsResponse_Entry struct {
 
 func (x *ListPrincipalsResponse_Entry) Reset() {
 	*x = ListPrincipalsResponse_Entry{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +987,7 @@ func (x *ListPrincipalsResponse_Entry) String() string {
 func (*ListPrincipalsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1000,7 @@ func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ListPrincipalsResponse_Entry) GetPrincipal() *Principal {
@@ -1113,12 +1025,7 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"depotfs.v1\"?\n" +
 	"\x0fManagerEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\x1d\n" +
-	"\x1bListManagerEndpointsRequest\"x\n" +
-	"\x1cListManagerEndpointsResponse\x127\n" +
-	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1f\n" +
-	"\vvoter_count\x18\x02 \x01(\rR\n" +
-	"voterCount\"z\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"z\n" +
 	"\tJoinToken\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x127\n" +
@@ -1186,11 +1093,10 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name2W\n" +
 	"\x11EnrollmentService\x12B\n" +
-	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\x99\x04\n" +
+	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xae\x03\n" +
 	"\rAccessService\x12Q\n" +
 	"\x10RenewCertificate\x12\x1e.depotfs.v1.CertificateRequest\x1a\x1d.depotfs.v1.IssuedCertificate\x12N\n" +
-	"\vCreateToken\x12\x1e.depotfs.v1.CreateTokenRequest\x1a\x1f.depotfs.v1.CreateTokenResponse\x12i\n" +
-	"\x14ListManagerEndpoints\x12'.depotfs.v1.ListManagerEndpointsRequest\x1a(.depotfs.v1.ListManagerEndpointsResponse\x12W\n" +
+	"\vCreateToken\x12\x1e.depotfs.v1.CreateTokenRequest\x1a\x1f.depotfs.v1.CreateTokenResponse\x12W\n" +
 	"\x0eListPrincipals\x12!.depotfs.v1.ListPrincipalsRequest\x1a\".depotfs.v1.ListPrincipalsResponse\x12Z\n" +
 	"\x0fRevokePrincipal\x12\".depotfs.v1.RevokePrincipalRequest\x1a#.depotfs.v1.RevokePrincipalResponse\x12E\n" +
 	"\bSetQuota\x12\x1b.depotfs.v1.SetQuotaRequest\x1a\x1c.depotfs.v1.SetQuotaResponseB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
@@ -1207,58 +1113,53 @@ func file_depotfs_v1_access_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_access_proto_rawDescData
 }
 
-var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_depotfs_v1_access_proto_goTypes = []any{
 	(*ManagerEndpoint)(nil),              // 0: depotfs.v1.ManagerEndpoint
-	(*ListManagerEndpointsRequest)(nil),  // 1: depotfs.v1.ListManagerEndpointsRequest
-	(*ListManagerEndpointsResponse)(nil), // 2: depotfs.v1.ListManagerEndpointsResponse
-	(*JoinToken)(nil),                    // 3: depotfs.v1.JoinToken
-	(*Grant)(nil),                        // 4: depotfs.v1.Grant
-	(*CertificateRequest)(nil),           // 5: depotfs.v1.CertificateRequest
-	(*IssuedCertificate)(nil),            // 6: depotfs.v1.IssuedCertificate
-	(*EnrollRequest)(nil),                // 7: depotfs.v1.EnrollRequest
-	(*CreateTokenRequest)(nil),           // 8: depotfs.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),          // 9: depotfs.v1.CreateTokenResponse
-	(*Principal)(nil),                    // 10: depotfs.v1.Principal
-	(*ListPrincipalsRequest)(nil),        // 11: depotfs.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil),       // 12: depotfs.v1.ListPrincipalsResponse
-	(*RevokePrincipalRequest)(nil),       // 13: depotfs.v1.RevokePrincipalRequest
-	(*RevokePrincipalResponse)(nil),      // 14: depotfs.v1.RevokePrincipalResponse
-	(*SetQuotaRequest)(nil),              // 15: depotfs.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),             // 16: depotfs.v1.SetQuotaResponse
-	(*TokenRecord)(nil),                  // 17: depotfs.v1.TokenRecord
-	(*EnrollCommand)(nil),                // 18: depotfs.v1.EnrollCommand
-	(*ListPrincipalsResponse_Entry)(nil), // 19: depotfs.v1.ListPrincipalsResponse.Entry
+	(*JoinToken)(nil),                    // 1: depotfs.v1.JoinToken
+	(*Grant)(nil),                        // 2: depotfs.v1.Grant
+	(*CertificateRequest)(nil),           // 3: depotfs.v1.CertificateRequest
+	(*IssuedCertificate)(nil),            // 4: depotfs.v1.IssuedCertificate
+	(*EnrollRequest)(nil),                // 5: depotfs.v1.EnrollRequest
+	(*CreateTokenRequest)(nil),           // 6: depotfs.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),          // 7: depotfs.v1.CreateTokenResponse
+	(*Principal)(nil),                    // 8: depotfs.v1.Principal
+	(*ListPrincipalsRequest)(nil),        // 9: depotfs.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),       // 10: depotfs.v1.ListPrincipalsResponse
+	(*RevokePrincipalRequest)(nil),       // 11: depotfs.v1.RevokePrincipalRequest
+	(*RevokePrincipalResponse)(nil),      // 12: depotfs.v1.RevokePrincipalResponse
+	(*SetQuotaRequest)(nil),              // 13: depotfs.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),             // 14: depotfs.v1.SetQuotaResponse
+	(*TokenRecord)(nil),                  // 15: depotfs.v1.TokenRecord
+	(*EnrollCommand)(nil),                // 16: depotfs.v1.EnrollCommand
+	(*ListPrincipalsResponse_Entry)(nil), // 17: depotfs.v1.ListPrincipalsResponse.Entry
 }
 var file_depotfs_v1_access_proto_depIdxs = []int32{
-	0,  // 0: depotfs.v1.ListManagerEndpointsResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
-	0,  // 1: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
-	0,  // 2: depotfs.v1.IssuedCertificate.managers:type_name -> depotfs.v1.ManagerEndpoint
-	5,  // 3: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
-	4,  // 4: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
-	0,  // 5: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
-	19, // 6: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
-	4,  // 7: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
-	10, // 8: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
-	7,  // 9: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
-	5,  // 10: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
-	8,  // 11: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
-	1,  // 12: depotfs.v1.AccessService.ListManagerEndpoints:input_type -> depotfs.v1.ListManagerEndpointsRequest
-	11, // 13: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
-	13, // 14: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
-	15, // 15: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
-	6,  // 16: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
-	6,  // 17: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
-	9,  // 18: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
-	2,  // 19: depotfs.v1.AccessService.ListManagerEndpoints:output_type -> depotfs.v1.ListManagerEndpointsResponse
-	12, // 20: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
-	14, // 21: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
-	16, // 22: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 0: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
+	0,  // 1: depotfs.v1.IssuedCertificate.managers:type_name -> depotfs.v1.ManagerEndpoint
+	3,  // 2: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
+	2,  // 3: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
+	0,  // 4: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
+	17, // 5: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
+	2,  // 6: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
+	8,  // 7: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
+	5,  // 8: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
+	3,  // 9: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
+	6,  // 10: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
+	9,  // 11: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
+	11, // 12: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
+	13, // 13: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
+	4,  // 14: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
+	4,  // 15: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
+	7,  // 16: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
+	10, // 17: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
+	12, // 18: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
+	14, // 19: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_access_proto_init() }
@@ -1272,7 +1173,7 @@ func file_depotfs_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_access_proto_rawDesc), len(file_depotfs_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

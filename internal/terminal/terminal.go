@@ -43,12 +43,15 @@ func FormatCount[N int | int64](count N, singular string) string {
 	return english.Plural(int(count), singular, "")
 }
 
-// FormatDuration rounds to a tenth of a second below one minute and to a second above it.
+// FormatDuration rounds down, so that a lease is never overstated, to a precision that suits the magnitude.
 func FormatDuration(duration time.Duration) string {
-	if duration < time.Minute {
-		return duration.Round(100 * time.Millisecond).String()
+	if duration < time.Second {
+		return duration.Truncate(time.Millisecond).String()
 	}
-	return duration.Round(time.Second).String()
+	if duration < time.Minute {
+		return duration.Truncate(100 * time.Millisecond).String()
+	}
+	return duration.Truncate(time.Second).String()
 }
 
 // Table aligns rows in columns. It buffers every row until Flush, so it does not suit unbounded listings.

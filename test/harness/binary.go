@@ -7,9 +7,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -19,6 +19,7 @@ import (
 
 	// The import makes the test cache depend on the binary's source.
 	_ "github.com/suvela/depotfs/internal/cli"
+	"github.com/suvela/depotfs/internal/testbinary"
 )
 
 var binaryPath string
@@ -31,14 +32,13 @@ func Main(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(directory)
-	binaryPath = filepath.Join(directory, "depotfs")
 	info, _ := debug.ReadBuildInfo()
 	hasRaceDetector := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", binaryPath, "github.com/suvela/depotfs/cmd/depotfs")
-	if output, err := build.CombinedOutput(); err != nil {
-		fmt.Fprintf(os.Stderr, "build depotfs: %v\n%s", err, output)
+	if binaryPath, err = testbinary.Build(directory, fmt.Sprintf("-race=%t", hasRaceDetector)); err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
+	slog.SetLogLoggerLevel(slog.LevelWarn)
 	return m.Run()
 }
 

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"cmp"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -138,5 +139,15 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for start := time.Now(); !condition(); time.Sleep(100 * time.Millisecond) {
 		require.Less(t, time.Since(start), Timeout, "timed out waiting until %s", description)
+	}
+}
+
+// NewAddressAllocator returns a source of loopback addresses that no local cluster takes during the test.
+func NewAddressAllocator(t testing.TB) func() string {
+	ports := localcluster.NewPortAllocator(t.TempDir())
+	return func() string {
+		address, err := ports.AllocateAddress(netip.MustParseAddr("127.0.0.1"))
+		require.NoError(t, err)
+		return address
 	}
 }

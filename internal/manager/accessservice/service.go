@@ -64,22 +64,6 @@ func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenReques
 	return &pb.CreateTokenResponse{Managers: s.listEndpoints()}, nil
 }
 
-// ListManagerEndpoints returns the managers, if this one is in contact with a quorum.
-func (s *Service) ListManagerEndpoints(ctx context.Context, _ *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error) {
-	view, err := s.openViewAsAdmin(ctx)
-	if err != nil {
-		return nil, err
-	}
-	view.Close()
-	response := &pb.ListManagerEndpointsResponse{Managers: s.listEndpoints()}
-	for _, member := range s.Group.Members() {
-		if member.Voter {
-			response.VoterCount++
-		}
-	}
-	return response, nil
-}
-
 // ListPrincipals returns every user and node.
 func (s *Service) ListPrincipals(ctx context.Context, _ *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error) {
 	view, err := s.openViewAsAdmin(ctx)

@@ -44,9 +44,6 @@ const (
 	// AccessServiceCreateTokenProcedure is the fully-qualified name of the AccessService's CreateToken
 	// RPC.
 	AccessServiceCreateTokenProcedure = "/depotfs.v1.AccessService/CreateToken"
-	// AccessServiceListManagerEndpointsProcedure is the fully-qualified name of the AccessService's
-	// ListManagerEndpoints RPC.
-	AccessServiceListManagerEndpointsProcedure = "/depotfs.v1.AccessService/ListManagerEndpoints"
 	// AccessServiceListPrincipalsProcedure is the fully-qualified name of the AccessService's
 	// ListPrincipals RPC.
 	AccessServiceListPrincipalsProcedure = "/depotfs.v1.AccessService/ListPrincipals"
@@ -137,7 +134,6 @@ func (UnimplementedEnrollmentServiceHandler) Enroll(context.Context, *pb.EnrollR
 type AccessServiceClient interface {
 	RenewCertificate(context.Context, *pb.CertificateRequest) (*pb.IssuedCertificate, error)
 	CreateToken(context.Context, *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error)
-	ListManagerEndpoints(context.Context, *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error)
 	ListPrincipals(context.Context, *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error)
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
@@ -166,12 +162,6 @@ func NewAccessServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(accessServiceMethods.ByName("CreateToken")),
 			connect.WithClientOptions(opts...),
 		),
-		listManagerEndpoints: connect.NewClient[pb.ListManagerEndpointsRequest, pb.ListManagerEndpointsResponse](
-			httpClient,
-			baseURL+AccessServiceListManagerEndpointsProcedure,
-			connect.WithSchema(accessServiceMethods.ByName("ListManagerEndpoints")),
-			connect.WithClientOptions(opts...),
-		),
 		listPrincipals: connect.NewClient[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse](
 			httpClient,
 			baseURL+AccessServiceListPrincipalsProcedure,
@@ -195,12 +185,11 @@ func NewAccessServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // accessServiceClient implements AccessServiceClient.
 type accessServiceClient struct {
-	renewCertificate     *connect.Client[pb.CertificateRequest, pb.IssuedCertificate]
-	createToken          *connect.Client[pb.CreateTokenRequest, pb.CreateTokenResponse]
-	listManagerEndpoints *connect.Client[pb.ListManagerEndpointsRequest, pb.ListManagerEndpointsResponse]
-	listPrincipals       *connect.Client[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse]
-	revokePrincipal      *connect.Client[pb.RevokePrincipalRequest, pb.RevokePrincipalResponse]
-	setQuota             *connect.Client[pb.SetQuotaRequest, pb.SetQuotaResponse]
+	renewCertificate *connect.Client[pb.CertificateRequest, pb.IssuedCertificate]
+	createToken      *connect.Client[pb.CreateTokenRequest, pb.CreateTokenResponse]
+	listPrincipals   *connect.Client[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse]
+	revokePrincipal  *connect.Client[pb.RevokePrincipalRequest, pb.RevokePrincipalResponse]
+	setQuota         *connect.Client[pb.SetQuotaRequest, pb.SetQuotaResponse]
 }
 
 // RenewCertificate calls depotfs.v1.AccessService.RenewCertificate.
@@ -215,15 +204,6 @@ func (c *accessServiceClient) RenewCertificate(ctx context.Context, req *pb.Cert
 // CreateToken calls depotfs.v1.AccessService.CreateToken.
 func (c *accessServiceClient) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
 	response, err := c.createToken.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// ListManagerEndpoints calls depotfs.v1.AccessService.ListManagerEndpoints.
-func (c *accessServiceClient) ListManagerEndpoints(ctx context.Context, req *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error) {
-	response, err := c.listManagerEndpoints.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -261,7 +241,6 @@ func (c *accessServiceClient) SetQuota(ctx context.Context, req *pb.SetQuotaRequ
 type AccessServiceHandler interface {
 	RenewCertificate(context.Context, *pb.CertificateRequest) (*pb.IssuedCertificate, error)
 	CreateToken(context.Context, *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error)
-	ListManagerEndpoints(context.Context, *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error)
 	ListPrincipals(context.Context, *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error)
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
@@ -284,12 +263,6 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 		AccessServiceCreateTokenProcedure,
 		svc.CreateToken,
 		connect.WithSchema(accessServiceMethods.ByName("CreateToken")),
-		connect.WithHandlerOptions(opts...),
-	)
-	accessServiceListManagerEndpointsHandler := connect.NewUnaryHandlerSimple(
-		AccessServiceListManagerEndpointsProcedure,
-		svc.ListManagerEndpoints,
-		connect.WithSchema(accessServiceMethods.ByName("ListManagerEndpoints")),
 		connect.WithHandlerOptions(opts...),
 	)
 	accessServiceListPrincipalsHandler := connect.NewUnaryHandlerSimple(
@@ -316,8 +289,6 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 			accessServiceRenewCertificateHandler.ServeHTTP(w, r)
 		case AccessServiceCreateTokenProcedure:
 			accessServiceCreateTokenHandler.ServeHTTP(w, r)
-		case AccessServiceListManagerEndpointsProcedure:
-			accessServiceListManagerEndpointsHandler.ServeHTTP(w, r)
 		case AccessServiceListPrincipalsProcedure:
 			accessServiceListPrincipalsHandler.ServeHTTP(w, r)
 		case AccessServiceRevokePrincipalProcedure:
@@ -339,10 +310,6 @@ func (UnimplementedAccessServiceHandler) RenewCertificate(context.Context, *pb.C
 
 func (UnimplementedAccessServiceHandler) CreateToken(context.Context, *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.CreateToken is not implemented"))
-}
-
-func (UnimplementedAccessServiceHandler) ListManagerEndpoints(context.Context, *pb.ListManagerEndpointsRequest) (*pb.ListManagerEndpointsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.ListManagerEndpoints is not implemented"))
 }
 
 func (UnimplementedAccessServiceHandler) ListPrincipals(context.Context, *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error) {
