@@ -144,6 +144,9 @@ func (f *nodeFlags) updateStoredConfig() (node.Config, error) {
 	if err != nil || config == stored {
 		return config, err
 	}
+	if config.Role == identity.RoleManager && config.Address != stored.Address {
+		return node.Config{}, fmt.Errorf("the cluster knows this manager as %s; to use %s, add a new manager there and remove this one", stored.Address, config.Address)
+	}
 	return config, f.directory.SaveConfig(config)
 }
 

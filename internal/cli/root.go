@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -33,8 +32,6 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-
-	slog.SetLogLoggerLevel(slog.LevelWarn) // a node installs its own logger
 
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, timeout: units.Duration(client.DefaultTimeout)}
 	root := a.newRootCommand()

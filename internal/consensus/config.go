@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// defaultVoterCount lets a group survive the loss of two sites.
-	defaultVoterCount       = 5
+	// DefaultVoterCount lets a group survive the loss of two sites.
+	DefaultVoterCount       = 5
 	defaultRetainedLogBytes = 32 << 20
 )
 
@@ -66,7 +66,7 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() Config {
-	c.voterCount = cmp.Or(c.voterCount, defaultVoterCount)
+	c.voterCount = cmp.Or(c.voterCount, DefaultVoterCount)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.logFilesystem = cmp.Or(c.logFilesystem, vfs.Default)
 	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)

@@ -26,11 +26,11 @@ func TestVoterPlanConvergesToDistinctWorkingSites(t *testing.T) {
 			}
 		}
 		for stepCount := 0; ; stepCount++ {
-			change, isNeeded := planVoterChange(members, defaultVoterCount)
+			change, isNeeded := planVoterChange(members, DefaultVoterCount)
 			if !isNeeded {
 				break
 			}
-			require.Less(t, stepCount, 2*defaultVoterCount)
+			require.Less(t, stepCount, 2*DefaultVoterCount)
 			index := slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == change.member.Name })
 			require.False(t, members[index].hasFailed && change.member.Voter, "a failed member was promoted")
 			members[index].Member = change.member
@@ -42,8 +42,8 @@ func TestVoterPlanConvergesToDistinctWorkingSites(t *testing.T) {
 				voterSites[voter.Site] = true
 			}
 		}
-		require.LessOrEqual(t, len(voters), defaultVoterCount)
-		require.Len(t, voterSites, min(len(workingSites), defaultVoterCount))
+		require.LessOrEqual(t, len(voters), DefaultVoterCount)
+		require.Len(t, voterSites, min(len(workingSites), DefaultVoterCount))
 	}
 }
 

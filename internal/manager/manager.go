@@ -39,6 +39,8 @@ type Config struct {
 	DataDirectory string
 	// MembershipPath is a file outside DataDirectory; see [consensus.Config].
 	MembershipPath string
+
+	logger *slog.Logger // of the consensus node; nil selects slog.Default()
 }
 
 // manager is the set of running components.

@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 		StateMachine:   store,
 		Client:         c.Dialer.NewClient(identity.RoleManager),
 		Registerer:     registerer,
+		Logger:         c.logger,
 	}
 }
 
@@ -68,8 +70,9 @@ func withStoppedManager(config Config, operation func(consensus.Config) error) e
 }
 
 // Bootstrap creates the catalog of a new cluster, with this manager as its only
-// member. It does not leave the manager running.
+// member and with the given admins. It does not leave the manager running.
 func Bootstrap(config Config, settings *pb.Settings, admins ...identity.Identity) error {
+	config.logger = slog.New(slog.DiscardHandler)
 	if err := withStoppedManager(config, consensus.Bootstrap); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/exec"
 	"runtime/debug"
@@ -38,7 +37,6 @@ func Main(m *testing.M) int {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
-	slog.SetLogLoggerLevel(slog.LevelWarn)
 	return m.Run()
 }
 
