@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -25,8 +26,10 @@ func reject(code connect.Code, format string, args ...any) error {
 
 // encodeRejection returns the code and the message that a result stores for err.
 func encodeRejection(err error) (code uint32, message string) {
+	code, message = uint32(connect.CodeInvalidArgument), err.Error()
 	if rejection, ok := errors.AsType[*connect.Error](err); ok {
-		return uint32(rejection.Code()), rejection.Message()
+		code, message = uint32(rejection.Code()), rejection.Message()
 	}
-	return uint32(connect.CodeInvalidArgument), err.Error()
+	// A result that cannot be encoded would stop every manager.
+	return code, strings.ToValidUTF8(message, "?")
 }
