@@ -39,8 +39,8 @@ func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the faults and of the clients' choices")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "least time under load")
-	flag.IntVar(&o.clientCount, "clients", 16, "number of clients, spread over the sites")
-	flag.StringVar(&o.binary, "binary", "", "depotfs binary, built with -tags faults (default: build this checkout)")
+	flag.IntVar(&o.clientCount, "clients", 24, "number of clients, spread over the sites")
+	flag.StringVar(&o.binary, "binary", "", "binary of the nodes, built with -tags faults (default: build this checkout)")
 	flag.StringVar(&o.externalConfig, "config", "", "load and check the cluster of this client configuration, and leave the faults to the caller")
 	flag.Parse()
 

@@ -20,6 +20,12 @@ import (
 // maxRequestDelay paces a client, which keeps the history small enough to check.
 const maxRequestDelay = 40 * time.Millisecond
 
+// A client draws each request from below one of these limits. Some only read, so
+// that they keep reading during a fault instead of waiting in a write or an augment.
+const readLimit, policyLimit = 60, 100
+
+var mixLimits = []int{policyLimit, policyLimit, readLimit}
+
 // worker is one client. Its methods return only failures of the harness; those of requests go into the history.
 type worker struct {
 	*Workload
@@ -27,7 +33,6 @@ type worker struct {
 	client        *client.Client
 	random        *rand.Rand
 	localPath     string
-	ownPutCount   int
 	isPastPromise bool
 }
 
@@ -38,31 +43,27 @@ func (w *worker) formatOwnPath(index int) string {
 func (w *worker) sendRandomRequest(ctx context.Context) error {
 	time.Sleep(time.Duration(w.random.Int64N(int64(maxRequestDelay))))
 	sharedPath := w.formatSharedPath(min(w.random.IntN(sharedFileCount), w.random.IntN(sharedFileCount)))
-	switch percentile := w.random.IntN(100); {
-	case percentile < 25:
+	switch draw := w.random.IntN(mixLimits[w.index%len(mixLimits)]); {
+	case draw < 25:
 		w.statFile(ctx, sharedPath)
-	case percentile < 40:
+	case draw < 40:
 		return w.getFile(ctx, sharedPath)
-	case percentile < 60:
-		return w.getFile(ctx, w.formatOwnPath(w.random.IntN(ownFileCount)))
-	case percentile < 70:
-		w.changePolicy(ctx, history.Augment, w.client.Augment, sharedPath, w.history.MinReplicas+1+w.random.IntN(2))
-	case percentile < 80:
-		w.changePolicy(ctx, history.Trim, w.client.Trim, sharedPath, w.history.MinReplicas+w.random.IntN(2))
-	case percentile < 81:
+	case draw < readLimit:
+		return w.getFile(ctx, w.workers[w.random.IntN(len(w.workers))].formatOwnPath(w.random.IntN(ownFileCount)))
+	case draw < 61:
 		w.removeFile(ctx, sharedPath)
-	case percentile < 86:
+	case draw < 66:
 		return w.putFile(ctx, sharedPath, nil)
-	case percentile < 91:
+	case draw < 71:
 		if stat := w.statFile(ctx, sharedPath); stat.Outcome == history.Succeeded {
 			return w.putFile(ctx, sharedPath, &stat)
 		}
+	case draw < 80:
+		return w.putFile(ctx, w.formatOwnPath(ownFileCount/2+w.random.IntN(ownFileCount/2)), nil)
+	case draw < 90:
+		w.changePolicy(ctx, history.Augment, w.client.Augment, sharedPath, w.history.MinReplicas+1+w.random.IntN(2))
 	default:
-		index := w.ownPutCount
-		if w.ownPutCount++; index >= ownFileCount {
-			index = ownFileCount/2 + index%(ownFileCount/2)
-		}
-		return w.putFile(ctx, w.formatOwnPath(index), nil)
+		w.changePolicy(ctx, history.Trim, w.client.Trim, sharedPath, w.history.MinReplicas+w.random.IntN(2))
 	}
 	return nil
 }

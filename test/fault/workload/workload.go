@@ -77,6 +77,9 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	})
 	for _, worker := range w.workers {
 		group.Go(func() (err error) {
+			for index := 0; index < ownFileCount && err == nil; index++ {
+				err = worker.putFile(ctx, worker.formatOwnPath(index), nil)
+			}
 			for running.Err() == nil && err == nil {
 				err = worker.sendRandomRequest(ctx)
 			}
