@@ -1,0 +1,111 @@
+// Command read measures the ways of reading a saved tree other than get: the
+// latency of concurrent range reads, healthy and with a site paused, or the
+// rate of a sequential read through the mount. It checks every byte.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"os/signal"
+	"path/filepath"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/internal/units"
+)
+
+const (
+	remoteRoot = "/run"
+	siteCount  = 8
+)
+
+type benchmark struct {
+	measuresMount, usesSiteAddresses bool
+	size                             units.Size
+	runCount                         int
+	binary, directory                string
+
+	cluster *localcluster.Cluster
+}
+
+func main() {
+	b := benchmark{size: 1 << 30}
+	flag.BoolVar(&b.measuresMount, "mount", false, "compare a sequential read through the mount with get")
+	flag.BoolVar(&b.usesSiteAddresses, "wan", false, "use the site addresses of bench/wan, which must run this command")
+	flag.Var(&b.size, "size", "total size of the tree")
+	flag.IntVar(&b.runCount, "runs", 3, "repetitions, each on new data")
+	flag.StringVar(&b.directory, "scratch", os.TempDir(), "directory for the cluster and the data")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := b.run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "read:", err)
+		os.Exit(1)
+	}
+}
+
+func (b *benchmark) run(ctx context.Context) (err error) {
+	if b.directory, err = os.MkdirTemp(b.directory, "depotfs-read-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(b.directory)
+	if b.binary, err = testbinary.Build(b.directory); err != nil {
+		return err
+	}
+	b.cluster, err = localcluster.Up(ctx, localcluster.Options{
+		Directory: b.getPath("cluster"), Binary: b.binary, Topology: b.buildTopology(), StopWithCaller: true,
+	})
+	if err != nil {
+		return err
+	}
+	for runIndex := 0; runIndex < b.runCount && err == nil; runIndex++ {
+		if b.measuresMount {
+			err = b.measureMount(ctx)
+		} else {
+			err = b.measureRangeReads(ctx)
+		}
+	}
+	return errors.Join(err, b.cluster.Down())
+}
+
+func (b *benchmark) buildTopology() *localcluster.Topology {
+	sites := make([]localcluster.Site, siteCount)
+	for index := range sites {
+		sites[index] = localcluster.Site{Name: exnode.Site(fmt.Sprintf("site-%02d", index+1)), Depots: make([]localcluster.Depot, 2)}
+		if b.usesSiteAddresses {
+			sites[index].Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)})
+		}
+	}
+	return &localcluster.Topology{Sites: sites}
+}
+
+func (b *benchmark) getPath(names ...string) string {
+	return filepath.Join(b.directory, filepath.Join(names...))
+}
+
+func (b *benchmark) getWriterSite() exnode.Site { return b.cluster.Sites()[0] }
+func (b *benchmark) getReaderSite() exnode.Site { return b.cluster.Sites()[siteCount-1] }
+
+// saveNewData generates files in the directory "source", and saves them at remoteRoot.
+func (b *benchmark) saveNewData(ctx context.Context, files []sampledata.File) error {
+	source := b.getPath("source")
+	if err := errors.Join(os.RemoveAll(source), sampledata.Generate(source, files, rand.Uint64())); err != nil {
+		return err
+	}
+	writer, err := b.cluster.NewClient(b.getWriterSite())
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	_, err = writer.Put(ctx, source, remoteRoot, client.PutOptions{})
+	return err
+}
