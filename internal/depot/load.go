@@ -8,6 +8,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 const binaryContentType = "application/octet-stream"
@@ -26,8 +27,8 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	}
 	load := loadResponse{
 		reader:   s.store.NewReader(),
-		output:   chunk.NewWriter(exchange),
 		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
+		output:   chunk.NewWriter(transport.NewBulkResponseWriter(exchange, request)),
 	}
 	defer load.close()
 	writer.Header().Set("Content-Type", binaryContentType)

@@ -63,7 +63,7 @@ func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn,
 	if d.SourceAddress.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddress, 0))
 	}
-	return dialer.DialContext(ctx, network, address)
+	return wrapBulkConn(dialer.DialContext(ctx, network, address))
 }
 
 func newTLSConfig() *tls.Config {

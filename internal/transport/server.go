@@ -42,6 +42,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler:           authenticate(s.Handler, s.Revocations),
+		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
@@ -51,7 +52,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	listener = netutil.LimitListener(listener, cmp.Or(s.MaxConnections, DefaultMaxConnections))
 
 	served := make(chan error, 1)
-	go func() { served <- server.ServeTLS(listener, "", "") }()
+	go func() { served <- server.ServeTLS(bulkListener{listener}, "", "") }()
 	select {
 	case err := <-served:
 		return err

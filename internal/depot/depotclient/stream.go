@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 // StreamRequest describes a store request whose body is already encoded.
@@ -107,7 +108,7 @@ func (s *Stream) readResponse(request StreamRequest) error {
 func (s *Stream) Write(data []byte) (int, error) {
 	s.watchdog.recordSent(len(data))
 	s.unsentBytes.Add(-int64(len(data)))
-	return s.conn.Write(data)
+	return transport.NewBulkWriter(s.conn.Conn).Write(data)
 }
 
 // Wait blocks until the response ends or the depot stalls.
