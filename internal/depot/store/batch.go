@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"syscall"
 	"time"
@@ -76,7 +77,7 @@ func (b *Batch) Add(id exnode.AllocationID, length int64, source Source) error {
 }
 
 func (b *Batch) receiveItem(item *batchItem, source Source) error {
-	write := b.openDestination(item)
+	destination := b.openDestination(item) // its errors surface when it is synced
 	b.hashes = b.hashes[:0]
 	for remaining := int64(item.length); remaining > 0; {
 		data, err := source.ReadBlocks(remaining)
@@ -84,10 +85,10 @@ func (b *Batch) receiveItem(item *batchItem, source Source) error {
 			return err
 		}
 		b.hashes = b.hashes.AppendBlocks(data)
-		write(data)
+		_, _ = destination.Write(data)
 		remaining -= int64(len(data))
 	}
-	write(b.hashes)
+	_, _ = destination.Write(b.hashes)
 	item.digest = b.hashes.Digest()
 	expected, err := source.ReadDigest()
 	if item.err == nil && expected != item.digest && expected != (exnode.Digest{}) {
@@ -96,19 +97,19 @@ func (b *Batch) receiveItem(item *batchItem, source Source) error {
 	return err
 }
 
-func (b *Batch) openDestination(item *batchItem) (write func([]byte)) {
+func (b *Batch) openDestination(item *batchItem) io.Writer {
 	switch {
 	case item.err != nil:
-		return func([]byte) {}
+		return io.Discard
 	case item.kind == inOwnFile:
-		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry))
+		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry), 0)
 		b.fileCount++
-		return item.file.append
+		return item.file
 	case b.segments == nil:
 		b.segments = newSegmentWriter(b.store)
 	}
-	b.segments.begin(&item.entry)
-	return b.segments.append
+	item.location = b.segments.getNextLocation()
+	return b.segments
 }
 
 // Commit makes the items durable and visible. It returns one result per item,
@@ -189,8 +190,11 @@ func (s *Store) releaseReservationLocked(item *batchItem) {
 
 func (s *Store) releaseItems(items []*batchItem) {
 	for _, item := range items {
-		if item.file != nil {
-			item.file.close(item.isListed)
+		if item.file == nil {
+			continue
+		}
+		if item.file.close(); !item.isListed {
+			item.file.remove()
 		}
 	}
 	s.mutex.Lock()

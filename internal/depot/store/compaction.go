@@ -81,8 +81,10 @@ func (s *Store) copyEntries(writer *segmentWriter, relocations []relocation) err
 		if err != nil && !errors.Is(err, depoterr.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		writer.begin(moved)
-		writer.append(buffer)
+		moved.location = writer.getNextLocation()
+		if _, err := writer.Write(buffer); err != nil {
+			return err
+		}
 	}
 	return writer.sync()
 }

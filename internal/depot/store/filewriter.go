@@ -6,31 +6,36 @@ import (
 	"github.com/suvela/depotfs/internal/depot/platform"
 )
 
-// writebackSize is how many bytes accumulate before the kernel is told to write them out.
+// writebackSize is the unit in which the kernel is told to write a file out while it is still growing.
 const writebackSize = 4 << 20
 
-// fileWriter writes one large allocation. It keeps its first error for sync.
+// fileWriter writes sequentially to a data file. It keeps its first error, even one from opening, for sync.
 type fileWriter struct {
-	file           *os.File
-	size           int64
-	writebackStart int64
-	err            error
+	file   *os.File
+	offset int64
+	err    error
 }
 
-func newFileWriter(path string) *fileWriter {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return &fileWriter{file: file, err: err}
+// newFileWriter creates the file if offset is zero.
+func newFileWriter(path string, offset int64) *fileWriter {
+	flags := os.O_WRONLY
+	if offset == 0 {
+		flags |= os.O_CREATE | os.O_EXCL
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	return &fileWriter{file: file, offset: offset, err: err}
 }
 
-func (w *fileWriter) append(data []byte) {
+func (w *fileWriter) Write(data []byte) (count int, err error) {
 	if w.err != nil {
-		return
+		return 0, w.err
 	}
-	_, w.err = w.file.Write(data)
-	if w.size += int64(len(data)); w.size-w.writebackStart >= writebackSize {
-		platform.StartWriteback(w.file, w.writebackStart, writebackSize)
-		w.writebackStart += writebackSize
+	count, w.err = w.file.WriteAt(data, w.offset)
+	unitStart := w.offset - w.offset%writebackSize
+	if w.offset += int64(count); w.offset >= unitStart+writebackSize {
+		platform.StartWriteback(w.file, unitStart, writebackSize)
 	}
+	return count, w.err
 }
 
 func (w *fileWriter) sync() error {
@@ -40,13 +45,11 @@ func (w *fileWriter) sync() error {
 	return platform.SyncData(w.file)
 }
 
-// close also deletes the file unless the index refers to it.
-func (w *fileWriter) close(isListed bool) {
-	if w.file == nil {
-		return
-	}
-	_ = w.file.Close()
-	if !isListed {
-		_ = os.Remove(w.file.Name()) // otherwise the next Open deletes it
+func (w *fileWriter) close() { _ = w.file.Close() }
+
+// remove deletes the file. If that fails, the next Open does.
+func (w *fileWriter) remove() {
+	if w.file != nil {
+		_ = os.Remove(w.file.Name())
 	}
 }

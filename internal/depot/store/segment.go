@@ -1,40 +1,43 @@
 package store
 
-import "github.com/suvela/depotfs/internal/depot/chunk"
+import (
+	"slices"
+
+	"github.com/suvela/depotfs/internal/depot/chunk"
+)
 
 const (
 	// maxSmallLength is the longest allocation that goes into a segment.
 	maxSmallLength = chunk.Size
-	// A segment is a sixteenth of the capacity, within these limits.
-	minSegmentSize = 1 << 20
-	maxSegmentSize = 64 << 20
+	// fullSegmentSize is the size from which a segment takes no further batch.
+	fullSegmentSize = 32 << 20
 	// minCompactionGain is the least garbage that is worth rewriting a segment for.
 	minCompactionGain = 64 << 10
 )
 
 type segment struct {
-	size      int64 // bytes handed out to writers
+	size      int64
 	liveBytes int64 // bytes that the index refers to
-	pinCount  int   // writes that the index may yet refer to
+	hasWriter bool
 }
 
 // isSparse bounds the segments' disk use at twice their live bytes, and the
 // bytes that compaction copies at the number that were freed.
 func (s *segment) isSparse() bool {
-	return s.pinCount == 0 && s.liveBytes > 0 && s.size-s.liveBytes >= max(s.liveBytes, minCompactionGain)
+	return !s.hasWriter && s.liveBytes > 0 && s.size-s.liveBytes >= max(s.liveBytes, minCompactionGain)
 }
 
 // segmentTable accounts for the space in segments. It does no I/O and no locking.
+//
+// A segment has one writer at a time. Writers that shared a file would contend
+// for its inode lock, and each one's fsync would wait for the others' pages.
 type segmentTable struct {
 	byNumber   map[uint32]*segment
-	targetSize int64
+	appendable []uint32 // segments that have room and no writer
 	lastNumber uint32
-	active     uint32 // the segment that takes appends, if it is in byNumber
 }
 
-func newSegmentTable(capacity int64) segmentTable {
-	return segmentTable{byNumber: make(map[uint32]*segment), targetSize: min(max(capacity/16, minSegmentSize), maxSegmentSize)}
-}
+func newSegmentTable() segmentTable { return segmentTable{byNumber: make(map[uint32]*segment)} }
 
 func (t *segmentTable) getOrCreate(number uint32) *segment {
 	found := t.byNumber[number]
@@ -45,30 +48,37 @@ func (t *segmentTable) getOrCreate(number uint32) *segment {
 	return found
 }
 
-// reserve hands out size bytes and pins their segment. isNew reports that no
-// earlier write to it is known to be complete, so its name may not be durable.
-func (t *segmentTable) reserve(size int64) (start location, isNew bool) {
-	if current := t.byNumber[t.active]; current == nil || current.size >= t.targetSize {
-		t.active = t.lastNumber + 1
+// acquire gives a writer the right to append to a segment, from offset size.
+func (t *segmentTable) acquire() (number uint32, size int64) {
+	number = t.lastNumber + 1
+	if last := len(t.appendable) - 1; last >= 0 {
+		number, t.appendable = t.appendable[last], t.appendable[:last]
 	}
-	current := t.getOrCreate(t.active)
-	start = location{kind: inSegment, number: t.active, offset: uint32(current.size)}
-	current.size += size
-	current.pinCount++
-	return start, current.liveBytes == 0
+	acquired := t.getOrCreate(number)
+	acquired.hasWriter = true
+	return number, acquired.size
 }
 
-// unpin reports whether the segment now has space to reclaim.
-func (t *segmentTable) unpin(number uint32) (isReclaimable bool) {
-	pinned := t.byNumber[number]
-	pinned.pinCount--
-	return pinned.liveBytes == 0 || pinned.isSparse()
+// release ends a write, and reports whether the segment has space to reclaim.
+// Only a segment whose name and content are synced is appended to again.
+func (t *segmentTable) release(number uint32, size int64, isSynced bool) (isReclaimable bool) {
+	released := t.byNumber[number]
+	released.size, released.hasWriter = size, false
+	if isSynced && size < fullSegmentSize {
+		t.appendable = append(t.appendable, number)
+	}
+	return released.liveBytes == 0 || released.isSparse()
+}
+
+func (t *segmentTable) seal(number uint32) {
+	t.appendable = slices.DeleteFunc(t.appendable, func(candidate uint32) bool { return candidate == number })
 }
 
 // removeEmpty forgets the segments that nothing refers to, and returns their numbers.
 func (t *segmentTable) removeEmpty() (numbers []uint32) {
 	for number, candidate := range t.byNumber {
-		if candidate.pinCount == 0 && candidate.liveBytes == 0 {
+		if !candidate.hasWriter && candidate.liveBytes == 0 {
+			t.seal(number)
 			delete(t.byNumber, number)
 			numbers = append(numbers, number)
 		}
@@ -81,13 +91,11 @@ func (t *segmentTable) sealSparse() map[uint32]bool {
 	isSelected := make(map[uint32]bool)
 	var liveBytes int64
 	for number, candidate := range t.byNumber {
-		if candidate.isSparse() && liveBytes < t.targetSize {
+		if candidate.isSparse() && liveBytes < fullSegmentSize {
+			t.seal(number)
 			isSelected[number] = true
 			liveBytes += candidate.liveBytes
 		}
-	}
-	if isSelected[t.active] {
-		t.active = 0
 	}
 	return isSelected
 }

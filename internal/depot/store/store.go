@@ -92,7 +92,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{
 		config: config, readMachineTime: readMachineTime,
-		index: newIndex(), segments: newSegmentTable(config.Capacity), claimed: make(map[exnode.AllocationID]bool),
+		index: newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
