@@ -53,10 +53,11 @@ func (d *dispatcher) post(ctx context.Context, event func()) {
 }
 
 func (d *dispatcher) run(ctx context.Context) {
-	defer d.queuedExtents.Set(0)
+	defer d.queueLength.Store(0)
 	defer d.jobs.Wait()
 	var afterEvent, afterPoll <-chan time.Time
 	for {
+		d.queueLength.Store(int64(len(d.queue.tasks)))
 		select {
 		case event := <-d.events:
 			if event(); afterEvent == nil && len(d.queue.tasks) > 0 {
@@ -69,7 +70,6 @@ func (d *dispatcher) run(ctx context.Context) {
 			return
 		}
 		d.runRound(ctx)
-		d.queuedExtents.Set(float64(len(d.queue.tasks)))
 		if afterEvent, afterPoll = nil, nil; len(d.queue.tasks) > 0 {
 			afterPoll = time.After(pollInterval)
 		}

@@ -15,6 +15,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,7 +44,7 @@ type Config struct {
 type Reconciler struct {
 	config Config
 
-	queuedExtents   prometheus.Gauge
+	queueLength     atomic.Int64
 	copiedBytes     prometheus.Counter
 	failedCopies    prometheus.Counter
 	removedReplicas prometheus.Counter
@@ -55,13 +56,15 @@ func New(config Config) *Reconciler {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	return &Reconciler{
+	r := &Reconciler{
 		config:          config,
-		queuedExtents:   factory.NewGauge(prometheus.GaugeOpts{Name: "depotfs_reconcile_queued_extents", Help: "Extents that wait for a copy or a removal."}),
 		copiedBytes:     newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
 		failedCopies:    newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
 		removedReplicas: newCounter("depotfs_reconcile_removed_replicas_total", "Replicas whose removal was proposed."),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "depotfs_reconcile_queued_extents", Help: "Extents that wait for a copy or a removal."},
+		func() float64 { return float64(r.queueLength.Load()) })
+	return r
 }
 
 // Run reconciles whenever this manager leads, until ctx ends.

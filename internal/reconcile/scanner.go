@@ -23,6 +23,7 @@ type scanFunc func(*snapshot, func(*extentState) error) error
 type scanResult struct {
 	conditions  depotConditions
 	superseded  <-chan struct{}
+	foundWork   bool
 	repairBytes int64
 }
 
@@ -43,7 +44,7 @@ func (r *Reconciler) runScanner(ctx context.Context, d *dispatcher, scan scanFun
 		if err != nil && ctx.Err() == nil {
 			r.config.Logger.Error("reconciler scan failed", "error", err)
 		}
-		r.waitForNextScan(ctx, result, time.Since(startedAt))
+		d.waitForNextScan(ctx, result, time.Since(startedAt))
 	}
 }
 
@@ -59,7 +60,7 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 	err := scan(current, func(extent *extentState) error {
 		if work := planExtent(extent); work.needsWork() {
 			tasks = append(tasks, task{extent.ExtentID, work.priority, extent.content.Size})
-			if work.priority.isRepair() {
+			if result.foundWork = true; work.priority.isRepair() {
 				result.repairBytes += extent.Length * int64(work.missingCount)
 			}
 		} else if len(settled) < scanBatchSize && extent.findAffectedReplica() < 0 && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
@@ -78,19 +79,20 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 	return result, err
 }
 
-// waitForNextScan rests for restFactor times as long as the last scan took, or
-// only as long as it took if a depot's condition changes.
-func (r *Reconciler) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
-	rest := restFactor * scanDuration
+// waitForNextScan rests for restFactor times as long as the last scan took, and
+// then waits for a change. The rest ends early if a depot's condition changes,
+// or if the dispatcher has taken the work that the scan found.
+func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
 	finishedAt := time.Now()
-	sleep(ctx, max(minScanInterval, scanDuration))
-	for ctx.Err() == nil && time.Since(finishedAt) < max(rest, retryInterval) && !r.haveConditionsChanged(last.conditions) {
-		var superseded <-chan struct{}
-		if time.Since(finishedAt) >= rest {
-			superseded = last.superseded
+	for sleep(ctx, minScanInterval) && !d.haveConditionsChanged(last.conditions) {
+		if time.Since(finishedAt) < restFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize) {
+			sleep(ctx, pollInterval)
+			continue
 		}
 		select {
-		case <-superseded:
+		case <-last.superseded:
+			return
+		case <-time.After(retryInterval - time.Since(finishedAt)):
 			return
 		case <-time.After(pollInterval):
 		}
