@@ -33,6 +33,8 @@ type Config struct {
 	Site exnode.Site `json:"site,omitempty"`
 	// SourceAddress, if set, is the local address that connections are made from.
 	SourceAddress netip.Addr `json:"source_address,omitzero"`
+	// AutoUpdate lets the command line keep Managers and the certificate up to date.
+	AutoUpdate bool `json:"auto_update,omitempty"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
 }

@@ -1,14 +1,18 @@
 package access
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/clock"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/managerclient"
@@ -25,21 +29,42 @@ func (m Membership) SaveClientConfig(path string) error {
 	if err := renameio.WriteFile(credentialsPath, m.Bundle, 0o600); err != nil {
 		return err
 	}
-	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath)}.Save(path)
+	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
 }
 
-// UpdateClientConfig replaces the credentials and the manager list of an existing client configuration.
-func (m Membership) UpdateClientConfig(path string) error {
-	resolved, err := client.LoadConfig(path)
+// RenewClientConfig replaces the credentials and the manager list of a client configuration.
+func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) (*identity.Credentials, error) {
+	config, err := client.LoadConfig(path)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	config.Timeout = timeout
+	connection, err := Connect(config)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	membership, err := connection.RenewCertificate(ctx, "")
+	if err != nil {
+		return nil, err
 	}
 	var stored client.Config // keeps a relative credentials path relative
 	if err := jsonfile.Read(path, &stored); err != nil {
-		return err
+		return nil, err
 	}
-	stored.Managers = m.Managers
-	return errors.Join(renameio.WriteFile(resolved.CredentialsFile, m.Bundle, 0o600), stored.Save(path))
+	stored.Managers = membership.Managers
+	return membership.Credentials, errors.Join(renameio.WriteFile(config.CredentialsFile, membership.Bundle, 0o600), stored.Save(path))
+}
+
+// IsUpdateDue reports whether config, which was read from path, should be renewed unasked. A short manager
+// list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
+func IsUpdateDue(config client.Config, path string) bool {
+	const updateInterval, minManagerCount = 24 * time.Hour, 3
+	var file unix.Stat_t
+	if !config.AutoUpdate || unix.Stat(path, &file) != nil || int(file.Uid) != os.Geteuid() {
+		return false // replacing another account's files would make them unreadable to it
+	}
+	return len(config.Managers) < minManagerCount || clock.Wall().Sub(time.Unix(file.Mtim.Unix())) > updateInterval
 }
 
 // Connection is a principal's connection to the managers, for the calls that package client does not offer.

@@ -68,13 +68,25 @@ func (a *app) loadConfig() (client.Config, error) {
 	return config, err
 }
 
+// loadUpdatedConfig is like loadConfig, but first renews the configuration if that is due.
+func (a *app) loadUpdatedConfig(ctx context.Context) (client.Config, error) {
+	const updateTimeout = 2 * time.Second
+	config, err := a.loadConfig()
+	path, _ := a.findConfigPath() // loadConfig reports the same error
+	if err != nil || !access.IsUpdateDue(config, path) {
+		return config, err
+	}
+	_, _ = access.RenewClientConfig(ctx, path, min(updateTimeout, config.Timeout)) // the stored one stays usable
+	return a.loadConfig()
+}
+
 // runFunc is the body of a command.
 type runFunc = func(command *cobra.Command, arguments []string) error
 
 // withClient returns a command body that calls run with a client for the selected configuration.
 func (a *app) withClient(run func(ctx context.Context, c *client.Client, arguments []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		config, err := a.loadConfig()
+		config, err := a.loadUpdatedConfig(command.Context())
 		if err != nil {
 			return err
 		}
@@ -90,7 +102,7 @@ func (a *app) withClient(run func(ctx context.Context, c *client.Client, argumen
 // withConnection is like withClient, for a command that calls the managers directly.
 func (a *app) withConnection(run func(ctx context.Context, connection *access.Connection, arguments []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		config, err := a.loadConfig()
+		config, err := a.loadUpdatedConfig(command.Context())
 		if err != nil {
 			return err
 		}

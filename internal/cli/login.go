@@ -29,12 +29,13 @@ func (a *app) newLoginCommand() *cobra.Command {
 		Long: `Exchange a token from "depotfs user add" for a client configuration, valid for
 one year. "-" reads the token from standard input.
 
-Without a token, renew the current certificate and update the list of managers.`,
+Without a token, renew the current certificate and update the list of managers.
+Other commands also do that, once a day.`,
 		Example: "  depotfs login - < token.txt",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
-				return a.withConnection(a.renewLogin)(command, arguments)
+				return a.renewLogin(command.Context())
 			}
 			return a.enrollUser(command.Context(), arguments[0])
 		},
@@ -67,19 +68,16 @@ func (a *app) enrollUser(ctx context.Context, tokenText string) error {
 	return a.printLogin(membership.Credentials, path)
 }
 
-func (a *app) renewLogin(ctx context.Context, connection *access.Connection, _ []string) error {
+func (a *app) renewLogin(ctx context.Context) error {
 	path, err := a.findConfigPath()
 	if err != nil {
 		return err
 	}
-	membership, err := connection.RenewCertificate(ctx, "")
+	credentials, err := access.RenewClientConfig(ctx, path, time.Duration(a.timeout))
 	if err != nil {
 		return err
 	}
-	if err := membership.UpdateClientConfig(path); err != nil {
-		return err
-	}
-	return a.printLogin(membership.Credentials, path)
+	return a.printLogin(credentials, path)
 }
 
 func (a *app) printLogin(credentials *identity.Credentials, path string) error {

@@ -162,6 +162,7 @@ func (c *Cluster) writeClientConfigs(sites []Site) error {
 	if err != nil {
 		return err
 	}
+	config.AutoUpdate = false
 	config.Managers, config.CredentialsFile = nil, filepath.Base(config.CredentialsFile)
 	for _, manager := range c.Managers() {
 		config.Managers = append(config.Managers, client.Manager{Address: manager.Address, Site: manager.Site})

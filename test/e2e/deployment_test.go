@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/localcluster"
@@ -57,7 +58,7 @@ func TestDeploymentGuide(t *testing.T) {
 	t.Parallel()
 	allocateAddress := harness.NewAddressAllocator(t)
 	admin, secondHost := harness.NewUser(t, ""), harness.NewUser(t, "")
-	admin.MustRun("init", "--site", "site-01", "--name", "first", "--address", allocateAddress(), "--replicas", "2")
+	created := admin.MustRun("init", "--json", "--site", "site-01", "--name", "first", "--address", allocateAddress(), "--replicas", "2")
 	admin.Run("init", "--site", "site-01", "--address", allocateAddress()).RequireExitCode(1)
 	startDaemon(t, admin, "manager", "run")
 	createToken := func(role, site string) string {
@@ -65,6 +66,12 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	startDaemon(t, secondHost, "manager", "run", "--token", createToken("manager", "site-02"), "--address", allocateAddress())
 	require.Contains(t, admin.Run("manager", "run").RequireExitCode(1).Stderr, "already running")
+	harness.WaitUntil(t, "the admin's configuration lists both managers", func() bool {
+		admin.MustRun("ls")
+		config, err := client.LoadConfig(harness.DecodeLastLine[map[string]string](created)["client_config"])
+		require.NoError(t, err)
+		return len(config.Managers) == 2
+	})
 
 	depotToken := createToken("depot", "site-02")
 	require.Contains(t, secondHost.Run("login", depotToken).RequireExitCode(1).Stderr, "the token is for role depot")
