@@ -347,8 +347,10 @@ type SaveFilesRequest struct {
 	Files     []*FileUpdate          `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// How long to wait for a silent depot. The client raises it when it retries.
 	ConfirmTimeoutNanos int64 `protobuf:"varint,4,opt,name=confirm_timeout_nanos,json=confirmTimeoutNanos,proto3" json:"confirm_timeout_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Depots that the client has found silent. The manager does not wait for them, nor count their replicas.
+	SilentDepotNumbers []uint32 `protobuf:"varint,5,rep,packed,name=silent_depot_numbers,json=silentDepotNumbers,proto3" json:"silent_depot_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SaveFilesRequest) Reset() {
@@ -407,6 +409,13 @@ func (x *SaveFilesRequest) GetConfirmTimeoutNanos() int64 {
 		return x.ConfirmTimeoutNanos
 	}
 	return 0
+}
+
+func (x *SaveFilesRequest) GetSilentDepotNumbers() []uint32 {
+	if x != nil {
+		return x.SilentDepotNumbers
+	}
+	return nil
 }
 
 // FileUpdate adds to the upload's pending file at path, creating it if needed.
@@ -1091,13 +1100,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\"E\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
-	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xc2\x01\n" +
+	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xf4\x01\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x03 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x122\n" +
-	"\x15confirm_timeout_nanos\x18\x04 \x01(\x03R\x13confirmTimeoutNanos\"\x9e\x01\n" +
+	"\x15confirm_timeout_nanos\x18\x04 \x01(\x03R\x13confirmTimeoutNanos\x120\n" +
+	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\x9e\x01\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +

@@ -41,21 +41,25 @@ type confirmation struct {
 
 // confirmPlan asks all depots of a plan in parallel. It returns when each has
 // answered or failed, when every extent has reached its target without the
-// others, or after timeout.
-func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration) confirmation {
+// others, or after timeout. It does not ask silentDepots, whose replicas therefore do not count.
+func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots ...uint32) confirmation {
 	timeout = min(max(timeout, minConfirmTimeout), maxConfirmTimeout) + time.Duration(len(plan.DepotSets))*confirmTimeoutPerExtent
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// T must still be left after the wait for the other depots and the commit.
 	requiredDeadline := time.Now().Add(timeout + plan.MinLease*3/2)
 
-	results := make(chan depotAnswer, len(plan.Claims))
+	results, outstanding := make(chan depotAnswer, len(plan.Claims)), 0
 	for number, claims := range plan.Claims {
+		if slices.Contains(silentDepots, uint32(number)) {
+			continue
+		}
+		outstanding++
 		depot, _ := plan.Depots.Get(number)
 		go func() { results <- s.confirmDepot(ctx, depot, claims, requiredDeadline) }()
 	}
 	answers, incomplete := make(map[catalog.DepotNumber]depotAnswer, len(plan.Claims)), plan.DepotSets
-	for outstanding := len(plan.Claims); outstanding > 0 && len(incomplete) > 0; outstanding-- {
+	for ; outstanding > 0 && len(incomplete) > 0; outstanding-- {
 		if answer := <-results; answer.err == nil {
 			answers[answer.depot.Number] = answer
 		}

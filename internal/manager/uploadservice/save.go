@@ -29,7 +29,7 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 	if slices.ContainsFunc(request.GetFiles(), func(update *pb.FileUpdate) bool { return update.GetCommit() != nil }) {
 		durableSites = plan.Policy.MinReplicas
 	}
-	confirmed := s.confirmPlan(ctx, plan, time.Duration(request.GetConfirmTimeoutNanos()))
+	confirmed := s.confirmPlan(ctx, plan, time.Duration(request.GetConfirmTimeoutNanos()), request.GetSilentDepotNumbers()...)
 	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message}
 	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed, durableSites)
 	if err != nil {

@@ -29,13 +29,14 @@ type chain struct {
 type chainPool struct {
 	config     Config
 	candidates []placement.Candidate
+	numbers    map[exnode.DepotID]uint32 // of every depot that has been a candidate
 	pool       *placement.Pool
 	idle       []*chain // most recently used last
 }
 
 func newChainPool(config Config) *chainPool {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	chains := &chainPool{config: config, pool: placement.NewPool(nil, random)}
+	chains := &chainPool{config: config, numbers: map[exnode.DepotID]uint32{}, pool: placement.NewPool(nil, random)}
 	chains.updateCandidates(config.Candidates)
 	return chains
 }
@@ -44,6 +45,7 @@ func (p *chainPool) updateCandidates(candidates []placement.Candidate) {
 	p.candidates = candidates
 	p.pool.Update(candidates)
 	for _, candidate := range candidates {
+		p.numbers[candidate.ID] = candidate.Number
 		p.config.Detector.recordAddress(candidate.Depot)
 	}
 }

@@ -39,6 +39,7 @@ type suspect struct {
 	failureCount int // since the last successful transfer
 	probeAt      time.Time
 	stalledAt    time.Time // zero unless the last failure was a stall
+	silentAt     time.Time // from when it counts as silent; zero if it failed with an answer
 	isProbing    bool
 	hasAnswered  bool
 }
@@ -80,6 +81,9 @@ func (d *FailureDetector) recordFailure(depot exnode.Depot, cause error) (wasUsa
 			entry.stalledAt = time.Now()
 		}
 	}
+	if errors.Is(cause, depotclient.ErrUnreachable) {
+		entry.silentAt = time.Now()
+	}
 	return wasUsable
 }
 
@@ -87,8 +91,10 @@ func (d *FailureDetector) recordFailure(depot exnode.Depot, cause error) (wasUsa
 func (d *FailureDetector) requireProbe(depot exnode.Depot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	entry, _ := d.suspendLocked(depot)
-	d.startDueProbeLocked(entry)
+	if entry, wasUsable := d.suspendLocked(depot); wasUsable {
+		entry.silentAt = time.Now().Add(baseStallTimeout)
+		d.startDueProbeLocked(entry)
+	}
 }
 
 func (d *FailureDetector) suspendLocked(depot exnode.Depot) (entry *suspect, wasUsable bool) {
@@ -137,6 +143,18 @@ func (d *FailureDetector) isUsable(id exnode.DepotID) bool {
 	}
 	d.startDueProbeLocked(entry)
 	return false
+}
+
+func (d *FailureDetector) listSilentDepots() (ids []exnode.DepotID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id, entry := range d.suspects {
+		if !entry.hasAnswered && !entry.silentAt.IsZero() && !time.Now().Before(entry.silentAt) {
+			d.startDueProbeLocked(entry)
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (d *FailureDetector) startDueProbeLocked(entry *suspect) {

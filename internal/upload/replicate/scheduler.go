@@ -134,6 +134,18 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 	s.chains.updateCandidates(candidates)
 }
 
+// ListSilentDepots returns the numbers of the depots that were unreachable and have not answered since.
+func (s *Scheduler) ListSilentDepots() (numbers []uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.config.Detector.listSilentDepots() {
+		if number, isKnown := s.chains.numbers[id]; isKnown {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
 // GetBlockedError returns the reason why some extents cannot be placed at present, or nil.
 func (s *Scheduler) GetBlockedError() error {
 	s.mutex.Lock()

@@ -16,8 +16,8 @@ import (
 	"github.com/suvela/depotfs/internal/upload/replicate"
 )
 
-// A manager waits this long for a depot to confirm a replica. The timeout doubles with each
-// attempt, so a dead depot is replaced early and a slow one is waited for in the end.
+// A manager waits this long for a depot to confirm a replica. The timeout doubles from the third
+// attempt on, so a dead depot is replaced early and a slow one is waited for in the end.
 const (
 	baseConfirmTimeout = time.Second
 	maxConfirmTimeout  = 16 * time.Second
@@ -30,7 +30,7 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
 	for attempt := 0; ; attempt++ {
 		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
-		confirmTimeout := replicate.ComputeBackoff(baseConfirmTimeout, attempt, min(maxConfirmTimeout, s.cluster.Timeout/2))
+		confirmTimeout := replicate.ComputeBackoff(baseConfirmTimeout, max(0, attempt-1), min(maxConfirmTimeout, max(s.cluster.Timeout/2, 2*baseConfirmTimeout)))
 		reply, err := s.saveUpdate(f.ctx, update, confirmTimeout)
 		// Even after an error the replicas may be listed, so they must not be freed.
 		s.scheduler.Release(job)

@@ -110,6 +110,10 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 		request.Files = append(request.Files, queued.update)
 		request.ConfirmTimeoutNanos = max(request.ConfirmTimeoutNanos, int64(queued.confirmTimeout))
 	}
+	// A request with a longer timeout is a late retry, for which the manager's own view decides.
+	if time.Duration(request.ConfirmTimeoutNanos) <= baseConfirmTimeout {
+		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
+	}
 	var sentAt time.Time
 	var response *pb.SaveFilesResponse
 	// A commit is refused while managers are live at fewer than k sites.
