@@ -31,6 +31,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
 	t.stallTimeout = ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
+	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
 	t.startedAt, t.completedAtStart = time.Now(), s.limit.completedCount
 	t.progressedAt = t.startedAt

@@ -85,6 +85,10 @@ func (f *fakeDepots) setFault(value fault, depotIndexes ...int) {
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
+	// Concurrent selects on expired timers in one bubble crash the race detector of Go 1.26.
+	if duration == 0 {
+		return ctx.Err()
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

@@ -17,6 +17,7 @@ type transfer struct {
 	chain            *chain
 	extents          []*Extent
 	byteCount        int64
+	fansOut          bool
 	stallTimeout     time.Duration
 	startedAt        time.Time
 	completedAtStart int // see streamLimit
@@ -89,8 +90,13 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcome
 		}
 		request.Items[index] = depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest}
 	}
-	// The call's error is that of ctx or of a body, and the results are complete even then.
-	results, _ := client.Store(ctx, request)
+	var results []depotclient.StoreResult
+	if t.fansOut {
+		results = storeInParallel(ctx, client, request)
+	} else {
+		// The call's error is that of ctx or of a body, and the results are complete even then.
+		results, _ = client.Store(ctx, request)
+	}
 	for index, result := range results {
 		outcome, expected := &outcomes[index], t.extents[index].Digest
 		outcome.hops, outcome.digest = result.Hops, result.Digest

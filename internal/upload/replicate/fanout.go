@@ -1,0 +1,47 @@
+package replicate
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// maxFanOutBytes is about one initial congestion window. Up to this size round trips are the whole
+// cost of a transfer, and a chain pays them once per hop. See journal/replication-topology.md.
+const maxFanOutBytes = 16 << 10
+
+// storeInParallel has the effect of client.Store, but sends to each depot of the chain directly.
+func storeInParallel(ctx context.Context, client DepotClient, request depotclient.StoreRequest) []depotclient.StoreResult {
+	results, bodies := make([]depotclient.StoreResult, len(request.Items)), make([][]byte, len(request.Items))
+	for index, item := range request.Items {
+		bodies[index] = make([]byte, item.Length)
+		_, _ = io.ReadFull(item.Body, bodies[index]) // a bodyReader records its own error
+		results[index] = depotclient.StoreResult{Digest: exnode.ComputeDigest(bodies[index]), Hops: make([]depotclient.HopResult, len(request.Chain))}
+	}
+	var group sync.WaitGroup
+	for hop := range request.Chain {
+		direct := request
+		direct.Chain, direct.Items = request.Chain[hop:hop+1], slices.Clone(request.Items)
+		direct.OnProgress = func(progress depotclient.HopProgress) {
+			progress.Hop = hop
+			request.OnProgress(progress)
+		}
+		for index := range direct.Items {
+			item := &direct.Items[index]
+			item.Keys, item.Body = item.Keys[hop:hop+1], bytes.NewReader(bodies[index])
+		}
+		group.Go(func() {
+			directResults, _ := client.Store(ctx, direct)
+			for index, result := range directResults {
+				results[index].Hops[hop] = result.Hops[0]
+			}
+		})
+	}
+	group.Wait()
+	return results
+}
