@@ -40,7 +40,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 	t.cancel, s.transfers[t] = cancel, struct{}{}
 	s.goroutines.Go(func() {
 		defer cancel(nil)
-		outcomes := t.run(ctx, s.config.Depots, s.config.Epoch)
+		outcomes := t.run(ctx, s.config.Depots, s.leases, s.config.Epoch)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.finishTransfer(t, outcomes)
@@ -140,7 +140,6 @@ func (s *Scheduler) applyOutcome(t *transfer, extent *Extent, outcome *outcome) 
 			s.leases.discard([]Replica{replica})
 			continue
 		}
-		s.leases.hold(replica, result.Deadline)
 		extent.Digest = outcome.digest
 		extent.Replicas, extent.Sites = append(extent.Replicas, replica), append(extent.Sites, replica.Depot.Site)
 	}

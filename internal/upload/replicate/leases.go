@@ -40,19 +40,19 @@ func newLeaseKeeper(client DepotClient, detector *FailureDetector) *leaseKeeper 
 	}
 }
 
-// hold keeps refreshing a replica whose lease ends at deadline.
-func (k *leaseKeeper) hold(replica Replica, deadline time.Time) {
+// hold keeps refreshing replicas that are about to be stored. It cannot wait for the result of the
+// request, because the lease at the first hop runs while a later hop is still slow.
+func (k *leaseKeeper) hold(replicas []Replica) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	refreshAt := deadline.Add(-replica.Depot.MaxLease / 4 * 3)
-	leases := k.held[replica.Depot.Depot]
-	if leases == nil {
-		leases = &heldLeases{keys: map[exnode.ManageKey]struct{}{}, maxLease: replica.Depot.MaxLease, refreshAt: refreshAt}
-		k.held[replica.Depot.Depot] = leases
-	}
-	leases.keys[replica.Key] = struct{}{}
-	if refreshAt.Before(leases.refreshAt) {
-		leases.refreshAt = refreshAt
+	for _, replica := range replicas {
+		leases := k.held[replica.Depot.Depot]
+		if leases == nil {
+			maxLease := replica.Depot.MaxLease
+			leases = &heldLeases{keys: map[exnode.ManageKey]struct{}{}, maxLease: maxLease, refreshAt: time.Now().Add(maxLease / 4)}
+			k.held[replica.Depot.Depot] = leases
+		}
+		leases.keys[replica.Key] = struct{}{}
 	}
 }
 

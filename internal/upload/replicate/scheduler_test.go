@@ -62,8 +62,7 @@ func TestSlownessAloneNeverFailsAJob(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			depots := newFakeDepots(3, 1)
 			depots.setFault(slow, 0, 1, 2)
-			_, err := runJob(t, depots.startScheduler(t), newRandomJob(5, 1000))
-			require.NoError(t, err)
+			depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(5, 1000))
 		})
 	}
 }

@@ -56,7 +56,7 @@ func (t *transfer) getProgress() []depotclient.HopProgress {
 
 // run returns one outcome per extent. Every attempt has new keys, so that a delayed request of an
 // earlier attempt cannot affect its allocations.
-func (t *transfer) run(ctx context.Context, client DepotClient, epoch uint64) []outcome {
+func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseKeeper, epoch uint64) []outcome {
 	outcomes := make([]outcome, len(t.extents))
 	for index, extent := range t.extents {
 		replicas := make([]Replica, len(t.chain.depots))
@@ -64,6 +64,7 @@ func (t *transfer) run(ctx context.Context, client DepotClient, epoch uint64) []
 			seed := exnode.NewKeySeed()
 			replicas[hop] = Replica{Depot: &t.chain.depots[hop], Seed: seed, Key: seed.DeriveManageKey(epoch, extent.job.Path, extent.Offset)}
 		}
+		leases.hold(replicas)
 		outcomes[index].replicas = replicas
 	}
 	if t.route.method == methodStore {
