@@ -25,13 +25,13 @@ import (
 
 type fixture struct {
 	*catalogtest.Fixture
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	token   *pb.UploadToken
 	service *Service
 }
 
-func newFixture(t *testing.T) fixture {
+func newFixture(t testing.TB) fixture {
 	f := fixture{Fixture: catalogtest.New(t), t: t, ctx: catalogtest.WithUser(t.Context(), "alice")}
 	f.AddSites(3)
 	f.token = f.MustOpenUpload(f.ctx, nil)
@@ -199,4 +199,20 @@ func TestListChangesReportsNoEndBeforeItsLastPage(t *testing.T) {
 		pageSizes, revision, isActive = append(pageSizes, len(response.GetFiles())), response.GetRevision(), response.GetActiveUploads() > 0
 	}
 	require.Equal(t, []int{16, 16, 8}, pageSizes)
+}
+
+func BenchmarkListWithExtents(b *testing.B) {
+	const batchCount, batchSize = 200, 1000
+	f := newFixture(b)
+	for batch := range batchCount {
+		updates := make([]*pb.FileUpdate, batchSize)
+		for index := range updates {
+			updates[index] = catalogtest.NewFile(fmt.Sprintf("/%03d-%03d", batch, index), 1)
+		}
+		f.SaveFiles(f.ctx, f.token, updates...)
+	}
+	for b.Loop() {
+		require.Len(b, f.listSortKeys(&pb.ListRequest{Path: []byte("/"), Recursive: true, IncludeExtents: true}), batchCount*batchSize)
+	}
+	b.ReportMetric(float64(b.N*batchCount*batchSize)/b.Elapsed().Seconds(), "files/s")
 }
