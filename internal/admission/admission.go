@@ -25,8 +25,8 @@ type Demand struct {
 }
 
 // Check returns an error that says why, unless byteCount bytes fit under
-// policy in addition to what other uploads have reserved. If there are more
-// sites than replicas, room must also remain to repair the loss of the fullest.
+// policy in addition to what is reserved for other uploads and repairs. If
+// there are more sites than replicas, room must also remain to repair the loss of the fullest.
 func Check(sites []SiteSpace, reserved []Demand, byteCount int64, policy exnode.Policy) error {
 	sites = slices.DeleteFunc(slices.Clone(sites), func(site SiteSpace) bool { return slices.Contains(policy.ExcludedSites, site.Site) })
 	request := Demand{Bytes: byteCount, Replicas: policy.TargetReplicas}
@@ -101,7 +101,7 @@ func describeShortage(sites []SiteSpace, reserved []Demand, request Demand) stri
 	for _, demand := range reserved {
 		reservedBytes += float64(float64(demand.Bytes) * float64(demand.Replicas))
 	}
-	return fmt.Sprintf("%d sites have %s free and other uploads have reserved %s, but %s must be stored at each of %d distinct sites",
+	return fmt.Sprintf("%d sites have %s free, of which %s is reserved for other uploads and repairs, but %s must be stored at each of %d distinct sites",
 		len(sites), formatSize(freeBytes), formatSize(reservedBytes), formatSize(float64(request.Bytes)), request.Replicas)
 }
 

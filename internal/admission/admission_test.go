@@ -38,7 +38,7 @@ func TestCheck(t *testing.T) {
 		"no room to repair the upload":    {sites: newSites(100, 100, 100, 100), byteCount: 101, expectedError: "repair"},
 		"room to repair stored data":      {sites: withFullSite, byteCount: 50},
 		"no room to repair stored data":   {sites: withFullSite, byteCount: 51, expectedError: "loss of site full"},
-		"reserved by another upload":      {sites: newSites(100, 100, 100), reserved: []Demand{{60, 3}}, byteCount: 41, expectedError: "reserved 180 B"},
+		"reserved by another upload":      {sites: newSites(100, 100, 100), reserved: []Demand{{60, 3}}, byteCount: 41, expectedError: "180 B is reserved"},
 		"other upload has lost its sites": {sites: newSites(100, 100, 100), reserved: []Demand{{10, 5}}, byteCount: 90},
 		"no bytes in a full pool":         {sites: newSites(0, 0, 0)},
 		"unknown pinned site":             {sites: newSites(9, 9, 9), pinned: []exnode.Site{"x"}, expectedError: "pinned site x"},

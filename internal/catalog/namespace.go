@@ -11,23 +11,26 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 )
 
-// ensureDirectory creates a directory and its ancestors where they are
-// missing. If it is rejected, it has written nothing.
-func (t *transaction) ensureDirectory(directory string) error {
+// ensureParents creates the missing ancestors of child, with its modification
+// time. If it is rejected, it has written nothing.
+func (t *transaction) ensureParents(child Entry) error {
+	directory := path.Dir(child.Path)
 	if t.knownDirectories[directory] {
 		return nil
 	}
-	entry, found, err := t.GetEntry(directory)
+	parent, found, err := t.GetEntry(directory)
 	switch {
 	case err != nil:
 		return err
-	case found && !entry.IsDirectory():
+	case found && !parent.IsDirectory():
 		return reject(connect.CodeFailedPrecondition, "%q is not a directory", directory)
 	case !found:
-		if err := t.ensureDirectory(path.Dir(directory)); err != nil {
+		parent = newDirectoryEntry(directory, t.caller.GetName())
+		parent.Attributes.ModTimeSeconds = child.Attributes.GetModTimeSeconds()
+		if err := t.ensureParents(parent); err != nil {
 			return err
 		}
-		t.writeEntry(newDirectoryEntry(directory, t.caller.GetName()))
+		t.writeEntry(parent)
 	}
 	t.knownDirectories[directory] = true
 	return nil
@@ -72,7 +75,7 @@ func (t *transaction) getReplacedEntry(entry Entry) (*Entry, error) {
 func (t *transaction) replaceEntry(existing *Entry, entry Entry) (err error) {
 	switch {
 	case existing == nil:
-		err = t.ensureDirectory(path.Dir(entry.Path))
+		err = t.ensureParents(entry)
 	case !existing.IsDirectory():
 		err = t.deleteEntry(*existing)
 	case existing.Path == rootPath || !t.mayModify(existing.Owner):
@@ -209,6 +212,9 @@ func (t *transaction) moveEntry(entry Entry, destination string, overwrite bool)
 	}
 	if existing != nil && !existing.IsDirectory() && !overwrite {
 		return reject(connect.CodeFailedPrecondition, "%q already exists", destination)
+	}
+	if existing != nil && existing.IsDirectory() && existing.Owner == t.caller.GetName() {
+		existing.Owner = entry.Owner // moving its children created it for the caller, who may be an admin
 	}
 	if entry.IsFile() {
 		content, err := t.RequireContent(entry.Content)

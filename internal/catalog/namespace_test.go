@@ -45,7 +45,9 @@ func TestOnlyOwnerOrAdminChangesAFile(t *testing.T) {
 
 	admin := alice
 	admin.ctx = transport.WithPeer(t.Context(), identity.Identity{Role: identity.RoleAdmin, Name: "root"})
-	require.NoError(t, admin.removeTree("/run"))
+	require.NoError(t, admin.moveTree("/run", "/archive"))
+	require.Equal(t, "alice", listEntries(t, alice.GetView())[0].Owner)
+	require.NoError(t, admin.removeTree("/archive"))
 	require.Empty(t, alice.listSortKeys())
 }
 

@@ -22,7 +22,7 @@ type transaction struct {
 	writeErr error // the first failed write, which commit returns
 
 	ownsDepots       bool            // the depot table is already a private copy
-	knownDirectories map[string]bool // directories that ensureDirectory found or created
+	knownDirectories map[string]bool // directories that ensureParents found or created
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage

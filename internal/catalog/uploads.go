@@ -146,7 +146,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		upload.ID = previous.ID
 		err = t.deleteRegistrations(previous.Epoch)
 	}
-	if err := cmp.Or(err, t.admitUpload(upload, command.GetSites()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
+	if err := cmp.Or(err, t.admitUpload(upload, command.GetSpace()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
 	t.writeUpload(upload)
@@ -171,14 +171,14 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 
 // admitUpload rejects a reservation that does not fit. It runs in the state
 // machine, so two uploads cannot both be granted the same space.
-func (t *transaction) admitUpload(upload Upload, siteMessages []*pb.SiteSpace) error {
+func (t *transaction) admitUpload(upload Upload, space *pb.ClusterSpace) error {
 	if upload.RemainingBytes < 0 {
 		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", upload.RemainingBytes)
 	}
 	if err := t.checkReservationQuota(upload); err != nil {
 		return err
 	}
-	var reserved []admission.Demand
+	reserved := []admission.Demand{{Bytes: space.GetRepairBytes(), Replicas: 1}}
 	for other, err := range t.ScanUploads() {
 		if err != nil {
 			return err
@@ -187,8 +187,8 @@ func (t *transaction) admitUpload(upload Upload, siteMessages []*pb.SiteSpace) e
 			reserved = append(reserved, admission.Demand{Bytes: other.RemainingBytes, Replicas: other.Policy.TargetReplicas})
 		}
 	}
-	sites := make([]admission.SiteSpace, len(siteMessages))
-	for index, site := range siteMessages {
+	sites := make([]admission.SiteSpace, len(space.GetSites()))
+	for index, site := range space.GetSites() {
 		sites[index] = admission.SiteSpace{Site: exnode.Site(site.GetSite()), FreeBytes: site.GetFreeBytes(), UsedBytes: site.GetUsedBytes()}
 	}
 	if err := admission.Check(sites, reserved, upload.RemainingBytes, upload.Policy); err != nil {
@@ -205,7 +205,7 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 	reservedBytes := upload.RemainingBytes
 	upload.RemainingBytes = command.GetRequest().GetRemainingBytes()
 	if upload.RemainingBytes < 0 || upload.RemainingBytes > reservedBytes {
-		if err := t.admitUpload(upload, command.GetSites()); err != nil {
+		if err := t.admitUpload(upload, command.GetSpace()); err != nil {
 			return err
 		}
 	}

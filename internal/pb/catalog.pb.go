@@ -1053,30 +1053,29 @@ func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
 	return nil
 }
 
-// SiteSpace is the proposer's estimate of the space on a site's usable depots.
-type SiteSpace struct {
+// ClusterSpace is the proposer's estimate of the space for new replicas.
+type ClusterSpace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	Sites         []*ClusterSpace_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`                                 // totals of the depots that accept new replicas
+	RepairBytes   int64                  `protobuf:"varint,2,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"` // listed on offline or draining depots, and yet to be copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SiteSpace) Reset() {
-	*x = SiteSpace{}
+func (x *ClusterSpace) Reset() {
+	*x = ClusterSpace{}
 	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SiteSpace) String() string {
+func (x *ClusterSpace) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SiteSpace) ProtoMessage() {}
+func (*ClusterSpace) ProtoMessage() {}
 
-func (x *SiteSpace) ProtoReflect() protoreflect.Message {
+func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
 	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1088,28 +1087,21 @@ func (x *SiteSpace) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SiteSpace.ProtoReflect.Descriptor instead.
-func (*SiteSpace) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClusterSpace.ProtoReflect.Descriptor instead.
+func (*ClusterSpace) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *SiteSpace) GetSite() string {
+func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
 	if x != nil {
-		return x.Site
+		return x.Sites
 	}
-	return ""
+	return nil
 }
 
-func (x *SiteSpace) GetFreeBytes() int64 {
+func (x *ClusterSpace) GetRepairBytes() int64 {
 	if x != nil {
-		return x.FreeBytes
-	}
-	return 0
-}
-
-func (x *SiteSpace) GetUsedBytes() int64 {
-	if x != nil {
-		return x.UsedBytes
+		return x.RepairBytes
 	}
 	return 0
 }
@@ -1117,7 +1109,7 @@ func (x *SiteSpace) GetUsedBytes() int64 {
 type OpenUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *OpenUploadRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Sites         []*SiteSpace           `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	Space         *ClusterSpace          `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
 	ManagerSites  uint32                 `protobuf:"varint,4,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1160,9 +1152,9 @@ func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
 	return nil
 }
 
-func (x *OpenUploadCommand) GetSites() []*SiteSpace {
+func (x *OpenUploadCommand) GetSpace() *ClusterSpace {
 	if x != nil {
-		return x.Sites
+		return x.Space
 	}
 	return nil
 }
@@ -1177,7 +1169,7 @@ func (x *OpenUploadCommand) GetManagerSites() uint32 {
 type UpdateUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *UpdateUploadRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Sites         []*SiteSpace           `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	Space         *ClusterSpace          `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,9 +1211,9 @@ func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
 	return nil
 }
 
-func (x *UpdateUploadCommand) GetSites() []*SiteSpace {
+func (x *UpdateUploadCommand) GetSpace() *ClusterSpace {
 	if x != nil {
-		return x.Sites
+		return x.Space
 	}
 	return nil
 }
@@ -1920,6 +1912,66 @@ func (x *DequeueFreesCommand_Batch) GetRevision() uint64 {
 	return 0
 }
 
+type ClusterSpace_Site struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterSpace_Site) Reset() {
+	*x = ClusterSpace_Site{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterSpace_Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterSpace_Site) ProtoMessage() {}
+
+func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterSpace_Site.ProtoReflect.Descriptor instead.
+func (*ClusterSpace_Site) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *ClusterSpace_Site) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ClusterSpace_Site) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
 type Confirmation_Depot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1931,7 +1983,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1995,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,20 +2107,23 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\abatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"]\n" +
-	"\tSiteSpace\x12\x12\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc0\x01\n" +
+	"\fClusterSpace\x123\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x12!\n" +
+	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1aX\n" +
+	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"\x9e\x01\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"\xa1\x01\n" +
 	"\x11OpenUploadCommand\x127\n" +
-	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12+\n" +
-	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\x12#\n" +
-	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"}\n" +
+	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12.\n" +
+	"\x05space\x18\x05 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x12#\n" +
+	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x80\x01\n" +
 	"\x13UpdateUploadCommand\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12+\n" +
-	"\x05sites\x18\x02 \x03(\v2\x15.depotfs.v1.SiteSpaceR\x05sites\"\x9a\x02\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12.\n" +
+	"\x05space\x18\x05 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\"\x9a\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
@@ -2147,7 +2202,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -2158,7 +2213,7 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*CollectGarbageResult)(nil),      // 6: depotfs.v1.CollectGarbageResult
 	(*ExpireFilesCommand)(nil),        // 7: depotfs.v1.ExpireFilesCommand
 	(*DequeueFreesCommand)(nil),       // 8: depotfs.v1.DequeueFreesCommand
-	(*SiteSpace)(nil),                 // 9: depotfs.v1.SiteSpace
+	(*ClusterSpace)(nil),              // 9: depotfs.v1.ClusterSpace
 	(*OpenUploadCommand)(nil),         // 10: depotfs.v1.OpenUploadCommand
 	(*UpdateUploadCommand)(nil),       // 11: depotfs.v1.UpdateUploadCommand
 	(*Confirmation)(nil),              // 12: depotfs.v1.Confirmation
@@ -2170,100 +2225,102 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*ContentRecord)(nil),             // 18: depotfs.v1.ContentRecord
 	(*UploadRecord)(nil),              // 19: depotfs.v1.UploadRecord
 	(*DequeueFreesCommand_Batch)(nil), // 20: depotfs.v1.DequeueFreesCommand.Batch
-	(*Confirmation_Depot)(nil),        // 21: depotfs.v1.Confirmation.Depot
-	(*Settings)(nil),                  // 22: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 23: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 24: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 25: depotfs.v1.RemoveRequest
-	(*CloseUploadRequest)(nil),        // 26: depotfs.v1.CloseUploadRequest
-	(*MarkReplicasCommand)(nil),       // 27: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 28: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 29: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 30: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 31: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 32: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 33: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 34: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 35: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 36: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 37: depotfs.v1.SetQuotaRequest
-	(*ReleaseHoldRequest)(nil),        // 38: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 39: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 40: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 41: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 42: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 43: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 44: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 45: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 46: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 47: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 48: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 49: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 50: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 51: depotfs.v1.Depot
-	(*Attributes)(nil),                // 52: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 53: depotfs.v1.Policy
+	(*ClusterSpace_Site)(nil),         // 21: depotfs.v1.ClusterSpace.Site
+	(*Confirmation_Depot)(nil),        // 22: depotfs.v1.Confirmation.Depot
+	(*Settings)(nil),                  // 23: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 24: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 25: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 26: depotfs.v1.RemoveRequest
+	(*CloseUploadRequest)(nil),        // 27: depotfs.v1.CloseUploadRequest
+	(*MarkReplicasCommand)(nil),       // 28: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 29: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 30: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 31: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 32: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 33: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 34: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 35: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 36: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 37: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 38: depotfs.v1.SetQuotaRequest
+	(*ReleaseHoldRequest)(nil),        // 39: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 40: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 41: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 42: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 43: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 44: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 45: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 46: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 47: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 48: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 49: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 50: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 51: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 52: depotfs.v1.Depot
+	(*Attributes)(nil),                // 53: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 54: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	22, // 1: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	23, // 1: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 2: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 3: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	5,  // 4: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
 	8,  // 5: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
 	7,  // 6: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	23, // 7: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	24, // 8: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	25, // 9: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	24, // 7: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	25, // 8: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	26, // 9: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
 	10, // 10: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	11, // 11: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	13, // 12: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	26, // 13: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	27, // 13: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	14, // 14: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	27, // 15: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	28, // 16: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	29, // 17: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	30, // 18: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	31, // 19: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	32, // 20: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	33, // 21: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	34, // 22: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	35, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	36, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	37, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	38, // 26: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	28, // 15: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	29, // 16: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	30, // 17: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	31, // 18: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	32, // 19: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	33, // 20: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	34, // 21: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	35, // 22: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	36, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	37, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	38, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	39, // 26: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
 	6,  // 27: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	39, // 28: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	40, // 29: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	41, // 30: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	42, // 31: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	43, // 32: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	44, // 33: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	45, // 34: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	33, // 35: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	40, // 28: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	41, // 29: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	42, // 30: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	43, // 31: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	44, // 32: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	45, // 33: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	46, // 34: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	34, // 35: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	16, // 36: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
 	20, // 37: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	46, // 38: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 39: depotfs.v1.OpenUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	47, // 40: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 41: depotfs.v1.UpdateUploadCommand.sites:type_name -> depotfs.v1.SiteSpace
-	21, // 42: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	48, // 43: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	49, // 44: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 45: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	50, // 46: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 47: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	22, // 48: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	51, // 49: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	52, // 50: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	53, // 51: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	48, // 52: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	53, // 53: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	21, // 38: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	47, // 39: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 40: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	48, // 41: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 42: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	22, // 43: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	49, // 44: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	50, // 45: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 46: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	51, // 47: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 48: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	23, // 49: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	52, // 50: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	53, // 51: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	54, // 52: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	49, // 53: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	54, // 54: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2323,7 +2380,7 @@ func file_depotfs_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

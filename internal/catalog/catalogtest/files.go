@@ -91,9 +91,9 @@ func (f *Fixture) AddSites(siteCount int) {
 
 // OpenUpload proposes an upload as if every site had siteFreeBytes free.
 func (f *Fixture) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest, siteFreeBytes int64) (*pb.OpenUploadResponse, error) {
-	command := &pb.OpenUploadCommand{Request: request, ManagerSites: uint32(f.Log.SiteCount)}
+	command := &pb.OpenUploadCommand{Request: request, Space: &pb.ClusterSpace{}, ManagerSites: uint32(f.Log.SiteCount)}
 	for _, depot := range f.GetView().Depots().List() {
-		command.Sites = append(command.Sites, &pb.SiteSpace{Site: string(depot.Site), FreeBytes: siteFreeBytes})
+		command.Space.Sites = append(command.Space.Sites, &pb.ClusterSpace_Site{Site: string(depot.Site), FreeBytes: siteFreeBytes})
 	}
 	result, err := f.Propose(ctx, &pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	return result.GetOpenUpload(), err

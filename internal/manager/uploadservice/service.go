@@ -5,14 +5,11 @@ package uploadservice
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/pb"
@@ -57,8 +54,8 @@ func New(config Config) *Service {
 
 // OpenUpload reserves space for a new or resumed upload.
 func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest) (*pb.OpenUploadResponse, error) {
-	space := s.readInventory()
-	policy, err := space.settings.ResolvePolicy(request.GetPolicy())
+	directory := s.readDirectory()
+	policy, err := directory.settings.ResolvePolicy(request.GetPolicy())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -66,24 +63,24 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites, Sites: space.sites}
+	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites, Space: directory.space}
 	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	if err != nil {
 		return nil, err
 	}
 	response := result.GetOpenUpload()
-	response.Depots = space.depots
+	response.Depots = directory.depots
 	return response, nil
 }
 
 // UpdateUpload records a heartbeat and adjusts the reservation.
 func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error) {
-	space := s.readInventory()
-	command := &pb.UpdateUploadCommand{Request: request, Sites: space.sites}
+	directory := s.readDirectory()
+	command := &pb.UpdateUploadCommand{Request: request, Space: directory.space}
 	if _, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
 		return nil, err
 	}
-	return &pb.UpdateUploadResponse{Depots: space.depots}, nil
+	return &pb.UpdateUploadResponse{Depots: directory.depots}, nil
 }
 
 // CloseUpload ends an upload, or marks it interrupted.
@@ -92,27 +89,37 @@ func (s *Service) CloseUpload(ctx context.Context, request *pb.CloseUploadReques
 	return &pb.CloseUploadResponse{}, err
 }
 
-// inventory is this manager's estimate of the space in the cluster.
-type inventory struct {
+// directorySummary is what this manager knows about the depots.
+type directorySummary struct {
 	settings catalog.Settings
 	depots   []*pb.DepotInfo
-	sites    []*pb.SiteSpace // totals of the depots that accept new replicas
+	space    *pb.ClusterSpace
 }
 
-func (s *Service) readInventory() inventory {
+func (s *Service) readDirectory() directorySummary {
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
-	depots, sites := s.resolver.ListDepots(view), map[exnode.Site]*pb.SiteSpace{}
-	for _, depot := range placement.ListCandidates(depots, view.Settings().MinLease) {
-		site := sites[depot.Site]
-		if site == nil {
-			site = &pb.SiteSpace{Site: string(depot.Site)}
-			sites[depot.Site] = site
+	depots := s.resolver.ListDepots(view)
+	return directorySummary{settings: view.Settings(), depots: depots, space: estimateSpace(view, depots)}
+}
+
+func estimateSpace(view *catalog.View, depots []*pb.DepotInfo) *pb.ClusterSpace {
+	space, sites := &pb.ClusterSpace{}, map[string]*pb.ClusterSpace_Site{}
+	for _, info := range depots {
+		name, usedBytes := info.GetDepot().GetSite(), view.GetDepotUsage(catalog.DepotNumber(info.GetDepot().GetNumber())).Bytes
+		if !info.GetOnline() || info.GetDraining() {
+			space.RepairBytes += usedBytes
+		}
+		if !placement.AcceptsReplicas(info, view.Settings().MinLease) {
+			continue
+		}
+		if sites[name] == nil {
+			sites[name] = &pb.ClusterSpace_Site{Site: name}
+			space.Sites = append(space.Sites, sites[name])
 		}
 		// The catalog knows of an upload that has just finished before the next heartbeat does.
-		usedBytes := view.GetDepotUsage(catalog.DepotNumber(depot.Number)).Bytes
-		site.FreeBytes += max(0, min(depot.FreeBytes, depot.CapacityBytes-usedBytes))
-		site.UsedBytes += usedBytes
+		sites[name].FreeBytes += max(0, min(info.GetFreeBytes(), info.GetCapacityBytes()-usedBytes))
+		sites[name].UsedBytes += usedBytes
 	}
-	return inventory{settings: view.Settings(), depots: depots, sites: slices.Collect(maps.Values(sites))}
+	return space
 }

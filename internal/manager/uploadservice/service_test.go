@@ -179,3 +179,17 @@ func TestOpenUploadCountsOnlyOnlineDepots(t *testing.T) {
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
 	require.ErrorContains(t, err, "only 0 have a usable depot")
 }
+
+func TestDataOfAnOfflineDepotIsReservedForRepair(t *testing.T) {
+	f, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "alice")
+	f.AddSites(3)
+	f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/file", 1))
+	var depots []*pb.DepotInfo
+	for _, depot := range f.GetView().Depots().List() {
+		depots = append(depots, &pb.DepotInfo{Depot: depot.Encode(), Online: depot.Number > 1, CapacityBytes: 1000, FreeBytes: 1000, MaxLeaseNanos: int64(depot.MaxLease)})
+	}
+	space := estimateSpace(f.GetView(), depots)
+	require.EqualValues(t, catalogtest.ExtentLength, space.GetRepairBytes())
+	require.Len(t, space.GetSites(), 2)
+	require.EqualValues(t, 1000-catalogtest.ExtentLength, space.GetSites()[0].GetFreeBytes())
+}
