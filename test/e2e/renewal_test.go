@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// leaseFixture has /file, in one extent, and can ask the depots about its replicas.
+type leaseFixture struct {
+	*harness.Cluster
+	t        *testing.T
+	admin    *client.Client
+	depots   *depotclient.Client
+	replicas []exnode.Replica
+}
+
+func startLeaseFixture(t *testing.T, maxLease time.Duration) leaseFixture {
+	t.Parallel()
+	f := leaseFixture{Cluster: harness.StartCluster(t, localcluster.Options{MaxLease: maxLease}), t: t}
+	source := filepath.Join(t.TempDir(), "file")
+	harness.WriteRandomFile(t, source, 1000)
+	f.MustRun("put", source, "/file")
+
+	// The second site's manager did not confirm the upload.
+	f.admin = f.NewClient(f.Sites()[1])
+	connection, err := f.Connect(f.Sites()[1])
+	require.NoError(t, err)
+	f.depots = depotclient.New(connection.Dialer)
+	t.Cleanup(f.depots.Close)
+	entry, err := f.admin.Stat(t.Context(), "/file")
+	require.NoError(t, err)
+	for extent, err := range f.admin.Extents(t.Context(), entry) {
+		require.NoError(t, err)
+		f.replicas = extent.Replicas
+	}
+	return f
+}
+
+// waitUntilReplicas returns once the depot's answer about each replica has satisfied condition.
+func (f leaseFixture) waitUntilReplicas(description string, condition func(depotclient.Allocation) bool) {
+	for _, replica := range f.replicas {
+		harness.WaitUntil(f.t, description, func() bool {
+			allocations, err := f.depots.Probe(f.t.Context(), replica.Depot, []exnode.ReadKey{replica.ReadKey})
+			require.NoError(f.t, err)
+			return condition(allocations[0])
+		})
+	}
+}
+
+func (f leaseFixture) getStatus() client.ClusterStatus {
+	status, err := f.admin.GetStatus(f.t.Context())
+	require.NoError(f.t, err)
+	return status
+}
+
+func TestRestartedManagerRenewsAloneWithoutQuorum(t *testing.T) {
+	const maxLease = 15 * time.Second
+	f := startLeaseFixture(t, maxLease)
+	managers := f.Managers()
+	f.Pause(managers[0])
+	f.Kill(managers[1:]...)
+	f.Start(managers[2])
+	laterPeriodEnd := time.Now().Add(maxLease * 3 / 2)
+	f.waitUntilReplicas("the lease is renewed", func(allocation depotclient.Allocation) bool {
+		require.NoError(t, allocation.Err)
+		return allocation.Deadline.After(laterPeriodEnd)
+	})
+
+	f.Start(managers...)
+	f.MustRun("verify", "/file")
+	require.Zero(t, f.getStatus().LapsedLeases)
+}
+
+func TestLapsedLeasesAreReported(t *testing.T) {
+	f := startLeaseFixture(t, 8*time.Second)
+	f.Kill(f.Managers()...)
+	f.waitUntilReplicas("the lease ends", func(allocation depotclient.Allocation) bool { return allocation.Err != nil })
+
+	f.Start(f.Managers()...)
+	harness.WaitUntil(t, "status counts every lapse", func() bool {
+		status := f.getStatus()
+		return status.LapsedLeases == int64(len(f.replicas)) && status.LostExtents == 1
+	})
+	f.Run("cat", "/file").RequireExitCode(5)
+}
+
+func TestAnotherManagerKnowsLeasesAndDepotFailures(t *testing.T) {
+	f := startLeaseFixture(t, time.Hour)
+	harness.WaitUntil(t, "the lease is known", func() bool { return f.getStatus().MinLeaseRemaining > 0 })
+	status := f.getStatus()
+	require.Greater(t, status.MinLeaseRemaining, status.MinLease)
+	require.Less(t, status.MinLeaseRemaining, time.Hour)
+
+	depots := f.Depots()
+	f.Kill(depots[0])
+	f.Pause(depots[1])
+	harness.WaitUntil(t, "both depots are offline", func() bool { return f.getStatus().OnlineDepots == int64(len(depots)-2) })
+	f.Start(depots...)
+	f.WaitUntilReady()
+}
