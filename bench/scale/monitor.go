@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log"
@@ -16,10 +17,14 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-// maxSampledFiles bounds the listing from which the samples are taken.
-const maxSampledFiles = 500_000
+const (
+	// maxSampledFiles bounds the listing from which the samples are taken.
+	maxSampledFiles = 500_000
+	// samplesPerDepot leaves some to follow when repair moves others off a paused depot.
+	samplesPerDepot = 8
+)
 
-// leaseMonitor follows the lease of one allocation on each depot, by asking the
+// leaseMonitor follows the leases of a few allocations on each depot, by asking the
 // depot. It does not depend on what the managers believe.
 type leaseMonitor struct {
 	client  *depotclient.Client
@@ -28,12 +33,12 @@ type leaseMonitor struct {
 
 type sample struct {
 	depot client.DepotStatus
-	key   exnode.ReadKey
+	keys  []exnode.ReadKey
 }
 
-// newLeaseMonitor samples the last listed replica of each depot, which a sweep reaches late.
+// newLeaseMonitor samples the listed replicas of each depot uniformly.
 func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error) {
-	keys := make(map[exnode.DepotID]exnode.ReadKey)
+	keys := make(map[exnode.DepotID][]exnode.ReadKey)
 	entryCount := 0
 	for entry, err := range cluster.admin.List(ctx, loadRoot, client.ListOptions{Recursive: true, IncludeExtents: true}) {
 		if err != nil {
@@ -41,7 +46,7 @@ func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error
 		}
 		for _, extent := range entry.FirstExtents {
 			for _, replica := range extent.Replicas {
-				keys[replica.Depot.ID] = replica.ReadKey
+				keys[replica.Depot.ID] = keepSmallestKeys(keys[replica.Depot.ID], replica.ReadKey)
 			}
 		}
 		if entryCount++; entryCount == maxSampledFiles {
@@ -60,12 +65,18 @@ func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error
 	var counts []int64
 	for _, depot := range depots {
 		counts = append(counts, depot.Allocations)
-		if key, found := keys[depot.ID]; found {
-			monitor.samples = append(monitor.samples, sample{depot, key})
+		if sampledKeys, found := keys[depot.ID]; found {
+			monitor.samples = append(monitor.samples, sample{depot, sampledKeys})
 		}
 	}
 	log.Printf("allocations per depot: minimum %d, median %d, maximum %d", slices.Min(counts), measure.Percentile(counts, 50), slices.Max(counts))
 	return monitor, nil
+}
+
+// keepSmallestKeys adds key to a sorted sample. Keys are random, so the smallest are a uniform sample.
+func keepSmallestKeys(keys []exnode.ReadKey, key exnode.ReadKey) []exnode.ReadKey {
+	index, _ := slices.BinarySearchFunc(keys, key, func(a, b exnode.ReadKey) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Insert(keys, index, key)[:min(len(keys)+1, samplesPerDepot)]
 }
 
 // watchLeases reports the least lease that any sample had left during duration.
@@ -87,33 +98,37 @@ func (m *leaseMonitor) watchLeases(ctx context.Context, duration time.Duration) 
 	return nil
 }
 
-// watchSample returns the least lease left as a fraction of L, or 0 if the
-// allocation disappeared. A renewal sets the lease to L, so the step between two
+// watchSample returns the least lease left as a fraction of L, or 0 if an
+// allocation expired. A renewal sets the lease to L, so the step between two
 // deadlines gives the lease left just before it, however rarely the depot is probed.
 // Two renewals between probes can only lower the result.
 func (m *leaseMonitor) watchSample(ctx context.Context, sampled sample) float64 {
 	maxLease := sampled.depot.MaxLease
 	leastLease := maxLease
-	var deadline time.Time
-	for sleepFor(ctx, maxLease/16+rand.N(maxLease/16)) {
-		allocations, err := m.client.Probe(ctx, sampled.depot.Depot, []exnode.ReadKey{sampled.key})
-		if err != nil {
-			continue
-		}
-		if allocations[0].Err != nil {
-			return 0
-		}
-		// The first probe may have waited for a paused depot, which understates its deadline.
+	deadlines := make([]time.Time, len(sampled.keys))
+	for delay := time.Duration(0); sleepFor(ctx, delay) && ctx.Err() == nil; {
+		delay = maxLease/16 + rand.N(maxLease/16)
 		sentAt := time.Now()
-		allocations, err = m.client.Probe(ctx, sampled.depot.Depot, []exnode.ReadKey{sampled.key})
-		if err != nil || allocations[0].Err != nil || time.Since(sentAt) > maxLease/20 {
+		allocations, err := m.client.Probe(ctx, sampled.depot.Depot, sampled.keys)
+		if err == nil && time.Since(sentAt) > maxLease/50 {
+			delay = 0 // a slow answer understates the deadlines, so probe again
 			continue
 		}
-		if !deadline.IsZero() {
-			leastLease = min(leastLease, maxLease-allocations[0].Deadline.Sub(deadline))
+		for index, allocation := range allocations {
+			previous := deadlines[index]
+			switch {
+			case allocation.Err == nil:
+				deadlines[index] = allocation.Deadline
+				leastLease = min(leastLease, time.Until(allocation.Deadline))
+				if !previous.IsZero() {
+					leastLease = min(leastLease, maxLease-allocation.Deadline.Sub(previous))
+				}
+			case !previous.IsZero() && time.Now().After(previous):
+				return 0
+			default: // freed before its deadline, as a surplus replica
+				deadlines[index] = time.Time{}
+			}
 		}
-		deadline = allocations[0].Deadline
-		leastLease = min(leastLease, time.Until(deadline))
 	}
 	return float64(max(leastLease, 1)) / float64(maxLease)
 }
