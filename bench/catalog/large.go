@@ -14,8 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/sampledata"
 )
 
-var smallestExtentsFlag = fmt.Sprint("--extent-size=", exnode.MinExtentSize)
-
 func (b *benchmark) runLargeFile(ctx context.Context) error {
 	return b.timeCommands(ctx, 1, b.count*exnode.MinExtentSize)
 }
@@ -44,7 +42,7 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 	destination := filepath.Join(b.scratch, "destination")
 	fmt.Println("| Command | Seconds | µs per extent | Other user p99, ms | Other user worst, ms | Peak manager MiB |\n|---|---|---|---|---|---|")
 	for _, arguments := range [][]string{
-		{"put", smallestExtentsFlag, source, "/large"},
+		{"put", "--extent-size", fmt.Sprint(exnode.MinExtentSize), source, "/large"},
 		{"ls", "-l", "/large"},
 		{"du", "/large"},
 		{"stat", "-r", "/large"},
@@ -63,6 +61,9 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		}
 	}
 	if err := b.timeStep(ctx, "space returned", func() error { return b.waitUntilFreed(ctx) }); err != nil {
+		return err
+	}
+	if err := b.timeStep(ctx, "ls of the parent", b.newCommand(ctx, "ls", "/").Run); err != nil {
 		return err
 	}
 	return sampledata.Compare(source, destination)

@@ -1,7 +1,7 @@
 // Command catalog measures the catalog of a local cluster of five managers
-// with large objects, a growing namespace, or a failing leader.
+// with large objects or a failing leader.
 //
-//	go run ./bench/catalog [flags] extents|directory|growth|failover
+//	go run ./bench/catalog [flags] extents|directory|failover
 package main
 
 import (
@@ -40,7 +40,6 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"extents":   {(*benchmark).runLargeFile, 450_000},
 	"directory": {(*benchmark).runLargeDirectory, 1_000_000},
-	"growth":    {(*benchmark).runGrowth, 10_000_000},
 	"failover":  {(*benchmark).runFailover, 100},
 }
 
@@ -52,7 +51,7 @@ func main() {
 	flag.Parse()
 	selected, found := scenarios[flag.Arg(0)]
 	if !found || flag.NArg() != 1 {
-		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|growth|failover")
+		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
