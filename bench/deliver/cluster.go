@@ -3,11 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"time"
+	"strings"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/rangeread"
@@ -16,10 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/testbinary"
 )
 
-// pauseDelay is how long a transfer runs before its busiest depot is paused.
-const pauseDelay = 200 * time.Millisecond
-
-// depotCluster is a local cluster with the default settings. The writer is at its first site.
+// depotCluster is a local cluster with the default settings. The first writer is at its first site.
 type depotCluster struct {
 	*localcluster.Cluster
 	options
@@ -36,16 +33,28 @@ func startCluster(ctx context.Context, o options, parentDirectory string) (*depo
 			return nil, err
 		}
 	}
-	cluster, err := localcluster.Up(ctx, localcluster.Options{Directory: filepath.Join(root, "cluster"), Binary: o.binary})
+	cluster, err := localcluster.Up(ctx, localcluster.Options{Directory: filepath.Join(root, "cluster"), Binary: o.binary, Topology: o.buildTopology(), StopWithCaller: true})
 	return &depotCluster{Cluster: cluster, options: o, root: root}, err
+}
+
+func (o options) buildTopology() *localcluster.Topology {
+	topology := &localcluster.Topology{}
+	for index := range o.siteCount {
+		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Depots: make([]localcluster.Depot, o.depotsPerSite)}
+		if o.useWAN {
+			site.Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + index)})
+		}
+		topology.Sites = append(topology.Sites, site)
+	}
+	return topology
 }
 
 func (c *depotCluster) Close() error { return errors.Join(c.Down(), os.RemoveAll(c.root)) }
 
 func (c *depotCluster) Name() string { return "depotfs" }
 
-func (c *depotCluster) BuildPutCommand(source, name string) []string {
-	return c.buildCommand(c.Sites()[0], "put", source, "/"+name)
+func (c *depotCluster) BuildPutCommand(writerIndex int, source, name string) []string {
+	return append(c.buildCommand(c.Sites()[writerIndex%c.siteCount], "put", "--json", source, "/"+name), strings.Fields(c.putFlags)...)
 }
 
 func (c *depotCluster) BuildGetCommand(readerIndex int, name, destination string) []string {
@@ -73,7 +82,7 @@ func (c *depotCluster) measureRangeReads(ctx context.Context, d delivery, figure
 		return err
 	}
 	defer reader.Close()
-	load := rangeread.Load{RemoteRoot: "/" + d.name, LocalRoot: d.source, Files: d.files, ReaderCount: 100, ReadsPerReader: 100}
+	load := rangeread.Load{RemoteRoot: "/" + d.getRemoteName(0), LocalRoot: d.source, Files: d.files, ReaderCount: 100, ReadsPerReader: 100}
 	latencies, err := load.Run(ctx, reader)
 	if err != nil {
 		return err
@@ -81,33 +90,4 @@ func (c *depotCluster) measureRangeReads(ctx context.Context, d delivery, figure
 	figures.addValue("range read p50, ms", measure.Percentile(latencies, 50).Seconds()*1000)
 	figures.addValue("range read p99, ms", measure.Percentile(latencies, 99).Seconds()*1000)
 	return nil
-}
-
-// pauseBusiestDepot pauses the depot that uses the most CPU in the next pauseDelay, until resume is called.
-func (c *depotCluster) pauseBusiestDepot() (resume func() error) {
-	depots := c.Depots()
-	before, beforeErr := readCPUTimes(depots)
-	paused := make(chan error, 1)
-	timer := time.AfterFunc(pauseDelay, func() {
-		used, err := readCPUTimes(depots)
-		for index := range used {
-			used[index] -= before[index]
-		}
-		paused <- errors.Join(beforeErr, err, c.Pause(depots[slices.Index(used, slices.Max(used))]))
-	})
-	return func() error {
-		if timer.Stop() {
-			return errors.New("the transfer ended before a depot was paused; use a larger -size")
-		}
-		return errors.Join(<-paused, c.Resume(depots...))
-	}
-}
-
-func readCPUTimes(nodes []localcluster.Node) ([]time.Duration, error) {
-	times := make([]time.Duration, len(nodes))
-	pids, err := measure.ListPIDs(nodes...)
-	for index := 0; index < len(pids) && err == nil; index++ {
-		times[index], err = measure.SumCPUTime(pids[index : index+1])
-	}
-	return times, err
 }

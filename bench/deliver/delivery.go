@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 // system is a storage service under measurement. Remote names are relative.
 type system interface {
 	Name() string
-	BuildPutCommand(source, name string) []string
+	BuildPutCommand(writerIndex int, source, name string) []string
 	BuildGetCommand(readerIndex int, name, destination string) []string
 	BuildRemoveCommand(name string) []string
 	ListServerPIDs() ([]int, error)
@@ -36,7 +37,21 @@ type delivery struct {
 }
 
 // cost is what one phase took.
-type cost struct{ elapsed, cpu time.Duration }
+type cost struct {
+	elapsed, cpu time.Duration
+	clients      []clientRun
+}
+
+// clientRun is the outcome of one client command.
+type clientRun struct {
+	elapsed, cpu time.Duration
+	stdout       []byte
+}
+
+// getRemoteName returns the name that a writer saves the tree under, or that a reader reads.
+func (d delivery) getRemoteName(clientIndex int) string {
+	return fmt.Sprintf("%s/%d", d.name, clientIndex%d.writerCount)
+}
 
 func (d delivery) getSubtree(readerIndex int) string { return d.subtrees[readerIndex%len(d.subtrees)] }
 
@@ -44,8 +59,15 @@ func (d delivery) getDestination(readerIndex int) string {
 	return fmt.Sprintf("%s-reader-%d", d.source, readerIndex)
 }
 
-func (d delivery) measure(ctx context.Context, target system, figures *report) error {
-	if err := d.transfer(ctx, target, figures); err != nil {
+func (d delivery) measure(ctx context.Context, target system, figures *report) (err error) {
+	cluster, isCluster := target.(*depotCluster)
+	endOutages := func() error { return nil }
+	if isCluster {
+		if endOutages, err = cluster.startOutages(ctx); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(d.transfer(ctx, target, figures), endOutages()); err != nil {
 		return err
 	}
 	for index := range d.readerCount {
@@ -54,21 +76,24 @@ func (d delivery) measure(ctx context.Context, target system, figures *report) e
 			return err
 		}
 	}
-	if cluster, ok := target.(*depotCluster); ok {
+	if isCluster {
 		if err := cluster.measureRangeReads(ctx, d, figures); err != nil {
 			return err
 		}
 	}
-	_, err := runCommand(ctx, target.BuildRemoveCommand(d.name))
+	_, err = runCommand(ctx, target.BuildRemoveCommand(d.name))
 	return err
 }
 
 func (d delivery) transfer(ctx context.Context, target system, figures *report) error {
-	putCommand := target.BuildPutCommand(d.source, d.name)
-	var getCommands [][]string
+	var putCommands, getCommands [][]string
+	for index := range d.writerCount {
+		putCommands = append(putCommands, target.BuildPutCommand(index, d.source, d.getRemoteName(index)))
+	}
+	writtenFiles := slices.Repeat(d.files, d.writerCount)
 	var readFiles []sampledata.File
 	for index := range d.readerCount {
-		getCommands = append(getCommands, target.BuildGetCommand(index, path.Join(d.name, d.getSubtree(index)), d.getDestination(index)))
+		getCommands = append(getCommands, target.BuildGetCommand(index, path.Join(d.getRemoteName(index), d.getSubtree(index)), d.getDestination(index)))
 		for _, file := range d.files {
 			if strings.HasPrefix(file.Path, d.getSubtree(index)) {
 				readFiles = append(readFiles, file)
@@ -77,19 +102,32 @@ func (d delivery) transfer(ctx context.Context, target system, figures *report) 
 	}
 
 	if _, ok := target.(*depotCluster); ok && d.follow {
-		total, err := d.runPhase(ctx, target, "put", append(getCommands, putCommand))
-		figures.addTransfer("delivery", total, d.files)
-		return err
+		total, err := d.runPhase(ctx, target, "put", slices.Concat(putCommands, getCommands))
+		if err != nil {
+			return err
+		}
+		figures.addValue("put time, s", total.clients[0].elapsed.Seconds())
+		figures.addSentBytes(total.clients[0])
+		figures.addTransfer("delivery", total, writtenFiles)
+		return nil
 	}
-	put, err := d.runPhase(ctx, target, "put", [][]string{putCommand})
+	put, err := d.runPhase(ctx, target, "put", putCommands)
 	if err != nil {
 		return err
 	}
 	get, err := d.runPhase(ctx, target, "get", getCommands)
-	figures.addTransfer("put", put, d.files)
+	if err != nil {
+		return err
+	}
+	figures.addTransfer("put", put, writtenFiles)
+	figures.addSentBytes(put.clients[0])
 	figures.addTransfer("get", get, readFiles)
-	figures.addTransfer("delivery", cost{put.elapsed + get.elapsed, put.cpu + get.cpu}, d.files)
-	return err
+	figures.addTransfer("delivery", cost{elapsed: put.elapsed + get.elapsed, cpu: put.cpu + get.cpu}, writtenFiles)
+	if d.writerCount > 1 {
+		figures.addFairness("put", put.clients)
+		figures.addFairness("get", get.clients)
+	}
+	return nil
 }
 
 // runPhase runs clients at once. The cost includes the CPU time of the servers.
@@ -104,27 +142,32 @@ func (d delivery) runPhase(ctx context.Context, target system, phase string, com
 	}
 	cpuBefore, beforeErr := measure.SumCPUTime(pids)
 	start := time.Now()
-	clientCPU := make([]time.Duration, len(commands))
+	clients := make([]clientRun, len(commands))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, command := range commands {
 		group.Go(func() (err error) {
-			clientCPU[index], err = runCommand(ctx, append(strings.Fields(d.clientPrefix), command...))
+			clients[index], err = runCommand(ctx, append(strings.Fields(d.clientPrefix), command...))
 			return err
 		})
 	}
 	err = group.Wait()
-	result := cost{elapsed: time.Since(start)}
+	result := cost{elapsed: time.Since(start), clients: clients}
 	cpuAfter, afterErr := measure.SumCPUTime(pids)
-	for _, cpu := range append(clientCPU, cpuAfter-cpuBefore) {
-		result.cpu += cpu
+	result.cpu = cpuAfter - cpuBefore
+	for _, run := range clients {
+		result.cpu += run.cpu
 	}
 	return result, errors.Join(err, beforeErr, afterErr, stopFault())
 }
 
-func runCommand(ctx context.Context, arguments []string) (cpuTime time.Duration, err error) {
+func runCommand(ctx context.Context, arguments []string) (clientRun, error) {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return 0, fmt.Errorf("%s: %w\n%.2000s", command, err, output)
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	start := time.Now()
+	stdout, err := command.Output()
+	if err != nil {
+		return clientRun{}, fmt.Errorf("%s: %w\n%.2000s", command, err, stderr.String())
 	}
-	return command.ProcessState.UserTime() + command.ProcessState.SystemTime(), nil
+	return clientRun{elapsed: time.Since(start), cpu: command.ProcessState.UserTime() + command.ProcessState.SystemTime(), stdout: stdout}, nil
 }

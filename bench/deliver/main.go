@@ -14,7 +14,9 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
+	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/units"
 )
@@ -22,10 +24,17 @@ import (
 type options struct {
 	workload       string
 	size           units.Size
+	writerCount    int
 	readerCount    int
 	runCount       int
 	follow         bool
 	pauseDuring    string
+	deadDepotCount int
+	siteLossDelay  time.Duration
+	siteCount      int
+	depotsPerSite  int
+	useWAN         bool
+	putFlags       string
 	clientPrefix   string
 	warmMemory     units.Size
 	binary         string
@@ -40,10 +49,17 @@ func parseOptions() options {
 	o := options{size: 4 << 30}
 	flag.StringVar(&o.workload, "workload", "run", "run (mixed sizes, uneven demand), large (one file) or small (64 KiB files)")
 	flag.Var(&o.size, "size", "total size of the tree")
-	flag.IntVar(&o.readerCount, "readers", 0, "readers, each at another site (default 3 for run, otherwise 1)")
+	flag.IntVar(&o.writerCount, "writers", 1, "writers, spread over the sites, each saving its own copy of the tree")
+	flag.IntVar(&o.readerCount, "readers", 0, "readers, each at another site (default 3 for run, otherwise one per writer)")
 	flag.IntVar(&o.runCount, "runs", 3, "repetitions, each on new data")
 	flag.BoolVar(&o.follow, "follow", false, "start the readers with the upload, using get --follow")
 	flag.StringVar(&o.pauseDuring, "pause", "", "pause the busiest depot during the put or the get")
+	flag.IntVar(&o.deadDepotCount, "dead-depots", 0, "random depots that fall silent just before the put, while the directory lists them")
+	flag.DurationVar(&o.siteLossDelay, "lose-site-after", 0, "silence the fifth site, with its manager, this long into the put")
+	flag.IntVar(&o.siteCount, "sites", localcluster.DefaultSites, "sites in the cluster")
+	flag.IntVar(&o.depotsPerSite, "depots-per-site", localcluster.DefaultDepotsPerSite, "depots at each site")
+	flag.BoolVar(&o.useWAN, "wan", false, "give the sites the addresses of bench/wan, under which this command must run")
+	flag.StringVar(&o.putFlags, "put-flags", "", "more flags for put, such as '--extent-size 16MiB'")
 	flag.StringVar(&o.clientPrefix, "client-prefix", "", "command that runs each client, such as 'taskset -c 0-3'")
 	flag.Var(&o.warmMemory, "warm-memory", "memory to touch before each transfer, on a virtual machine that returns free pages")
 	flag.StringVar(&o.binary, "binary", "", "depotfs binary (default: build this checkout)")
@@ -110,7 +126,7 @@ func runOnce(ctx context.Context, o options, systems []system, reports []report)
 	default:
 		return fmt.Errorf("unknown workload %q: expected run, large or small", o.workload)
 	}
-	d.readerCount = cmp.Or(o.readerCount, len(d.subtrees))
+	d.readerCount = cmp.Or(o.readerCount, max(len(d.subtrees), o.writerCount))
 	if err := sampledata.Generate(d.source, d.files, seed); err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/sampledata"
 )
 
@@ -31,6 +33,23 @@ func (r *report) addTransfer(phase string, taken cost, files []sampledata.File) 
 	r.addValue(phase+" rate, MB/s", byteCount/1e6/seconds)
 	r.addValue(phase+" files/s", float64(len(files))/seconds)
 	r.addValue(phase+" CPU, s/GB", taken.cpu.Seconds()/(byteCount/1e9))
+}
+
+// addSentBytes adds how much a depotfs writer sent, as a percentage of what it saved.
+func (r *report) addSentBytes(writer clientRun) {
+	var result client.PutResult
+	if json.Unmarshal(writer.stdout, &result) == nil {
+		r.addValue("put bytes sent, %", 100*float64(result.TransferredBytes)/float64(result.Bytes))
+	}
+}
+
+// addFairness adds the slowest client's rate as a percentage of the median client's.
+func (r *report) addFairness(phase string, clients []clientRun) {
+	var seconds []float64
+	for _, run := range clients {
+		seconds = append(seconds, run.elapsed.Seconds())
+	}
+	r.addValue(phase+" slowest/median, %", 100*measure.Percentile(seconds, 50)/slices.Max(seconds))
 }
 
 func (r *report) printSummary(systemName string) {

@@ -13,7 +13,7 @@ type s3Peer struct{ options }
 
 func (p s3Peer) Name() string { return "S3 peer" }
 
-func (p s3Peer) BuildPutCommand(source, name string) []string {
+func (p s3Peer) BuildPutCommand(_ int, source, name string) []string {
 	return p.buildCommand("cp", "--concurrency", "32", "--part-size", "64", source+"/", p.formatURL(name))
 }
 
