@@ -13,6 +13,17 @@ import (
 // MakeDirectory creates a directory and any missing parents. It reports
 // whether the directory is new; an existing one is left unchanged.
 func (c *Client) MakeDirectory(ctx context.Context, remotePath string, metadata map[string]string) (created bool, err error) {
+	return c.makeDirectory(ctx, remotePath, metadata, false)
+}
+
+// SetDirectoryMetadata is [Client.MakeDirectory], but it replaces the metadata
+// of an existing directory, which only its owner or an admin may do.
+func (c *Client) SetDirectoryMetadata(ctx context.Context, remotePath string, metadata map[string]string) error {
+	_, err := c.makeDirectory(ctx, remotePath, metadata, true)
+	return err
+}
+
+func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata map[string]string, replaceMetadata bool) (created bool, err error) {
 	remotePath, err = cleanPath(remotePath)
 	if err != nil {
 		return false, err
@@ -20,6 +31,7 @@ func (c *Client) MakeDirectory(ctx context.Context, remotePath string, metadata 
 	attributes := exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now(), Metadata: metadata}
 	response, err := c.files.MakeDirectory(ctx, &pb.MakeDirectoryRequest{
 		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Attributes: pbconv.EncodeAttributes(attributes),
+		ReplaceMetadata: replaceMetadata,
 	})
 	return response.GetCreated(), classifyError(err)
 }
@@ -45,6 +57,8 @@ type RemoveOptions struct {
 	Recursive bool
 	// ExpectedType, if set, treats an entry of any other type as not found.
 	ExpectedType exnode.FileType
+	// IfVersion, if set, causes ErrConflict if the entry at the path changed after that version.
+	IfVersion exnode.Version
 }
 
 // Remove deletes a file or tree, and returns the number of entries removed.
@@ -56,7 +70,7 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
 		return c.files.Remove(ctx, &pb.RemoveRequest{
 			RequestId: requestID, Path: []byte(remotePath), Cursor: cursor,
-			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType),
+			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(options.IfVersion),
 		})
 	})
 }

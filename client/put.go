@@ -59,8 +59,9 @@ func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePa
 }
 
 // Concatenate atomically replaces saved files by one file at remotePath that has
-// their bytes in order, and moves no data. Of each part it uses Path, Content
-// and Size. ifVersion is as in [PutOptions].
+// their bytes in order, and moves no data. The file has the policy of the first
+// part, but no retention. Of each part it uses Path, Content and Size. ifVersion
+// is as in [PutOptions].
 func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version) (exnode.Version, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {

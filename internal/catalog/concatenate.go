@@ -37,6 +37,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 		}
 		if index == 0 {
 			content.Policy = source.Policy
+			content.Policy.Retention = 0 // that of a source only collects abandoned parts
 		}
 		if source.Path == path {
 			existing = nil

@@ -45,10 +45,27 @@ func (t *transaction) makeDirectory(request *pb.MakeDirectoryRequest) (*pb.MakeD
 		return nil, reject(connect.CodeInvalidArgument, "attributes of directory %q have type %s", entry.Path, entry.Attributes.GetType())
 	}
 	existing, err := t.getReplacedEntry(entry)
-	if existing != nil || err != nil {
-		return &pb.MakeDirectoryResponse{}, err
+	switch {
+	case err != nil:
+		return nil, err
+	case existing == nil:
+		return &pb.MakeDirectoryResponse{Created: true}, t.replaceEntry(nil, entry)
+	case request.GetReplaceMetadata():
+		err = t.replaceDirectoryMetadata(*existing, entry.Attributes.GetMetadata())
 	}
-	return &pb.MakeDirectoryResponse{Created: true}, t.replaceEntry(nil, entry)
+	return &pb.MakeDirectoryResponse{}, err
+}
+
+func (t *transaction) replaceDirectoryMetadata(directory Entry, metadata map[string]string) error {
+	if directory.Path == rootPath {
+		return reject(connect.CodeInvalidArgument, "the root directory has no metadata")
+	}
+	if err := t.checkOwner(directory); err != nil {
+		return err
+	}
+	directory.Attributes.Metadata = metadata
+	t.writeEntry(directory)
+	return nil
 }
 
 // getReplacedEntry returns the entry that is now at the path of entry, or nil.
@@ -166,6 +183,11 @@ func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error 
 	}
 	if expected, actual := request.GetExpectedType(), root.Attributes.GetType(); expected != pb.FileType_FILE_TYPE_UNSPECIFIED && expected != actual {
 		return reject(connect.CodeNotFound, "%q has type %s, expected %s", root.Path, actual, expected)
+	}
+	if version := exnode.Version(request.GetIfVersion()); version != 0 {
+		if err := t.checkUnchangedSince(root.Path, &root, version); err != nil {
+			return err
+		}
 	}
 	if request.GetRecursive() {
 		return nil

@@ -802,12 +802,13 @@ func (x *GetUsageResponse) GetNextCursor() []byte {
 
 // MakeDirectoryRequest also creates missing parents.
 type MakeDirectoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Attributes    *Attributes            `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RequestId       []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path            []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Attributes      *Attributes            `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	ReplaceMetadata bool                   `protobuf:"varint,4,opt,name=replace_metadata,json=replaceMetadata,proto3" json:"replace_metadata,omitempty"` // give an existing directory the metadata of attributes
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MakeDirectoryRequest) Reset() {
@@ -861,9 +862,16 @@ func (x *MakeDirectoryRequest) GetAttributes() *Attributes {
 	return nil
 }
 
+func (x *MakeDirectoryRequest) GetReplaceMetadata() bool {
+	if x != nil {
+		return x.ReplaceMetadata
+	}
+	return false
+}
+
 type MakeDirectoryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"` // false if the directory existed, which leaves it unchanged
+	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"` // false if the directory existed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1050,7 @@ type RemoveRequest struct {
 	Recursive     bool                   `protobuf:"varint,3,opt,name=recursive,proto3" json:"recursive,omitempty"`                                                    // otherwise a directory must be empty
 	ExpectedType  FileType               `protobuf:"varint,4,opt,name=expected_type,json=expectedType,proto3,enum=depotfs.v1.FileType" json:"expected_type,omitempty"` // if set, an entry of another type is not_found
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IfVersion     uint64                 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"` // if set, the request is aborted if the entry at path changed after this version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1118,13 @@ func (x *RemoveRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *RemoveRequest) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
 }
 
 type RemoveResponse struct {
@@ -1235,14 +1251,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x01(\x03R\vdirectories\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x04 \x01(\fR\n" +
-	"nextCursor\"\x81\x01\n" +
+	"nextCursor\"\xac\x01\n" +
 	"\x14MakeDirectoryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x126\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
-	"attributes\"1\n" +
+	"attributes\x12)\n" +
+	"\x10replace_metadata\x18\x04 \x01(\bR\x0freplaceMetadata\"1\n" +
 	"\x15MakeDirectoryResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"~\n" +
 	"\vMoveRequest\x12\x1d\n" +
@@ -1255,14 +1272,16 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\xb3\x01\n" +
+	"nextCursor\"\xd2\x01\n" +
 	"\rRemoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x03 \x01(\bR\trecursive\x129\n" +
 	"\rexpected_type\x18\x04 \x01(\x0e2\x14.depotfs.v1.FileTypeR\fexpectedType\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"_\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\x06 \x01(\x04R\tifVersion\"_\n" +
 	"\x0eRemoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +

@@ -79,7 +79,8 @@ func listCopiedExtents(node exnode.ExNode) iter.Seq2[*replicate.Extent, error] {
 }
 
 // Concatenate atomically replaces the saved files parts by one file that has their bytes, in
-// order, and the policy of the first. No data moves. It fails if a part's Content has changed.
+// order, and the policy of the first without its retention. No data moves. It fails
+// if a part's Content has changed.
 func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version) (exnode.Version, error) {
 	attributes.Type = exnode.TypeFile
 	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: Options{IfVersion: ifVersion}.newCommit(attributes, 0)}
