@@ -22,6 +22,14 @@ The 250-depot runs alternated. Limiting GOMAXPROCS is not needed for the memory 
 1,000 depots would use half of a `pid_max` of 32,768. The limit is 16 times a fair share of the cores, so a cluster of up to 16
 nodes is not limited at all.
 
+## Ten lease periods on 600 depots
+
+    go test ./test/e2e -run 600Depots -long -v
+
+One run on the same machine, with data on tmpfs: 40 sites of 15 depots, and leases of 20 s. The Go installation (15,036 files,
+222 MiB) and a file of just over 4 GiB were downloaded exactly, 200 s after they were saved. No lease lapsed, and the least lease
+left in `status`, polled about once a second, was 13.0 s.
+
 ## Other decisions, which were reasoned and not measured
 
 - **Liveness is a POSIX record lock, not a PID file.** With 1,000 processes PIDs are reused quickly, and `down` must never signal a

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,6 +52,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 	if !isUsageValid {
 		err = usageError{err}
+	} else if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
 	}
 	return a.reportError(command, err)
 }
