@@ -1,0 +1,143 @@
+package dashboard
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// maxColumnCount keeps each column several pixels wide, so that one damaged extent is visible and clickable.
+const maxColumnCount = 128
+
+// statesBySeverity orders the replica states from best to worst.
+var statesBySeverity = []exnode.ReplicaState{
+	exnode.StateVerified, exnode.StateUnknown, exnode.StateUnreachable, exnode.StateAbsent, exnode.StateCorrupt,
+}
+
+// extentRange is an inclusive range of extent indexes.
+type extentRange struct{ First, Last int64 }
+
+// Count returns the number of extents in the range.
+func (r extentRange) Count() int64 { return r.Last - r.First + 1 }
+
+func (r extentRange) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
+
+// extentMap is a grid with extents across and sites down. Its size does not
+// grow with the file: a column aggregates consecutive extents by their worst state.
+type extentMap struct {
+	extentRange
+	damageCounts
+	Columns []mapColumn
+	Rows    map[exnode.Site][]mapCell // one cell per column
+	// MinLeaseRemaining is over the verified replicas, or zero if there is none.
+	MinLeaseRemaining time.Duration
+	// Replicas is set if the range is a single extent.
+	Replicas []replicaRow
+}
+
+type damageCounts struct {
+	UnderReplicatedCount int64 // lost extents included
+	LostCount            int64
+}
+
+func (d *damageCounts) addHealth(health exnode.Health, minReplicas int) {
+	if !health.Satisfies(minReplicas) {
+		d.UnderReplicatedCount++
+	}
+	if health.IsLost() {
+		d.LostCount++
+	}
+}
+
+// WorstHealth names the health of the worst extent, as a label and a CSS class.
+func (d damageCounts) WorstHealth() string {
+	switch {
+	case d.LostCount > 0:
+		return "lost"
+	case d.UnderReplicatedCount > 0:
+		return "under-replicated"
+	default:
+		return "healthy"
+	}
+}
+
+type mapColumn struct {
+	damageCounts
+	Extents        extentRange
+	Offset, Length int64
+}
+
+// mapCell aggregates one site's replicas of one column's extents.
+type mapCell struct {
+	ReplicaCount int64
+	WorstState   exnode.ReplicaState // empty if ReplicaCount is zero
+}
+
+// replicaRow is an [exnode.Replica] without its read key.
+type replicaRow struct {
+	Depot          exnode.Depot
+	Allocation     exnode.AllocationID
+	State          exnode.ReplicaState
+	LeaseRemaining time.Duration
+}
+
+// buildExtentMap aggregates the selected extents, and reads none after them.
+func buildExtentMap(extents iter.Seq2[exnode.Extent, error], selected extentRange, minReplicas int) (*extentMap, error) {
+	m := &extentMap{
+		extentRange: selected,
+		Columns:     make([]mapColumn, min(selected.Count(), maxColumnCount)),
+		Rows:        map[exnode.Site][]mapCell{},
+	}
+	var index int64
+	for extent, err := range extents {
+		if err != nil {
+			return nil, err
+		}
+		if index >= selected.First {
+			m.addExtent(index, extent, minReplicas)
+		}
+		if index == selected.Last {
+			return m, nil
+		}
+		index++
+	}
+	return nil, fmt.Errorf("the exNode has %d extents, expected at least %d", index, selected.Last+1)
+}
+
+func (m *extentMap) addExtent(index int64, extent exnode.Extent, minReplicas int) {
+	columnIndex := (index - m.First) * int64(len(m.Columns)) / m.Count()
+	column := &m.Columns[columnIndex]
+	if column.Length == 0 {
+		column.Extents.First, column.Offset = index, extent.Offset
+	}
+	column.Extents.Last = index
+	column.Length += extent.Length
+
+	health := exnode.AssessHealth(extent.Replicas, 0)
+	column.addHealth(health, minReplicas)
+	m.addHealth(health, minReplicas)
+	for _, replica := range extent.Replicas {
+		m.addReplica(columnIndex, replica)
+	}
+}
+
+func (m *extentMap) addReplica(columnIndex int64, replica exnode.Replica) {
+	site := replica.Depot.Site
+	if m.Rows[site] == nil {
+		m.Rows[site] = make([]mapCell, len(m.Columns))
+	}
+	cell := &m.Rows[site][columnIndex]
+	cell.ReplicaCount++
+	if slices.Index(statesBySeverity, replica.State) > slices.Index(statesBySeverity, cell.WorstState) {
+		cell.WorstState = replica.State
+	}
+	if replica.State == exnode.StateVerified {
+		m.MinLeaseRemaining = selectShorterLease(m.MinLeaseRemaining, replica.LeaseRemaining)
+	}
+	if m.Count() == 1 {
+		m.Replicas = append(m.Replicas, replicaRow{replica.Depot, replica.ReadKey.AllocationID(), replica.State, replica.LeaseRemaining})
+	}
+}

@@ -1,0 +1,110 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+const directoryPageSize = 200
+
+type breadcrumb struct{ Name, Path string }
+
+// listBreadcrumbs returns the elements of a canonical path, the root excluded.
+func listBreadcrumbs(remotePath string) []breadcrumb {
+	var breadcrumbs []breadcrumb
+	for ; remotePath != "/"; remotePath = path.Dir(remotePath) {
+		breadcrumbs = append(breadcrumbs, breadcrumb{path.Base(remotePath), remotePath})
+	}
+	slices.Reverse(breadcrumbs)
+	return breadcrumbs
+}
+
+type directoryRow struct {
+	exnode.File
+	// Name ends in "/" for a directory, which makes it the sort key within the parent.
+	Name string
+}
+
+type directoryModel struct {
+	Path        string
+	Breadcrumbs []breadcrumb
+	Rows        []directoryRow
+	// After and NextAfter are the names that this page and the next one start
+	// after. They are empty on the first and the last page respectively.
+	After, NextAfter string
+}
+
+type fileModel struct {
+	exnode.File
+	Breadcrumbs []breadcrumb
+	Map         *extentMap // nil if the entry has no extents
+}
+
+func (h *pageHandler) loadPath(request *http.Request) (page, error) {
+	entry, err := h.cluster.Stat(request.Context(), cmp.Or(request.FormValue("path"), "/"))
+	if err != nil {
+		return page{}, err
+	}
+	if entry.Type == exnode.TypeDirectory {
+		return h.loadDirectory(request, entry.Path)
+	}
+	return h.loadFile(request, entry)
+}
+
+func (h *pageHandler) loadDirectory(request *http.Request, directory string) (page, error) {
+	model := directoryModel{Path: directory, Breadcrumbs: listBreadcrumbs(directory), After: request.FormValue("after")}
+	prefix, options := exnode.DirectoryPrefix(directory), client.ListOptions{PageSize: directoryPageSize + 1}
+	if model.After != "" {
+		options.StartAfter = prefix + model.After
+	}
+	for entry, err := range h.cluster.List(request.Context(), directory, options) {
+		if err != nil {
+			return page{}, err
+		}
+		if len(model.Rows) == directoryPageSize {
+			model.NextAfter = model.Rows[directoryPageSize-1].Name
+			break
+		}
+		row := directoryRow{File: entry.File, Name: strings.TrimPrefix(entry.Path, prefix)}
+		if entry.Type == exnode.TypeDirectory {
+			row.Name += "/"
+		}
+		model.Rows = append(model.Rows, row)
+	}
+	return page{"directory.html", model}, nil
+}
+
+func (h *pageHandler) loadFile(request *http.Request, entry client.Entry) (page, error) {
+	model := fileModel{File: entry.File, Breadcrumbs: listBreadcrumbs(entry.Path)}
+	if entry.ExtentCount == 0 {
+		return page{"file.html", model}, nil
+	}
+	selected, err := parseExtentRange(request.FormValue("extents"), entry.ExtentCount)
+	if err != nil {
+		return page{}, err
+	}
+	model.Map, err = buildExtentMap(h.cluster.Extents(request.Context(), entry), selected, entry.Policy.MinReplicas)
+	return page{"file.html", model}, err
+}
+
+// parseExtentRange parses "FIRST-LAST". Empty text selects all extentCount extents.
+func parseExtentRange(text string, extentCount int64) (extentRange, error) {
+	if text == "" {
+		return extentRange{0, extentCount - 1}, nil
+	}
+	firstText, lastText, _ := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseInt(firstText, 10, 64)
+	last, lastErr := strconv.ParseInt(lastText, 10, 64)
+	if firstErr != nil || lastErr != nil || first > last || last >= extentCount {
+		return extentRange{}, fmt.Errorf("%w: extents=%q is not a range within 0-%d", client.ErrInvalid, text, extentCount-1)
+	}
+	return extentRange{first, last}, nil
+}

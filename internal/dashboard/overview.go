@@ -1,0 +1,142 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+// lowLeaseDivisor defines a low lease as under L/3, by when every manager has had its turn to renew it.
+const lowLeaseDivisor = 3
+
+// depotState is both a label and a CSS class.
+type depotState string
+
+const (
+	depotOnline   depotState = "online"
+	depotDraining depotState = "draining"
+	depotLowLease depotState = "low-lease"
+	depotOffline  depotState = "offline"
+)
+
+type depotSummary struct {
+	client.DepotStatus
+	State depotState
+}
+
+func classifyDepot(depot client.DepotStatus) depotState {
+	switch {
+	case !depot.Online:
+		return depotOffline
+	case depot.MinLeaseRemaining > 0 && depot.MinLeaseRemaining < depot.MaxLease/lowLeaseDivisor:
+		return depotLowLease
+	case depot.Draining:
+		return depotDraining
+	default:
+		return depotOnline
+	}
+}
+
+// siteSummary lists a site's depots. Its totals cover the online ones.
+type siteSummary struct {
+	Name                     exnode.Site
+	Depots                   []depotSummary
+	OnlineCount              int
+	CapacityBytes, FreeBytes int64
+	MinLeaseRemaining        time.Duration // zero if no lease is known
+	HasLowLease              bool
+}
+
+func (s *siteSummary) addDepot(depot client.DepotStatus) {
+	state := classifyDepot(depot)
+	s.Depots = append(s.Depots, depotSummary{depot, state})
+	if !depot.Online {
+		return
+	}
+	s.OnlineCount++
+	s.CapacityBytes += depot.CapacityBytes
+	s.FreeBytes += depot.FreeBytes
+	s.HasLowLease = s.HasLowLease || state == depotLowLease
+	s.MinLeaseRemaining = selectShorterLease(s.MinLeaseRemaining, depot.MinLeaseRemaining)
+}
+
+// selectShorterLease ignores a lease of zero, which means unknown.
+func selectShorterLease(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func groupBySite(depots []client.DepotStatus) map[exnode.Site]*siteSummary {
+	sites := map[exnode.Site]*siteSummary{}
+	for _, depot := range depots {
+		if sites[depot.Site] == nil {
+			sites[depot.Site] = &siteSummary{Name: depot.Site}
+		}
+		sites[depot.Site].addDepot(depot)
+	}
+	return sites
+}
+
+// repairTracker supplies the total for the progress bar, because managers report only the remaining backlog.
+type repairTracker struct {
+	mutex     sync.Mutex
+	peakBytes int64
+}
+
+// recordBacklog returns the largest backlog recorded since it was last zero.
+func (r *repairTracker) recordBacklog(backlogBytes int64) (peakBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if backlogBytes == 0 || backlogBytes > r.peakBytes {
+		r.peakBytes = backlogBytes
+	}
+	return r.peakBytes
+}
+
+type overviewModel struct {
+	client.ClusterStatus
+	PeakBacklogBytes, RepairedBytes int64
+	HasLowLease                     bool
+	Sites                           map[exnode.Site]*siteSummary
+	SitesError                      error
+}
+
+// loadOverview succeeds if any manager answers, even without a quorum.
+func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
+	var model overviewModel
+	var depotListing errgroup.Group
+	depotListing.Go(func() error {
+		depots, err := h.cluster.ListDepots(request.Context())
+		model.Sites = groupBySite(depots)
+		return err
+	})
+	status, err := h.cluster.GetStatus(request.Context())
+	model.SitesError = depotListing.Wait()
+	if err != nil && !status.Stale {
+		return page{}, err
+	}
+	model.ClusterStatus = status
+	model.PeakBacklogBytes = h.repair.recordBacklog(status.RepairBacklogBytes)
+	model.RepairedBytes = model.PeakBacklogBytes - status.RepairBacklogBytes
+	model.HasLowLease = slices.ContainsFunc(slices.Collect(maps.Values(model.Sites)), func(site *siteSummary) bool { return site.HasLowLease })
+	return page{"overview.html", model}, nil
+}
+
+func (h *pageHandler) loadSite(request *http.Request) (page, error) {
+	depots, err := h.cluster.ListDepots(request.Context())
+	if err != nil {
+		return page{}, err
+	}
+	name := exnode.Site(request.FormValue("name"))
+	site, found := groupBySite(depots)[name]
+	if !found {
+		return page{}, fmt.Errorf("site %q: %w", name, client.ErrNotFound)
+	}
+	return page{"site.html", site}, nil
+}
