@@ -13,8 +13,12 @@ import (
 	"github.com/suvela/depotfs/internal/download/fetch"
 )
 
-// maxRestarts is how many times Get restarts a file that is replaced while it is read.
-const maxRestarts = 8
+const (
+	// maxRestarts is how many times Get restarts a file that is replaced while it is read.
+	maxRestarts = 8
+	// countDelay spares a short download the listing that counts its totals.
+	countDelay = time.Second
+)
 
 // Options selects what a download fetches.
 type Options struct {
@@ -57,7 +61,13 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 		defer counter.Wait()
 		countCtx, stopCounting := context.WithCancel(ctx)
 		defer stopCounting()
-		counter.Go(func() { t.countTotals(e.catalog.listTree(countCtx, remotePath, false)) })
+		counter.Go(func() {
+			select {
+			case <-time.After(countDelay):
+				t.countTotals(e.catalog.listTree(countCtx, remotePath, false))
+			case <-countCtx.Done():
+			}
+		})
 
 		if err := t.addAll(ctx, e.catalog.listTree(ctx, remotePath, true)); err != nil {
 			return err

@@ -157,6 +157,7 @@ func TestCancelledGetPublishesNothing(t *testing.T) {
 		require.NoFileExists(t, f.localRoot+"/a")
 
 		var progress Progress
+		f.SetBehavior(fetchtest.Behavior{BlockTime: countDelay / 4}, f.Depots...)
 		result, err := f.getRun(Options{OnProgress: func(latest Progress) { progress = latest }})
 		require.NoError(t, err)
 		require.EqualValues(t, 500, result.TransferredBytes)

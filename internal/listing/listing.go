@@ -4,6 +4,7 @@ package listing
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -30,7 +31,11 @@ type Options struct {
 	StartAfter string
 	// PageSize limits the entries per request. Zero selects the manager's maximum.
 	PageSize int
+	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
+	Prefetch bool
 }
+
+const firstPrefetchPageSize = 1024
 
 // Reader reads exNodes. Its methods take canonical paths and return Connect errors.
 type Reader struct {
@@ -55,26 +60,59 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize),
 		}
-		for isFirstPage := true; isFirstPage || len(request.StartAfter) > 0; isFirstPage = false {
-			sentAt := time.Now()
-			response, err := r.Files.List(ctx, request)
+		if options.Prefetch && options.PageSize == 0 {
+			request.Limit = firstPrefetchPageSize
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		readPage := r.prepareEntryPage(ctx, request, false)
+		for isFirstPage := true; readPage != nil; isFirstPage = false {
+			page, err := readPage()
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			files, depots := response.GetFiles(), pbconv.NewDepotTable(response.GetDepots())
-			isDirectory := response.GetRoot().GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
-			if isFirstPage && (options.IncludeRoot || !isDirectory) {
-				files = append([]*pb.File{response.GetRoot()}, files...)
+			readPage = nil
+			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
+				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
 			}
-			for _, file := range files {
-				if entry, err := DecodeEntry(file, depots, sentAt); !yield(entry, err) || err != nil {
-					return
-				}
+			isDirectory := page.GetRoot().GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
+			if !page.yieldEntries(yield, isFirstPage && (options.IncludeRoot || !isDirectory)) {
+				return
 			}
-			request.StartAfter = response.GetNextStartAfter()
 		}
 	}
+}
+
+type entryPage struct {
+	*pb.ListResponse
+	sentAt time.Time
+}
+
+// prepareEntryPage returns a function that waits for a page. With isEager, the request is sent at once.
+func (r Reader) prepareEntryPage(ctx context.Context, request *pb.ListRequest, isEager bool) func() (entryPage, error) {
+	readPage := sync.OnceValues(func() (page entryPage, err error) {
+		page.sentAt = time.Now()
+		page.ListResponse, err = r.Files.List(ctx, request)
+		return page, err
+	})
+	if isEager {
+		go readPage() //nolint:errcheck // the caller gets the same result
+	}
+	return readPage
+}
+
+func (p entryPage) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {
+	files, depots := p.GetFiles(), pbconv.NewDepotTable(p.GetDepots())
+	if includeRoot {
+		files = append([]*pb.File{p.GetRoot()}, files...)
+	}
+	for _, file := range files {
+		if entry, err := DecodeEntry(file, depots, p.sentAt); !yield(entry, err) || err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // Extents yields every extent of a saved file in offset order. An error ends

@@ -61,6 +61,7 @@ func Run(ctx context.Context, config Config) error {
 		MountOptions: fuse.MountOptions{
 			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
 			MaxWrite: maxReadSize, DisableXAttrs: true, ExplicitDataCacheControl: true,
+			DisableSplice: true, // replies come from memory, and a full one does not fit in a pipe
 		},
 		NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
 	})

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -17,9 +18,10 @@ import (
 
 // One file accepts one write call at a time, which caps a download to tmpfs.
 // Mapped writes run beside it but cost twice the CPU, so they start only when
-// writes queue up (journal/download-writes.md).
+// writes queue up and there are cores to spare (journal/download-writes.md).
 const (
 	minBacklogForMapping = 4
+	minCoresForMapping   = 8
 	maxMappedWrites      = 3
 	// growthStep makes resizing rare, since it waits for the write in progress.
 	growthStep = 256 << 20
@@ -185,7 +187,7 @@ func (p *Partial) ensureOpen(flags int) error {
 	p.final = final
 	if p.file, p.size, err = openLocked(final.getPartialEntry(), flags); err != nil {
 		final.parent.Close()
-	} else if benefitsFromMapping(p.file) {
+	} else if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
 		p.mappedWrites = semaphore.NewWeighted(maxMappedWrites)
 	}
 	return p.describeError(err)
