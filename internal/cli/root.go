@@ -90,6 +90,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newExportCommand(),
 		a.newImportCommand(),
 		a.newMountCommand(),
+		a.newGatewayCommand(),
 	)
 	addCommandGroup(root, "Files",
 		a.newListCommand(),

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/gateway"
+	"github.com/suvela/depotfs/internal/gateway/objectstore"
+	"github.com/suvela/depotfs/internal/gateway/sigv4"
+)
+
+const (
+	accessKeyVariable = "DEPOTFS_S3_ACCESS_KEY"
+	secretKeyVariable = "DEPOTFS_S3_SECRET_KEY"
+)
+
+type gatewayFlags struct {
+	address                  string
+	certificatePath, keyPath string
+	replicas                 int
+}
+
+func (a *app) newGatewayCommand() *cobra.Command {
+	var f gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the S3 API",
+		Long: `Serve the S3 API until interrupted. A bucket is a top-level directory.
+
+S3 clients sign their requests with the keys in $` + accessKeyVariable + ` and
+$` + secretKeyVariable + `, use path-style URLs, and act as the user who runs the
+gateway. Plain HTTP is served only on a loopback address.`,
+		Example: `  export ` + accessKeyVariable + `=me ` + secretKeyVariable + `=$(openssl rand -hex 20)
+  depotfs gateway --listen 127.0.0.1:9000
+  depotfs gateway --listen :9443 --tls-cert host.crt --tls-key host.key`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.address, "listen", "127.0.0.1:9000", "listen on this `host:port`")
+	flags.StringVar(&f.certificatePath, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
+	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the private key of --tls-cert")
+	flags.IntVar(&f.replicas, "replicas", 0, "keep new objects at `k` sites or more (default: the cluster's setting)")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+		if flags.Changed("replicas") && f.replicas < 1 {
+			return newUsageError("--replicas is %d, expected at least 1", f.replicas)
+		}
+		return a.runGateway(ctx, c, f)
+	})
+	return command
+}
+
+func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) error {
+	credentials, err := readS3Credentials()
+	if err != nil {
+		return err
+	}
+	config := gateway.Config{
+		Address: f.address, Credentials: credentials, Store: objectstore.Store{Client: c, Replicas: f.replicas},
+		Timeout: time.Duration(a.timeout), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
+	}
+	if f.certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+		if err != nil {
+			return fmt.Errorf("loading --tls-cert and --tls-key: %w", err)
+		}
+		config.Certificate = &certificate
+	}
+	server, err := gateway.Listen(config)
+	if errors.Is(err, gateway.ErrTLSRequired) {
+		return newUsageError("%v; set --tls-cert and --tls-key", err)
+	} else if err != nil {
+		return err
+	}
+	if err := a.printResult(map[string]string{"url": server.URL}, "Serving S3 at %s", server.URL); err != nil {
+		return err
+	}
+	return server.Serve(ctx)
+}
+
+func readS3Credentials() (sigv4.Credentials, error) {
+	credentials := sigv4.Credentials{AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable)}
+	if credentials.AccessKey == "" || credentials.SecretKey == "" {
+		return credentials, newUsageError("set %s and %s to the keys that S3 clients must use", accessKeyVariable, secretKeyVariable)
+	}
+	if strings.ContainsAny(credentials.AccessKey, "/, ") {
+		return credentials, newUsageError("%s must not contain a slash, a comma or a space", accessKeyVariable)
+	}
+	return credentials, nil
+}

@@ -1,0 +1,113 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+// maxConcurrentRemovals lets the removals of a batch share rounds of consensus.
+const maxConcurrentRemovals = 64
+
+// Deletion is one key of a call to DeleteObjects.
+type Deletion struct {
+	Key          string
+	Precondition Precondition
+}
+
+// DeleteObjects removes objects, and then the directories that only they kept
+// in use. It returns one result per deletion; an absent key is a success.
+func (s Store) DeleteObjects(ctx context.Context, bucket string, deletions []Deletion) ([]error, error) {
+	if err := s.CheckBucket(ctx, bucket); err != nil {
+		return nil, err
+	}
+	results, directories := make([]error, len(deletions)), make([]string, len(deletions))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRemovals)
+	for index, deletion := range deletions {
+		group.Go(func() error {
+			name := Name{bucket, deletion.Key}
+			if results[index] = s.deleteObject(ctx, Destination{name, deletion.Precondition}); results[index] == nil {
+				directories[index] = path.Dir(name.getSortKey())
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the errors are in results
+	slices.Sort(directories)
+	for _, directory := range slices.Compact(directories) {
+		if directory != "" {
+			group.Go(func() error { return s.pruneDirectories(ctx, directory) })
+		}
+	}
+	return results, group.Wait()
+}
+
+func (s Store) deleteObject(ctx context.Context, target Destination) error {
+	if err := target.Validate(); err != nil {
+		return err
+	}
+	switch {
+	case target.Precondition != nil:
+		return s.writeConditionally(ctx, target, func(ifVersion *exnode.Version) error {
+			if *ifVersion == 0 { // the key was absent
+				return nil
+			}
+			return s.removeFile(ctx, target.getPath(), *ifVersion)
+		})
+	case target.isDirectoryMarker():
+		entry, err := s.Client.Stat(ctx, target.getPath())
+		if err != nil || entry.Type != exnode.TypeDirectory || !isObject(entry.File) {
+			return ignoreNotFound(err)
+		}
+		return s.Client.SetDirectoryMetadata(ctx, entry.Path, nil)
+	default:
+		return s.removeFile(ctx, target.getPath(), 0)
+	}
+}
+
+func (s Store) removeFile(ctx context.Context, remotePath string, ifVersion exnode.Version) error {
+	_, err := s.Client.Remove(ctx, remotePath, client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
+	return ignoreNotFound(err)
+}
+
+// pruneDirectories removes directory and its ancestors below the bucket, while they are empty and are not markers.
+func (s Store) pruneDirectories(ctx context.Context, directory string) error {
+	for ; path.Dir(directory) != "/"; directory = path.Dir(directory) {
+		var unused exnode.File
+		for entry, err := range s.Client.List(ctx, directory, client.ListOptions{IncludeRoot: true, PageSize: 1}) {
+			if errors.Is(err, client.ErrNotFound) {
+				break
+			}
+			if err != nil || entry.Path != directory || entry.Type != exnode.TypeDirectory || isObject(entry.File) {
+				return err
+			}
+			unused = entry.File
+		}
+		if unused.Path == "" { // an interrupted attempt may have left its parent
+			continue
+		}
+		if err := s.removeDirectory(ctx, unused); isDirectoryInUse(err) || errors.Is(err, client.ErrPermission) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeDirectory removes a directory if it is empty and has not become a marker since it was listed.
+func (s Store) removeDirectory(ctx context.Context, directory exnode.File) error {
+	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: directory.Version})
+	return ignoreNotFound(err)
+}
+
+func isDirectoryInUse(removalErr error) bool {
+	return errors.Is(removalErr, client.ErrPrecondition) || errors.Is(removalErr, client.ErrConflict)
+}

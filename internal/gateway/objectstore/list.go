@@ -1,0 +1,97 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+// minCatalogPageSize keeps a small page from costing one catalog request per skipped entry.
+const minCatalogPageSize = 100
+
+// ListQuery selects a page of keys.
+type ListQuery struct {
+	Prefix, Delimiter string
+	// StartAfter excludes the keys and common prefixes up to and including it.
+	StartAfter string
+	// Limit is the maximum of items and common prefixes together.
+	Limit int
+}
+
+// Page is the result of a ListQuery, in byte order.
+type Page[T any] struct {
+	Items          []T
+	CommonPrefixes []string
+	IsTruncated    bool
+	// LastKey is the last key or common prefix, and so the StartAfter of the next page.
+	LastKey string
+}
+
+// addItem adds an item, or the common prefix of its key, and reports whether the page takes more.
+// Keys must have the query's prefix and arrive in order.
+func (p *Page[T]) addItem(query ListQuery, key string, item T) bool {
+	index := strings.Index(key[len(query.Prefix):], query.Delimiter)
+	isGrouped := query.Delimiter != "" && index >= 0
+	if isGrouped {
+		if key = key[:len(query.Prefix)+index+len(query.Delimiter)]; key <= max(query.StartAfter, p.LastKey) {
+			return true
+		}
+	}
+	switch {
+	case len(p.Items)+len(p.CommonPrefixes) == query.Limit:
+		p.IsTruncated = query.Limit > 0
+		return false
+	case isGrouped:
+		p.CommonPrefixes = append(p.CommonPrefixes, key)
+	default:
+		p.Items = append(p.Items, item)
+	}
+	p.LastKey = key
+	return true
+}
+
+// ListObjects returns a page of a bucket. The catalog's order is that of S3, so this is one range scan.
+func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) (page Page[Object], err error) {
+	directory := Name{bucket, query.Prefix[:strings.LastIndexByte(query.Prefix, '/')+1]}.getPath()
+	if exnode.ValidatePath(directory) != nil {
+		return page, s.CheckBucket(ctx, bucket)
+	}
+	options := client.ListOptions{
+		Recursive: query.Delimiter != "/", IncludeRoot: true, PageSize: max(query.Limit+1, minCatalogPageSize),
+		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
+	}
+	for entry, err := range s.Client.List(ctx, directory, options) {
+		if errors.Is(err, client.ErrNotFound) || entry.Path == directory && entry.Type != exnode.TypeDirectory {
+			return page, s.CheckBucket(ctx, bucket)
+		} else if err != nil {
+			return page, err
+		}
+		key := getKey(entry.File)
+		if key < query.Prefix || key <= query.StartAfter {
+			continue
+		}
+		if !strings.HasPrefix(key, query.Prefix) {
+			break
+		}
+		isCommonPrefix := !options.Recursive && entry.Type == exnode.TypeDirectory && entry.Path != directory
+		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, decodeObject(entry)) {
+			break
+		}
+	}
+	return page, nil
+}
+
+// findKeyBefore returns a string that sorts before a non-empty key, with no valid UTF-8 between the two.
+func findKeyBefore(key string) string {
+	if key == "" {
+		return ""
+	}
+	head, last := key[:len(key)-1], key[len(key)-1]
+	if last == 0 {
+		return head
+	}
+	return head + string([]byte{last - 1, 0xff})
+}

@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/gateway/s3error"
+)
+
+const (
+	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	// keepAliveInterval is well below the 60 s read timeout of the AWS clients.
+	keepAliveInterval = 10 * time.Second
+	// maxWriteSize is the progress that a reader must make within the timeout.
+	maxWriteSize = 1 << 20
+)
+
+// responseState says how a response can still report an error.
+type responseState int
+
+const (
+	stateUnsent   responseState = iota // by its status
+	stateDocument                      // by an Error document after status 200
+	stateContent                       // only by aborting the connection
+)
+
+// response delays the status until the first byte of the body, so that as many failures as possible get their own.
+type response struct {
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	header     http.Header
+	timeout    time.Duration
+	status     int
+	state      responseState
+}
+
+func newResponse(writer http.ResponseWriter, timeout time.Duration) *response {
+	return &response{writer: writer, controller: http.NewResponseController(writer), header: writer.Header(), timeout: timeout, status: http.StatusOK}
+}
+
+// reset discards the headers and replaces the status, as far as they are unsent.
+func (r *response) reset(status int) {
+	clear(r.header)
+	r.status = status
+}
+
+// sendStatus sends a response that has no body.
+func (r *response) sendStatus(status int) { r.writer.WriteHeader(status) }
+
+// Write sends the content of an object.
+func (r *response) Write(data []byte) (writtenBytes int, err error) {
+	if r.state == stateUnsent {
+		r.state = stateContent
+		r.writer.WriteHeader(r.status)
+	}
+	for writtenBytes < len(data) && err == nil {
+		_ = r.controller.SetWriteDeadline(time.Now().Add(r.timeout)) // Write reports a closed connection
+		var byteCount int
+		byteCount, err = r.writer.Write(data[writtenBytes:min(len(data), writtenBytes+maxWriteSize)])
+		writtenBytes += byteCount
+	}
+	return writtenBytes, err
+}
+
+func (r *response) startDocument() {
+	if r.state == stateUnsent {
+		r.header.Set("Content-Type", "application/xml")
+		_, _ = io.WriteString(r, xml.Header) // the next write fails too
+		r.state = stateDocument
+	}
+}
+
+// sendDocument sends document as the XML element rootName.
+func (r *response) sendDocument(rootName string, document any) error {
+	r.startDocument()
+	return xml.NewEncoder(r).EncodeElement(document, xml.StartElement{Name: xml.Name{Space: xmlNamespace, Local: rootName}})
+}
+
+// sendSlowDocument sends the result of an operation that can outlast the client's read timeout. As
+// in S3, status 200 and white space precede a late result. The operation must not use the response.
+func (r *response) sendSlowDocument(rootName string, operation func() (any, error)) error {
+	done := make(chan struct{})
+	var keepAlive sync.WaitGroup
+	keepAlive.Go(func() { r.sendWhiteSpace(done) })
+	document, err := func() (any, error) {
+		defer keepAlive.Wait()
+		defer close(done)
+		return operation()
+	}()
+	if err != nil {
+		return err
+	}
+	return r.sendDocument(rootName, document)
+}
+
+func (r *response) sendWhiteSpace(done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(keepAliveInterval):
+			r.startDocument()
+			_, _ = io.WriteString(r, " ") // a disconnect cancels the operation
+			_ = r.controller.Flush()
+		}
+	}
+}
+
+type errorDocument struct {
+	XMLName  xml.Name `xml:"Error"`
+	Key      string   `xml:",omitempty"`
+	Code     string
+	Message  string
+	Resource string `xml:",omitempty"`
+}
+
+// sendError reports a failure. Once content has been sent it does not return: it
+// aborts the connection short of Content-Length, which every client detects.
+func (r *response) sendError(failure *s3error.Error, resource string) {
+	if r.state == stateContent {
+		panic(http.ErrAbortHandler)
+	}
+	if failure.Code == s3error.NotModified {
+		r.sendStatus(failure.Code.Status)
+		return
+	}
+	r.reset(failure.Code.Status)
+	r.startDocument()
+	_ = xml.NewEncoder(r).Encode(errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: resource}) // the client is gone
+}
+
+var codesByErrorKind = map[error]s3error.Code{
+	client.ErrInvalid:      s3error.InvalidArgument,
+	client.ErrPermission:   s3error.AccessDenied,
+	client.ErrPrecondition: s3error.KeyPathConflict,
+	client.ErrRefused:      s3error.InsufficientStorage,
+	client.ErrConflict:     s3error.OperationAborted,
+	client.ErrNotFound:     s3error.OperationAborted, // a file was removed after the request had found it
+	client.ErrUnavailable:  s3error.ServiceUnavailable,
+}
+
+func convertError(err error) *s3error.Error {
+	if failure, ok := errors.AsType[*s3error.Error](err); ok {
+		return failure
+	}
+	for kind, code := range codesByErrorKind {
+		if errors.Is(err, kind) {
+			return &s3error.Error{Code: code, Message: err.Error()}
+		}
+	}
+	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
+}
