@@ -23,6 +23,7 @@ type copyBatch struct {
 	background bool // yield to user transfers on both depots
 	items      []copyItem
 	cost       int64
+	byteCount  int64
 }
 
 type copyItem struct {

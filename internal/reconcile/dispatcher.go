@@ -108,10 +108,12 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	// A depot that failed may have been merely slow.
 	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
 	d.jobs.Go(func() {
+		startedAt := time.Now()
 		outcome := d.transferBatch(ctx, batch, stallTimeout)
+		duration := time.Since(startedAt)
 		d.post(ctx, func() {
-			d.pacer.finishCopies(getOutboundLink(batch.source.Site), batch.cost)
-			d.pacer.finishCopies(getInboundLink(batch.target.Site), batch.cost)
+			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishBatch(batch.cost, batch.byteCount, duration)
+			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishBatch(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 		})
 		d.completeBatch(ctx, batch, &outcome)

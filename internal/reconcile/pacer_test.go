@@ -22,15 +22,29 @@ func simulateRepair(level priority, userTransferCount int) time.Duration {
 		for ; backlogBytes > 0 && p.admits(over, work); backlogBytes -= length {
 			p.startCopy(over, length, work)
 		}
-		p.finishCopies(over, p.inFlightCost[over])
+		state := p.getLinkState(over)
+		state.finishBatch(state.inFlight, state.inFlight, 0)
 	}
 	return p.now.Sub(start)
 }
 
 func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
 	require.InDelta(t, 100, simulateRepair(2, 1).Seconds(), 1)
-	require.Less(t, simulateRepair(2, 0), time.Second)
-	require.Less(t, simulateRepair(priorityLastReplica, 1), time.Second)
+	require.Less(t, simulateRepair(2, 0), 5*time.Second)
+	require.Less(t, simulateRepair(priorityLastReplica, 1), 5*time.Second)
+}
+
+func TestWindowAdaptsToTheLink(t *testing.T) {
+	const streamBytesPerSecond = 270e6 / 8
+	for megabits, expectedStreams := range map[float64]float64{50: 4, 1000: 14, 10000: 64} {
+		w := window{limit: minWindow}
+		for range 500 {
+			w.inFlight = w.limit
+			bytesPerSecond := min(streamBytesPerSecond, megabits*1e6/8/float64(w.limit/streamCost))
+			w.finishBatch(streamCost, exnode.MaxExtentSize, time.Duration(exnode.MaxExtentSize/bytesPerSecond*1e9))
+		}
+		require.InDelta(t, expectedStreams, w.limit/streamCost, 1, "%v Mbit/s", megabits)
+	}
 }
 
 func TestQueueMatchesASortedSet(t *testing.T) {

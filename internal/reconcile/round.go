@@ -117,6 +117,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 		targetKey: exnode.NewManageKey(),
 	})
 	batch.cost += getCopyCost(extent.Length)
+	batch.byteCount += extent.Length
 	r.jobCounts[extent.ExtentID]++
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
@@ -135,7 +136,7 @@ func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return slices.MinFunc(sources, func(a, b int) int {
-		return cmp.Compare(r.pacer.inFlightCost[getLink(a)], r.pacer.inFlightCost[getLink(b)])
+		return cmp.Compare(r.pacer.getLinkState(getLink(a)).inFlight, r.pacer.getLinkState(getLink(b)).inFlight)
 	}), true
 }
 
