@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -15,6 +16,7 @@ import (
 type testNetwork struct {
 	oneWayDelay time.Duration
 	isBlocked   observable[func(from, to string) bool]
+	sentBytes   atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*testListener
@@ -88,6 +90,7 @@ func (n *testNetwork) relayBytes(from, to string, source, destination net.Conn) 
 			if err != nil {
 				return
 			}
+			n.sentBytes.Add(int64(count))
 			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.oneWayDelay)}
 		}
 	}()

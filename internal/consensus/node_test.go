@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -183,5 +184,33 @@ func TestMemberRestartsAtAnotherAddress(t *testing.T) {
 		group.waitUntil("the address is recorded", func(context.Context) bool {
 			return group.members[1].getNode().Members()[2].Address == "moved:443"
 		})
+	})
+}
+
+func TestReadsDoNotMultiplyTheEntriesSentToAReturningLeader(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		const commandBytes = 256 << 10
+		for _, member := range group.members {
+			member.cutPower()
+			member.config.retainedLogBytes = 10 * commandBytes // so that no snapshot is sent instead
+			member.startProcess()
+		}
+		oldLeader := group.findLeader()
+		oldLeader.requireCommands()
+		oldLeader.syncDelay.Store(int64(testRoundTrip))
+		group.isolateMembers(oldLeader)
+		survivor := group.members[(slices.Index(group.members, oldLeader)+1)%len(group.members)]
+		command := strings.Repeat("x", commandBytes)
+		survivor.commitCommand(command)
+		for range 200 {
+			go func() { _ = survivor.getNode().ReadBarrier(t.Context()) }() // only its heartbeat matters
+			time.Sleep(time.Millisecond)
+		}
+
+		sentBefore := group.network.sentBytes.Load()
+		group.healNetwork()
+		oldLeader.requireCommands(command)
+		time.Sleep(5 * time.Second)
+		require.Less(t, group.network.sentBytes.Load()-sentBefore, int64(10*commandBytes))
 	})
 }

@@ -24,6 +24,8 @@ type peer struct {
 	caughtUpTick    int
 	membershipIndex uint64
 
+	heartbeatResponseTick int
+
 	// hasRestarted lasts for the iteration of the event loop that detects the restart.
 	hasRestarted        bool
 	isReceivingSnapshot bool

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/pb"
@@ -101,12 +102,36 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 			l.proposeEntry(&raftpb.Entry{Data: entry.GetData()})
 		}
 		return
+	case raftpb.MsgHeartbeatResp:
+		if !l.admitHeartbeatResponse(message.GetFrom()) {
+			return
+		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= l.raft.BasicStatus().GetTerm() {
 			l.election.recordLeader(l.tick, message.GetTerm())
 		}
 	}
 	l.stepMessage(message)
+}
+
+// admitHeartbeatResponse admits one response per tick from a peer whose log
+// position is still being probed. Raft answers each with a full message of
+// entries, and every read sends a heartbeat, so a peer that resumes after a
+// pause would otherwise be sent the same entries hundreds of times.
+func (l *eventLoop) admitHeartbeatResponse(peerID uint64) bool {
+	peer := l.peers[peerID]
+	if peer == nil {
+		return false
+	}
+	if peer.heartbeatResponseTick != l.tick {
+		peer.heartbeatResponseTick = l.tick
+		return true
+	}
+	isProbed := false
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbed = isProbed || id == peerID && progress.State == tracker.StateProbe
+	})
+	return !isProbed
 }
 
 // discardPromises stops counting the votes and acknowledgements received from a
