@@ -29,7 +29,7 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, err := listing.Reader{Files: c.files}.Stat(ctx, remotePath, true)
+	entry, err := listing.Reader{Files: c.files, SkipLeaseWait: true}.Stat(ctx, remotePath, true)
 	if err != nil {
 		return nil, classifyError(err)
 	}

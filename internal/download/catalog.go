@@ -33,7 +33,7 @@ type catalog struct {
 }
 
 func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.MaintenanceServiceClient) *catalog {
-	return &catalog{Reader: listing.Reader{Files: files}, maintenance: maintenance}
+	return &catalog{Reader: listing.Reader{Files: files, SkipLeaseWait: true}, maintenance: maintenance}
 }
 
 // listTree yields root and every entry below it.

@@ -40,12 +40,14 @@ const firstPrefetchPageSize = 1024
 // Reader reads exNodes. Its methods take canonical paths and return Connect errors.
 type Reader struct {
 	Files pbconnect.FileServiceClient
+	// SkipLeaseWait saves a round trip by letting the leases of a file that was just saved be unknown.
+	SkipLeaseWait bool
 }
 
 // Stat returns the entry at path.
 func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Entry, error) {
 	sentAt := time.Now()
-	response, err := r.Files.Stat(ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: includeExtents})
+	response, err := r.Files.Stat(ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: includeExtents, SkipLeaseWait: r.SkipLeaseWait})
 	if err != nil {
 		return Entry{}, err
 	}
@@ -58,7 +60,7 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 	return func(yield func(Entry, error) bool) {
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents,
-			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize),
+			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait,
 		}
 		if options.Prefetch && options.PageSize == 0 {
 			request.Limit = firstPrefetchPageSize
@@ -149,7 +151,7 @@ type ExtentPage struct {
 // after offset. A limit of zero selects the manager's maximum.
 func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, offset int64, limit int) (ExtentPage, error) {
 	sentAt := time.Now()
-	response, err := r.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit)})
+	response, err := r.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit), SkipLeaseWait: r.SkipLeaseWait})
 	if err != nil {
 		return ExtentPage{}, err
 	}

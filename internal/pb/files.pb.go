@@ -25,8 +25,11 @@ type StatRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	IncludeExtents bool                   `protobuf:"varint,2,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Report a lease as unknown instead of asking the manager that has just
+	// confirmed it, which may be down. A reader needs no lease times.
+	SkipLeaseWait bool `protobuf:"varint,3,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatRequest) Reset() {
@@ -69,6 +72,13 @@ func (x *StatRequest) GetPath() []byte {
 func (x *StatRequest) GetIncludeExtents() bool {
 	if x != nil {
 		return x.IncludeExtents
+	}
+	return false
+}
+
+func (x *StatRequest) GetSkipLeaseWait() bool {
+	if x != nil {
+		return x.SkipLeaseWait
 	}
 	return false
 }
@@ -132,8 +142,9 @@ type ListRequest struct {
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Recursive      bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	IncludeExtents bool                   `protobuf:"varint,3,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
-	StartAfter     []byte                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"` // a sort key, which need not exist
-	Limit          uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                            // zero selects the manager's maximum
+	StartAfter     []byte                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`             // a sort key, which need not exist
+	Limit          uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                                        // zero selects the manager's maximum
+	SkipLeaseWait  bool                   `protobuf:"varint,6,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"` // as in StatRequest
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -201,6 +212,13 @@ func (x *ListRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRequest) GetSkipLeaseWait() bool {
+	if x != nil {
+		return x.SkipLeaseWait
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -283,8 +301,9 @@ func (x *ListResponse) GetRevision() uint64 {
 type ListExtentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ContentId     uint64                 `protobuf:"varint,1,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"` // the page starts at the first extent that ends after this offset
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`   // zero selects the manager's maximum
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`                                      // the page starts at the first extent that ends after this offset
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                                        // zero selects the manager's maximum
+	SkipLeaseWait bool                   `protobuf:"varint,4,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"` // as in StatRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +357,13 @@ func (x *ListExtentsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListExtentsRequest) GetSkipLeaseWait() bool {
+	if x != nil {
+		return x.SkipLeaseWait
+	}
+	return false
 }
 
 type ListExtentsResponse struct {
@@ -1192,31 +1218,34 @@ var File_depotfs_v1_files_proto protoreflect.FileDescriptor
 const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/files.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"J\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"r\n" +
 	"\vStatRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
-	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\"_\n" +
+	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12&\n" +
+	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\x9f\x01\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xc7\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
 	"\x0finclude_extents\x18\x03 \x01(\bR\x0eincludeExtents\x12\x1f\n" +
 	"\vstart_after\x18\x04 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\xcd\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12&\n" +
+	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\"\xcd\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x03 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\x89\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x82\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12&\n" +
+	"\x0fskip_lease_wait\x18\x04 \x01(\bR\rskipLeaseWait\"\x82\x01\n" +
 	"\x13ListExtentsResponse\x12,\n" +
 	"\aextents\x18\x01 \x03(\v2\x12.depotfs.v1.ExtentR\aextents\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x12\n" +

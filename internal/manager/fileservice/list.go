@@ -29,7 +29,9 @@ func (s *Service) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 	if err != nil {
 		return nil, err
 	}
-	page.awaitLeases(ctx)
+	if !request.GetSkipLeaseWait() {
+		page.awaitLeases(ctx)
+	}
 	return &pb.StatResponse{File: file, Depots: page.encodeExtents()}, nil
 }
 
@@ -51,7 +53,9 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 	if response.Files, response.NextStartAfter, err = page.addDescendants(root, request); err != nil {
 		return nil, err
 	}
-	page.awaitLeases(ctx)
+	if !request.GetSkipLeaseWait() {
+		page.awaitLeases(ctx)
+	}
 	response.Depots = page.encodeExtents()
 	return response, nil
 }
@@ -104,7 +108,7 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 	if response.More, err = page.readExtents(&response.Extents, content.ID, offset, clampLimit(request.GetLimit(), maxPageExtents)); err != nil {
 		return nil, err
 	}
-	if !content.IsPending() {
+	if !request.GetSkipLeaseWait() && !content.IsPending() {
 		page.awaitLeases(ctx)
 	}
 	response.Depots = page.encodeExtents()
