@@ -22,6 +22,9 @@ import (
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/inventory"
 	"github.com/suvela/depotfs/internal/manager/accessservice"
+	"github.com/suvela/depotfs/internal/manager/clustermetrics"
+	"github.com/suvela/depotfs/internal/manager/maintenanceservice"
+	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/reconcile"
 	"github.com/suvela/depotfs/internal/renewal"
 	"github.com/suvela/depotfs/internal/transport"
@@ -46,13 +49,14 @@ type Config struct {
 // manager is the set of running components.
 type manager struct {
 	*storage
-	registry *prometheus.Registry
-	depots   *depotclient.Client
-	resolver *renewal.Resolver
-	renewer  *renewal.Renewer
-	auditor  *audit.Auditor
-	keeper   inventory.Keeper
-	access   *accessservice.Service
+	registry    *prometheus.Registry
+	depots      *depotclient.Client
+	resolver    *renewal.Resolver
+	renewer     *renewal.Renewer
+	auditor     *audit.Auditor
+	keeper      inventory.Keeper
+	access      *accessservice.Service
+	maintenance *maintenanceservice.Service
 	// requests is read-locked by each request that may use the catalog.
 	requests sync.RWMutex
 }
@@ -94,7 +98,16 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: &identity.Revocations{}, Logger: logger,
 	}
+	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
+		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
+	})
 	return m
+}
+
+func (m *manager) listDepots() []*pb.DepotInfo {
+	view := m.catalog.OpenLocalView()
+	defer view.Close()
+	return m.resolver.ListDepots(view)
 }
 
 // runComponents returns once every component has stopped. The first failure stops the others.
@@ -103,6 +116,8 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
 	})
+	metrics := clustermetrics.New(clustermetrics.Config{GetStatus: m.maintenance.GetStatus, ListDepots: m.listDepots, Logger: logger})
+	m.registry.MustRegister(metrics)
 	group, ctx := errgroup.WithContext(ctx)
 	// The server outlives the consensus node, which needs it to transfer leadership.
 	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(ctx))
@@ -129,6 +144,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.auditor.Run,
 		reconciler.Run,
 		m.keeper.Run,
+		metrics.Run,
 	} {
 		group.Go(func() error {
 			runLoop(ctx)

@@ -13,7 +13,6 @@ import (
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
-	"github.com/suvela/depotfs/internal/manager/maintenanceservice"
 	"github.com/suvela/depotfs/internal/manager/uploadservice"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/renewal"
@@ -42,9 +41,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
 	}), batched))
-	mountForUsers(pbconnect.NewMaintenanceServiceHandler(maintenanceservice.New(maintenanceservice.Config{
-		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,
-	}), batched))
+	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Revocations: m.access.Revocations, Stopping: stopping,

@@ -1,0 +1,138 @@
+// Package clustermetrics exports one manager's view of the whole cluster to Prometheus.
+package clustermetrics
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// statusTimeout limits how long a scrape waits for a new status. Counting the
+// damage after a site failure can outlast a scrape timeout, which would hide
+// every metric when it is needed most; the scrape gets the previous status instead.
+const statusTimeout = 2 * time.Second
+
+var (
+	underReplicatedExtents = newDescription("cluster_under_replicated_extents", "Extents with verified replicas at fewer than k sites, lost ones included.")
+	lostExtents            = newDescription("cluster_lost_extents", "Extents with no verified replica on a reachable depot.")
+	repairBacklogBytes     = newDescription("cluster_repair_backlog_bytes", "Bytes to copy until every readable extent is at k.")
+	lapsedLeases           = newDescription("cluster_lapsed_leases_total", "Replicas ever lost to an expired lease.")
+	catalogHeld            = newDescription("cluster_catalog_held", "1 while a restored or recovered catalog frees no space.")
+	statusAge              = newDescription("cluster_status_age_seconds", "Age of the other depotfs_cluster metrics.")
+
+	siteDepots        = newDescription("site_depots", "Depots that have joined and are not draining.", "site")
+	siteOnlineDepots  = newDescription("site_online_depots", "Online depots that are not draining.", "site")
+	siteCapacityBytes = newDescription("site_capacity_bytes", "Capacity of the online depots that are not draining.", "site")
+	siteFreeBytes     = newDescription("site_free_bytes", "Free space on the online depots that are not draining.", "site")
+)
+
+func newDescription(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("depotfs_"+name, help, labels, nil)
+}
+
+// Config holds the sources of a Collector. Both functions must work without a quorum.
+type Config struct {
+	GetStatus  func(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	ListDepots func() []*pb.DepotInfo
+	Logger     *slog.Logger
+}
+
+// Collector is a [prometheus.Collector]. It does no work between scrapes.
+type Collector struct {
+	config Config
+	// requests carries channels that Run closes once it has tried to update latest.
+	requests chan chan struct{}
+	latest   atomic.Pointer[timedStatus]
+}
+
+type timedStatus struct {
+	*pb.GetStatusResponse
+	startedAt time.Time
+}
+
+// New returns a Collector, which needs [Collector.Run].
+func New(config Config) *Collector {
+	return &Collector{config: config, requests: make(chan chan struct{})}
+}
+
+// Run computes the status on behalf of scrapes, until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case done := <-c.requests:
+			startedAt := time.Now()
+			if status, err := c.config.GetStatus(ctx, &pb.GetStatusRequest{AllowStale: true}); err == nil {
+				c.latest.Store(&timedStatus{status, startedAt})
+			} else if ctx.Err() == nil {
+				c.config.Logger.Warn("cluster metrics update failed", "error", err)
+			}
+			close(done)
+		}
+	}
+}
+
+// Describe sends nothing, which registers the collector as unchecked.
+func (*Collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect omits the status metrics until a status is known, because zeros would mean a healthy cluster.
+func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value int64, labelValues ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labelValues...)
+	}
+	for site, totals := range sumBySite(c.config.ListDepots()) {
+		sendGauge(siteDepots, totals.depotCount, site)
+		sendGauge(siteOnlineDepots, totals.onlineCount, site)
+		sendGauge(siteCapacityBytes, totals.capacityBytes, site)
+		sendGauge(siteFreeBytes, totals.freeBytes, site)
+	}
+	c.waitForUpdate()
+	if status := c.latest.Load(); status != nil {
+		sendGauge(underReplicatedExtents, status.GetUnderReplicatedExtents())
+		sendGauge(lostExtents, status.GetLostExtents())
+		sendGauge(repairBacklogBytes, status.GetRepairBacklogBytes())
+		sendGauge(catalogHeld, map[bool]int64{true: 1}[status.GetHeld()])
+		metrics <- prometheus.MustNewConstMetric(lapsedLeases, prometheus.CounterValue, float64(status.GetLapsedLeases()))
+		metrics <- prometheus.MustNewConstMetric(statusAge, prometheus.GaugeValue, time.Since(status.startedAt).Seconds())
+	}
+}
+
+func (c *Collector) waitForUpdate() {
+	done, timeout := make(chan struct{}), time.After(statusTimeout)
+	select {
+	case c.requests <- done:
+	case <-timeout:
+		return
+	}
+	select {
+	case <-done:
+	case <-timeout:
+	}
+}
+
+type siteTotals struct{ depotCount, onlineCount, capacityBytes, freeBytes int64 }
+
+// sumBySite omits draining depots, so that a retired site raises no alert.
+func sumBySite(depots []*pb.DepotInfo) map[string]siteTotals {
+	sites := map[string]siteTotals{}
+	for _, depot := range depots {
+		if depot.GetDraining() {
+			continue
+		}
+		totals := sites[depot.GetDepot().GetSite()]
+		totals.depotCount++
+		if depot.GetOnline() {
+			totals.onlineCount++
+			totals.capacityBytes += depot.GetCapacityBytes()
+			totals.freeBytes += depot.GetFreeBytes()
+		}
+		sites[depot.GetDepot().GetSite()] = totals
+	}
+	return sites
+}

@@ -1,0 +1,76 @@
+package clustermetrics
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// startCollector returns a function that scrapes a collector whose nth status has n lost extents.
+func startCollector(t *testing.T, statusDuration time.Duration) (scrapeGauges func() map[string]float64) {
+	var callCount int64
+	collector := New(Config{
+		GetStatus: func(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+			select {
+			case <-time.After(statusDuration):
+			case <-ctx.Done():
+			}
+			callCount++
+			return &pb.GetStatusResponse{LostExtents: callCount}, ctx.Err()
+		},
+		ListDepots: func() []*pb.DepotInfo { return nil },
+		Logger:     slog.New(slog.DiscardHandler),
+	})
+	go collector.Run(t.Context())
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector)
+	return func() map[string]float64 {
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		gauges := map[string]float64{}
+		for _, family := range families {
+			gauges[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+		}
+		return gauges
+	}
+}
+
+func TestEachScrapeGetsANewStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scrapeGauges := startCollector(t, statusTimeout/2)
+		require.EqualValues(t, 1, scrapeGauges()["depotfs_cluster_lost_extents"])
+		require.EqualValues(t, 2, scrapeGauges()["depotfs_cluster_lost_extents"])
+	})
+}
+
+func TestSlowStatusDoesNotBlockAScrape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scrapeGauges, startedAt := startCollector(t, time.Minute), time.Now()
+		require.Empty(t, scrapeGauges())
+		require.Empty(t, scrapeGauges())
+		require.Equal(t, 2*statusTimeout, time.Since(startedAt))
+
+		time.Sleep(time.Minute)
+		gauges := scrapeGauges()
+		require.EqualValues(t, 1, gauges["depotfs_cluster_lost_extents"])
+		require.Equal(t, time.Since(startedAt).Seconds(), gauges["depotfs_cluster_status_age_seconds"])
+	})
+}
+
+func TestSiteTotalsOmitUnusableSpace(t *testing.T) {
+	newDepot := func(site string, online, draining bool) *pb.DepotInfo {
+		return &pb.DepotInfo{Depot: &pb.Depot{Site: site}, Online: online, Draining: draining, CapacityBytes: 100, FreeBytes: 40}
+	}
+	totals := sumBySite([]*pb.DepotInfo{
+		newDepot("mixed", true, false), newDepot("mixed", false, false), newDepot("mixed", true, true),
+		newDepot("offline", false, false), newDepot("retired", false, true),
+	})
+	require.Equal(t, map[string]siteTotals{"mixed": {2, 1, 100, 40}, "offline": {depotCount: 1}}, totals)
+}

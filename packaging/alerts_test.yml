@@ -1,0 +1,137 @@
+# Run with "promtool test rules packaging/alerts_test.yml". A check without exp_alerts expects no alert.
+rule_files: [alerts.yml]
+tests:
+  - name: lease margin needs no leader
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_renewal_lease_margin_ratio{instance="a"}', values: 0.7x30}
+      - {series: 'depotfs_renewal_lease_margin_ratio{instance="b"}', values: 0.4x10 0.25x20}
+    alert_rule_test:
+      - {alertname: DepotfsLeaseMarginLow, eval_time: 10m}
+      - alertname: DepotfsLeaseMarginLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Renewal is behind. A lease has 25% of its depot's maximum lease left."}
+
+  - name: lapses during an outage of all managers fire, and replayed ones do not
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_cluster_lapsed_leases_total{instance="a"}', values: 5x100 _x200 9x100}
+      - {series: 'depotfs_cluster_lapsed_leases_total{instance="b"}', values: 5x70 0x5 5x23}
+    alert_rule_test:
+      - {alertname: DepotfsLeasesLapsed, eval_time: 90m}
+      - alertname: DepotfsLeasesLapsed
+        eval_time: 305m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Replicas were lost to expired leases in the last hour."}
+      - {alertname: DepotfsLeasesLapsed, eval_time: 380m}
+
+  - name: only the leader's lost extents count
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x300}
+      - {series: 'depotfs_raft_is_leader{instance="b"}', values: 0x300}
+      - {series: 'depotfs_cluster_lost_extents{instance="a"}', values: 0x10 3x10}
+      - {series: 'depotfs_cluster_lost_extents{instance="b"}', values: 900x20}
+    alert_rule_test:
+      - {alertname: DepotfsExtentsLost, eval_time: 10m}
+      - alertname: DepotfsExtentsLost
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "3 extents have no reachable replica. Run depotfs status."}
+
+  - name: under-replication is timed across a leader election
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x100 0x200}
+      - {series: 'depotfs_raft_is_leader{instance="b"}', values: 0x102 1x200}
+      - {series: 'depotfs_cluster_under_replicated_extents{instance="a"}', values: 7x250 0x50}
+      - {series: 'depotfs_cluster_under_replicated_extents{instance="b"}', values: 7x250 0x50}
+    alert_rule_test:
+      - {alertname: DepotfsExtentsUnderReplicated, eval_time: 10m}
+      - alertname: DepotfsExtentsUnderReplicated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "7 extents are at fewer than k sites."}
+      - {alertname: DepotfsRepairWindowExceeded, eval_time: 235m}
+      - alertname: DepotfsRepairWindowExceeded
+        eval_time: 245m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Extents have been at fewer than k sites for longer than the repair window."}
+      - {alertname: DepotfsRepairWindowExceeded, eval_time: 255m}
+
+  - name: five voters fail one by one
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x40 0x10}
+      - {series: 'depotfs_raft_voters{instance="a"}', values: 5x50}
+      - {series: 'depotfs_raft_live_voters{instance="a"}', values: 4x20 3x19 2x10}
+      - {series: 'up{job="depotfs", instance="a"}', values: 1x50 0x30}
+    alert_rule_test:
+      - {alertname: DepotfsQuorumAtRisk, eval_time: 20m}
+      - alertname: DepotfsQuorumAtRisk
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The catalog loses its quorum if one more voter fails. Run depotfs manager list."}
+      - {alertname: DepotfsNoQuorum, eval_time: 41m}
+      - alertname: DepotfsNoQuorum
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops."}
+      - alertname: DepotfsNoQuorum
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No scraped manager is the leader. Without one, catalog requests fail and repair stops."}
+      - {alertname: DepotfsManagerDown, eval_time: 55m}
+      - alertname: DepotfsManagerDown
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: depotfs, instance: a}
+            exp_annotations: {summary: "Manager a cannot be scraped."}
+
+  - name: a site fails and the other is nearly full
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x300}
+      - {series: 'depotfs_raft_is_leader{instance="b"}', values: 0x300}
+      - {series: 'depotfs_site_online_depots{instance="a", site="x"}', values: 2x60}
+      - {series: 'depotfs_site_online_depots{instance="b", site="x"}', values: 0x60}
+      - {series: 'depotfs_site_online_depots{instance="a", site="y"}', values: 2x20 0x40}
+      - {series: 'depotfs_site_capacity_bytes{instance="a", site="x"}', values: 100x60}
+      - {series: 'depotfs_site_capacity_bytes{instance="a", site="y"}', values: 100x20 0x40}
+      - {series: 'depotfs_site_free_bytes{instance="a", site="x"}', values: 10x60}
+      - {series: 'depotfs_site_free_bytes{instance="a", site="y"}', values: 90x20 0x40}
+    alert_rule_test:
+      - {alertname: DepotfsSiteDown, eval_time: 20m}
+      - {alertname: DepotfsFreeSpaceLow, eval_time: 20m}
+      - alertname: DepotfsSiteDown
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: 'y'}
+            exp_annotations: {summary: "No depot is online at y."}
+      - alertname: DepotfsFreeSpaceLow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Only 10% of the online capacity is free."}
+
+  - name: a restored catalog is not released
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x300}
+      - {series: 'depotfs_cluster_catalog_held{instance="a"}', values: 1x90}
+    alert_rule_test:
+      - {alertname: DepotfsCatalogHeld, eval_time: 30m}
+      - alertname: DepotfsCatalogHeld
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No space is freed until an admin runs depotfs catalog release."}
