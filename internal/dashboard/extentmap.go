@@ -72,8 +72,9 @@ type mapColumn struct {
 
 // mapCell aggregates one site's replicas of one column's extents.
 type mapCell struct {
-	ReplicaCount int64
-	WorstState   exnode.ReplicaState // empty if ReplicaCount is zero
+	ExtentCount     int64               // with a replica at the site
+	WorstState      exnode.ReplicaState // empty if ExtentCount is zero
+	lastExtentIndex int64
 }
 
 // replicaRow is an [exnode.Replica] without its read key.
@@ -120,17 +121,20 @@ func (m *extentMap) addExtent(index int64, extent exnode.Extent, minReplicas int
 	column.addHealth(health, minReplicas)
 	m.addHealth(health, minReplicas)
 	for _, replica := range extent.Replicas {
-		m.addReplica(columnIndex, replica)
+		m.addReplica(index, columnIndex, replica)
 	}
 }
 
-func (m *extentMap) addReplica(columnIndex int64, replica exnode.Replica) {
+func (m *extentMap) addReplica(extentIndex, columnIndex int64, replica exnode.Replica) {
 	site := replica.Depot.Site
 	if m.Rows[site] == nil {
 		m.Rows[site] = make([]mapCell, len(m.Columns))
 	}
 	cell := &m.Rows[site][columnIndex]
-	cell.ReplicaCount++
+	if cell.ExtentCount == 0 || cell.lastExtentIndex != extentIndex {
+		cell.ExtentCount++
+		cell.lastExtentIndex = extentIndex
+	}
 	if slices.Index(statesBySeverity, replica.State) > slices.Index(statesBySeverity, cell.WorstState) {
 		cell.WorstState = replica.State
 	}
