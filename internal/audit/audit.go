@@ -123,12 +123,8 @@ func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, 
 func (a *Auditor) describeReplica(depots *catalog.DepotTable, answered *check) exnode.Replica {
 	depot, _ := depots.Get(answered.stored.Depot)
 	// A sweep may have renewed the lease while a slower depot was being asked.
-	sweptDeadline := a.getKnownDeadline(depot.ID, answered.stored)
-	return exnode.Replica{Depot: depot.Depot, State: answered.state, LeaseRemaining: max(0, time.Until(answered.deadline), time.Until(sweptDeadline))}
-}
-
-func (a *Auditor) getKnownDeadline(depot exnode.DepotID, replica catalog.Replica) time.Time {
-	return a.config.Resolver.Leases.GetStatus(depot, replica.Added, replica.Key).Deadline
+	deadline := a.config.Resolver.ImproveDeadline(a.config.Catalog, answered.extent.ExtentID, answered.stored, answered.deadline)
+	return exnode.Replica{Depot: depot.Depot, State: answered.state, LeaseRemaining: max(0, time.Until(deadline))}
 }
 
 func (a *Auditor) queryDepot(ctx context.Context, depot exnode.Depot, checks []*check, ask query) {
@@ -153,7 +149,7 @@ func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks 
 		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
 			Replica: answered.extent.EncodeReplicaReference(answered.stored.Depot, answered.stored.Key),
 			State:   pbconv.EncodeReplicaState(answered.state),
-			Lapsed:  answered.state == exnode.StateAbsent && a.hasKnownLeaseEnded(depot.ID, answered.stored),
+			Lapsed:  answered.state == exnode.StateAbsent && a.hasKnownLeaseEnded(answered),
 		})
 	}
 	if len(command.Marks) == 0 {
@@ -164,7 +160,7 @@ func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks 
 		"first_state", pbconv.DecodeReplicaState(command.Marks[0].GetState()), "commit_error", err)
 }
 
-func (a *Auditor) hasKnownLeaseEnded(depot exnode.DepotID, replica catalog.Replica) bool {
-	deadline := a.getKnownDeadline(depot, replica)
+func (a *Auditor) hasKnownLeaseEnded(answered *check) bool {
+	deadline := a.config.Resolver.ImproveDeadline(a.config.Catalog, answered.extent.ExtentID, answered.stored, time.Time{})
 	return !deadline.IsZero() && time.Now().After(deadline)
 }

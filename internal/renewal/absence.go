@@ -42,7 +42,7 @@ func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) er
 			continue
 		}
 		replica := extent.Replicas[index]
-		status := r.config.Leases.GetStatus(depot.ID, replica.Added, replica.Key)
+		status := getLeaseStatus(r.config.Leases, view, replica)
 		lapsed := replica.State == exnode.StateVerified && !status.Deadline.After(time.Now())
 		absences = append(absences, absence{row, lapsed})
 		if !status.Absent {

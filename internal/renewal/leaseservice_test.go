@@ -23,7 +23,7 @@ func TestDelayedPollUnderstatesTheLease(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(30 * time.Second)
 		require.NoError(t, mergeObservations(target, response.GetObservations(), sentAt))
-		require.Equal(t, sentAt.Add(59*time.Second), target.GetStatus(depot, 1, exnode.ManageKey{}).Deadline)
+		require.Equal(t, sentAt.Add(59*time.Second), target.GetStatus(depot, lease.Replica{Added: 1, ListedAt: 1}).Deadline)
 	})
 }
 

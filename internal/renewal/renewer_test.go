@@ -205,6 +205,28 @@ func TestAwaitLeasesFetchesAnotherManagersConfirmation(t *testing.T) {
 	})
 }
 
+func TestOlderViewDoesNotUseASweepThatSkippedADelistedReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		manager, depot := s.managers[0], s.depots[0]
+		s.saveFile(manager, depot, 1)
+		time.Sleep(5 * time.Second)
+		view := manager.fixture.GetView()
+		rows, _, err := catalog.Collect(view.ScanDepotIndex(1, catalog.IndexRow{}), 1)
+		require.NoError(t, err)
+		extent, _, err := view.GetExtent(rows[0].ExtentID)
+		require.NoError(t, err)
+		getLease := func() time.Duration { return manager.resolver.ResolveExtent(view, extent).Replicas[0].LeaseRemaining }
+
+		initialLease := getLease()
+		s.applyCommand(encodeAbsences(1, []absence{{IndexRow: rows[0]}}))
+		time.Sleep(testMaxLease / 3)
+		require.Equal(t, initialLease-testMaxLease/3, getLease())
+		time.Sleep(testMaxLease)
+		require.Zero(t, getLease())
+	})
+}
+
 func TestAbsenceIsVisibleWithoutQuorumAndRecordedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 3, 2)

@@ -31,7 +31,7 @@ func (r *Resolver) ResolveExtent(view *catalog.View, stored catalog.Extent) exno
 	replicas := make([]exnode.Replica, len(stored.Replicas))
 	for index, replica := range stored.Replicas {
 		depot, _ := view.Depots().Get(replica.Depot)
-		status := r.Leases.GetStatus(depot.ID, replica.Added, replica.Key)
+		status := getLeaseStatus(r.Leases, view, replica)
 		replicas[index] = exnode.Replica{
 			Depot:   depot.Depot,
 			ReadKey: replica.Key.ReadKey(),
@@ -42,6 +42,25 @@ func (r *Resolver) ResolveExtent(view *catalog.View, stored catalog.Extent) exno
 		}
 	}
 	return exnode.Extent{Offset: stored.Offset, Length: stored.Length, Digest: stored.Digest, Replicas: replicas}
+}
+
+// getLeaseStatus returns the lease of a replica that view lists.
+func getLeaseStatus(leases *lease.Table, view *catalog.View, replica catalog.Replica) lease.Status {
+	depot, _ := view.Depots().Get(replica.Depot)
+	return leases.GetStatus(depot.ID, lease.Replica{Key: replica.Key, Added: replica.Added, ListedAt: view.Revision()})
+}
+
+// ImproveDeadline returns the later of deadline and the known lease of a replica
+// whose view is no longer open. Sweeps count only if source still lists the replica.
+func (r *Resolver) ImproveDeadline(source *catalog.Catalog, id catalog.ExtentID, replica catalog.Replica, deadline time.Time) time.Time {
+	view := source.OpenLocalView()
+	defer view.Close()
+	if known := getLeaseStatus(r.Leases, view, replica).Deadline; known.After(deadline) {
+		if extent, found, _ := view.GetExtent(id); found && extent.FindReplica(replica.Depot, replica.Key) >= 0 {
+			return known
+		}
+	}
+	return deadline
 }
 
 // resolveState never infers absence: only a depot's answer proves it.
@@ -91,7 +110,7 @@ func (r *Resolver) hasUnknownLease(view *catalog.View, extent catalog.Extent) bo
 	return slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool {
 		depot, _ := view.Depots().Get(replica.Depot)
 		return replica.State == exnode.StateVerified &&
-			!r.Leases.GetStatus(depot.ID, replica.Added, replica.Key).IsKnown() &&
+			!getLeaseStatus(r.Leases, view, replica).IsKnown() &&
 			!r.Directory.Get(depot.ID).IsOffline()
 	})
 }

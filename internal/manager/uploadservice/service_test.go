@@ -100,7 +100,7 @@ func TestCommitExtendsShortLeasesAndRecordsThem(t *testing.T) {
 	require.NotZero(t, version)
 	require.Greater(t, time.Duration(response.GetMinLeaseRemainingNanos()), catalog.DefaultSettings.MinLease)
 	require.Less(t, time.Duration(response.GetMinLeaseRemainingNanos()), time.Hour)
-	status := f.service.resolver.Leases.GetStatus(f.depots[1].ID, exnode.Version(version), f.deriveKey("/file", update.Extents[0].Replicas[0]))
+	status := f.service.resolver.Leases.GetStatus(f.depots[1].ID, lease.Replica{Key: f.deriveKey("/file", update.Extents[0].Replicas[0]), Added: exnode.Version(version), ListedAt: exnode.Version(version)})
 	require.Greater(t, time.Until(status.Deadline), catalog.DefaultSettings.MinLease)
 
 	f.Log.SiteCount = 2

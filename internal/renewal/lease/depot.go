@@ -29,6 +29,9 @@ type depotLeases struct {
 	sweeps []recordedSweep
 	// additions ascends by revision and holds only revisions after every sweep.
 	additions []addition
+	// previous holds the sweeps and additions from before the last sweep, for
+	// catalog views that are older than that sweep.
+	previous *depotLeases
 	// loaded stands for all additions from before the catalog was opened or
 	// restored, which were not observed one by one.
 	loaded addition
@@ -46,6 +49,7 @@ func (d *depotLeases) addSweep(sweep Sweep, sequence uint64) {
 	if slices.ContainsFunc(d.sweeps, func(kept recordedSweep) bool { return kept.supersedes(sweep) }) {
 		return
 	}
+	d.previous = &depotLeases{sweeps: slices.Clone(d.sweeps), additions: slices.Clone(d.additions)}
 	d.sweeps = slices.DeleteFunc(d.sweeps, func(kept recordedSweep) bool { return sweep.supersedes(kept.Sweep) })
 	d.sweeps = append(d.sweeps, recordedSweep{Sweep: sweep, sequence: sequence})
 	slices.SortFunc(d.sweeps, func(a, b recordedSweep) int { return cmp.Compare(a.Revision, b.Revision) })
@@ -97,14 +101,21 @@ func (d *depotLeases) ensureAddition(revision exnode.Version) *addition {
 	return &d.additions[index]
 }
 
-func (d *depotLeases) getStatus(revision exnode.Version, key exnode.ManageKey) Status {
-	if sweep := d.findSweep(revision); sweep != nil {
-		if _, absent := slices.BinarySearchFunc(sweep.Absent, key, compareKeys); absent {
+func (d *depotLeases) getStatus(replica Replica) Status {
+	if d == nil {
+		return Status{}
+	}
+	if sweep := d.findSweep(replica.Added); sweep != nil {
+		if sweep.Revision > replica.ListedAt {
+			// The replica may have been delisted by then, and so left out of the sweep.
+			return d.previous.getStatus(replica)
+		}
+		if _, absent := slices.BinarySearchFunc(sweep.Absent, replica.Key, compareKeys); absent {
 			return Status{Absent: true}
 		}
 		return Status{Deadline: sweep.Deadline}
 	}
-	if index, found := d.searchAdditions(revision); found {
+	if index, found := d.searchAdditions(replica.Added); found {
 		return Status{Deadline: d.additions[index].deadline}
 	}
 	return Status{}

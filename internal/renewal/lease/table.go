@@ -29,6 +29,12 @@ type Sweep struct {
 	Absent []exnode.ManageKey
 }
 
+// Replica is an allocation that the catalog listed from revision Added to at least revision ListedAt.
+type Replica struct {
+	Key exnode.ManageKey
+	Added, ListedAt exnode.Version
+}
+
 // Status is what is known about the lease of one replica.
 type Status struct {
 	// Deadline is zero if the lease is unknown or the replica is absent.
@@ -125,12 +131,11 @@ func (t *Table) RecordSweep(depot exnode.DepotID, sweep Sweep) {
 	}
 }
 
-// GetStatus returns the lease of the replica with the given key, which
-// addedRevision listed on depot.
-func (t *Table) GetStatus(depot exnode.DepotID, addedRevision exnode.Version, key exnode.ManageKey) Status {
+// GetStatus returns the lease of a replica on depot.
+func (t *Table) GetStatus(depot exnode.DepotID, replica Replica) Status {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.findDepot(depot).getStatus(addedRevision, key)
+	return t.findDepot(depot).getStatus(replica)
 }
 
 // GetCoverage summarises the leases on depot.

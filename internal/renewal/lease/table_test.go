@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -61,7 +62,7 @@ func extendDeadlines(deadlines []time.Time, granted time.Time) {
 func requireLowerBounds(t *testing.T, table *Table, deadlines []time.Time) {
 	coverage := table.GetCoverage(testDepot)
 	for index, deadline := range deadlines {
-		status := table.GetStatus(testDepot, exnode.Version(index+1), exnode.ManageKey{})
+		status := table.GetStatus(testDepot, Replica{Added: exnode.Version(index + 1), ListedAt: math.MaxUint64})
 		require.False(t, status.Deadline.After(deadline), "status of revision %d", index+1)
 		if coverage.UnknownSince.IsZero() {
 			require.True(t, status.IsKnown(), "revision %d", index+1)
@@ -79,8 +80,8 @@ func TestSweepReplacesEarlierObservations(t *testing.T) {
 	}
 	table.RecordSweep(testDepot, Sweep{Revision: 2, StartedAt: now, Deadline: now.Add(time.Hour), Absent: []exnode.ManageKey{absent}})
 
-	require.Equal(t, Status{Deadline: now.Add(time.Hour)}, table.GetStatus(testDepot, 2, exnode.ManageKey{}))
-	require.Equal(t, Status{Absent: true}, table.GetStatus(testDepot, 2, absent))
+	require.Equal(t, Status{Deadline: now.Add(time.Hour)}, table.GetStatus(testDepot, Replica{Added: 2, ListedAt: 3}))
+	require.Equal(t, Status{Absent: true}, table.GetStatus(testDepot, Replica{Key: absent, Added: 2, ListedAt: 3}))
 	require.Equal(t, Coverage{EarliestDeadline: now.Add(time.Minute), SweptAt: now, AdditionCount: 1}, table.GetCoverage(testDepot))
 	require.Len(t, table.ListObservations(0), 2)
 	require.Len(t, table.ListObservations(3), 1)
@@ -98,6 +99,6 @@ func TestNewEpochMakesLeasesUnknown(t *testing.T) {
 	table.MergeObservation(previous.ListObservations(0)[0])
 	table.RecordSweep(testDepot, sweep)
 
-	require.False(t, table.GetStatus(testDepot, 5, exnode.ManageKey{}).IsKnown())
+	require.False(t, table.GetStatus(testDepot, Replica{Added: 5, ListedAt: newEpochRevision}).IsKnown())
 	require.NotZero(t, table.GetCoverage(testDepot).UnknownSince)
 }
