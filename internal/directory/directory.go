@@ -16,12 +16,12 @@ import (
 
 const (
 	// The heartbeat interval grows with the depot count, so that a manager
-	// receives at most 200 heartbeats a second from up to 1,000 depots.
-	intervalPerDepot     = 5 * time.Millisecond
+	// receives at most 100 heartbeats a second from up to 1,000 depots.
+	intervalPerDepot     = 10 * time.Millisecond
 	minHeartbeatInterval = time.Second
-	maxHeartbeatInterval = 5 * time.Second
-	// heartbeatGracePeriod is added to two intervals to give the silence timeout.
-	heartbeatGracePeriod = 2 * time.Second
+	maxHeartbeatInterval = 10 * time.Second
+	// heartbeatGracePeriod is added to 1.25 intervals to give the silence timeout.
+	heartbeatGracePeriod = 3 * time.Second
 	silenceTick          = 250 * time.Millisecond
 )
 
@@ -62,6 +62,7 @@ type record struct {
 type Directory struct {
 	logger    *slog.Logger
 	startedAt time.Time
+	arrivals  chan struct{}
 
 	mutex   sync.RWMutex
 	records map[exnode.DepotID]*record
@@ -72,7 +73,7 @@ type Directory struct {
 
 // New returns an empty directory.
 func New(logger *slog.Logger) *Directory {
-	return &Directory{logger: logger, startedAt: time.Now(), records: make(map[exnode.DepotID]*record)}
+	return &Directory{logger: logger, startedAt: time.Now(), arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record)}
 }
 
 // Get returns the entry of a depot.
@@ -100,6 +101,10 @@ func (d *Directory) ListOnline() []Entry {
 	}
 	return entries
 }
+
+// Arrivals returns a channel for one receiver. It has a value after a depot has
+// come online, or has changed its site, address or maximum lease.
+func (d *Directory) Arrivals() <-chan struct{} { return d.arrivals }
 
 // ReportUnreachable marks a depot offline until its next heartbeat. Call it
 // when a request to the depot has failed for a reason other than slowness.
@@ -157,6 +162,12 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
+	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
+		select {
+		case d.arrivals <- struct{}{}:
+		default:
+		}
+	}
 	record.Depot, record.Status, record.heardAt = beat.depot, beat.status, d.runningTime
 	record.heartbeatCount++
 	if record.incarnation != beat.incarnation {
@@ -200,5 +211,5 @@ func (d *Directory) getHeartbeatInterval() time.Duration {
 }
 
 func (d *Directory) getSilenceTimeout() time.Duration {
-	return 2*d.getHeartbeatInterval() + heartbeatGracePeriod
+	return d.getHeartbeatInterval()*5/4 + heartbeatGracePeriod
 }

@@ -10,17 +10,23 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 )
 
-// registrationInterval batches the depots that start together into one command.
-const registrationInterval = 100 * time.Millisecond
+const (
+	// registrationDelay batches the depots that start together into one command.
+	registrationDelay = 50 * time.Millisecond
+	// registrationRetryInterval covers a failed proposal and a catalog that was replaced.
+	registrationRetryInterval = 2 * time.Second
+)
 
 // runDepotRegistration copies new and changed depots from the directory to the
 // catalog until ctx ends. Every manager does, since a depot may reach only some.
 func (m *manager) runDepotRegistration(ctx context.Context) {
-	for ticks := time.Tick(registrationInterval); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-m.resolver.Directory.Arrivals():
+			time.Sleep(registrationDelay)
+		case <-time.After(registrationRetryInterval):
 		}
 		view := m.catalog.OpenLocalView()
 		records := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
