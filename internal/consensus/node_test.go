@@ -195,8 +195,9 @@ func TestReadsDoNotMultiplyTheEntriesSentToAReturningLeader(t *testing.T) {
 			member.config.retainedLogBytes = 10 * commandBytes // so that no snapshot is sent instead
 			member.startProcess()
 		}
+		group.waitForVoters(group.members...)
+		group.members[0].requireCommands()
 		oldLeader := group.findLeader()
-		oldLeader.requireCommands()
 		oldLeader.syncDelay.Store(int64(testRoundTrip))
 		group.isolateMembers(oldLeader)
 		survivor := group.members[(slices.Index(group.members, oldLeader)+1)%len(group.members)]
