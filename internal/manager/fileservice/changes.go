@@ -78,34 +78,18 @@ func affectsTree(change catalog.Change, root string) bool {
 // countUploads counts the uploads that may still add to a tree.
 func countUploads(response *pb.ListChangesResponse, view *catalog.View, root string) error {
 	for upload, err := range view.ScanUploads() {
-		if err != nil {
-			return err
-		}
-		switch writes, err := writesToTree(view, upload, root); {
+		switch {
 		case err != nil:
 			return err
-		case writes && upload.Interrupted:
+		case !areNested(upload.Root, root):
+		case upload.Interrupted:
 			response.InterruptedUploads++
-		case writes:
+		default:
 			response.ActiveUploads++
 			response.WriterSites = append(response.WriterSites, string(upload.WriterSite))
 		}
 	}
 	return nil
-}
-
-// writesToTree judges by the upload's root. The exception is the upload that a
-// long-running client shares between unrelated streams, whose root is "/".
-func writesToTree(view *catalog.View, upload catalog.Upload, root string) (bool, error) {
-	if upload.Root != "/" || upload.IsResumable() {
-		return areNested(upload.Root, root), nil
-	}
-	for content, err := range view.ScanPending(upload.ID, "") {
-		if err != nil || exnode.IsWithin(content.Path, root) {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // changeFeed builds a ListChanges response, in which each file appears once.

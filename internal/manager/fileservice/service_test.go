@@ -47,6 +47,10 @@ func (f fixture) registerExtents(path string, extentCount int) {
 	f.saveFile(&pb.FileUpdate{Path: []byte(path), Extents: catalogtest.NewFile(path, extentCount).GetExtents()})
 }
 
+func (f fixture) closeUpload() {
+	f.MustPropose(f.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: f.token}}})
+}
+
 func (f fixture) listSortKeys(request *pb.ListRequest) []string {
 	sortKeys := []string{}
 	for {
@@ -163,7 +167,6 @@ func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 		f := newFixture(t)
 		initial := f.listChanges("/run", 0, time.Minute)
 		require.True(t, initial.GetResyncRequired())
-		require.Zero(t, initial.GetActiveUploads(), "a shared upload with no file in the tree")
 		time.AfterFunc(time.Second, func() { f.saveFile(catalogtest.NewFile("/run2", 1)) })
 		time.AfterFunc(2*time.Second, func() { f.registerExtents("/run/file", 2) })
 
@@ -178,6 +181,7 @@ func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 		require.EqualValues(t, 1, f.listChanges("/run", registered.GetRevision(), time.Minute).GetInterruptedUploads())
 
 		f.saveFile(&pb.FileUpdate{Path: []byte("/run/file"), Commit: catalogtest.NewCommit(200)})
+		f.closeUpload()
 		saved := f.listChanges("/run/file", initial.GetRevision(), time.Minute)
 		require.Len(t, saved.GetFiles(), 1)
 		require.False(t, saved.GetFiles()[0].GetPending())
@@ -193,6 +197,7 @@ func TestListChangesReportsNoEndBeforeItsLastPage(t *testing.T) {
 	for index := range fileCount {
 		f.saveFile(catalogtest.NewFile(fmt.Sprint("/", index), maxPageExtents/16))
 	}
+	f.closeUpload()
 	var pageSizes []int
 	for isActive := true; isActive; {
 		response := f.listChanges("/", revision, 0)

@@ -26,7 +26,7 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 		return nil, err
 	}
 	durableSites := 0
-	if slices.ContainsFunc(request.GetFiles(), func(update *pb.FileUpdate) bool { return update.GetCommit() != nil }) {
+	if catalog.HasCommit(request.GetFiles()) {
 		durableSites = plan.Policy.MinReplicas
 	}
 	confirmed := s.confirmPlan(ctx, plan, time.Duration(request.GetConfirmTimeoutNanos()), request.GetSilentDepotNumbers()...)
