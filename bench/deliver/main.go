@@ -40,6 +40,7 @@ type options struct {
 	binary         string
 	scratchRoot    string
 	depotRoot      string
+	useGateway     bool
 	s3Endpoint     string
 	s3Bucket       string
 	s3PIDFilesGlob string
@@ -65,6 +66,7 @@ func parseOptions() options {
 	flag.StringVar(&o.binary, "binary", "", "depotfs binary (default: build this checkout)")
 	flag.StringVar(&o.scratchRoot, "scratch", os.TempDir(), "directory for the source and the downloads")
 	flag.StringVar(&o.depotRoot, "depots", "", "directory for the cluster (default: as -scratch)")
+	flag.BoolVar(&o.useGateway, "gateway", false, "reach depotfs through its S3 gateway, driven by s5cmd with the AWS_* variables")
 	flag.StringVar(&o.s3Endpoint, "s3-endpoint", "", "URL of an S3 peer, driven by s5cmd with the AWS_* variables")
 	flag.StringVar(&o.s3Bucket, "s3-bucket", "bench", "existing bucket of the S3 peer")
 	flag.StringVar(&o.s3PIDFilesGlob, "s3-pid-files", "", "glob of files with the peer's process IDs, to count their CPU time")
@@ -89,6 +91,14 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	systems := []system{cluster}
+	if o.useGateway {
+		gateway, err := startGateway(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		defer gateway.stop()
+		systems[0] = gateway
+	}
 	if o.s3Endpoint != "" {
 		systems = append(systems, s3Peer{o})
 	}

@@ -16,11 +16,14 @@ import (
 	"github.com/suvela/depotfs/internal/gateway"
 	"github.com/suvela/depotfs/internal/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/gateway/sigv4"
+	"github.com/suvela/depotfs/internal/units"
 )
 
 const (
 	accessKeyVariable = "DEPOTFS_S3_ACCESS_KEY"
 	secretKeyVariable = "DEPOTFS_S3_SECRET_KEY"
+	// defaultGatewayTimeout lets an error reach an AWS client before its own 60 s read timeout.
+	defaultGatewayTimeout = 30 * time.Second
 )
 
 type gatewayFlags struct {
@@ -38,11 +41,16 @@ func (a *app) newGatewayCommand() *cobra.Command {
 
 S3 clients sign their requests with the keys in $` + accessKeyVariable + ` and
 $` + secretKeyVariable + `, use path-style URLs, and act as the user who runs the
-gateway. Plain HTTP is served only on a loopback address.`,
+gateway. Plain HTTP is served only on a loopback address. --timeout defaults to ` + defaultGatewayTimeout.String() + ".",
 		Example: `  export ` + accessKeyVariable + `=me ` + secretKeyVariable + `=$(openssl rand -hex 20)
   depotfs gateway --listen 127.0.0.1:9000
   depotfs gateway --listen :9443 --tls-cert host.crt --tls-key host.key`,
 		Args: cobra.NoArgs,
+		PreRun: func(command *cobra.Command, _ []string) {
+			if !command.Flags().Changed("timeout") {
+				a.timeout = units.Duration(defaultGatewayTimeout)
+			}
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.address, "listen", "127.0.0.1:9000", "listen on this `host:port`")

@@ -76,9 +76,11 @@ func decodeObject(entry client.Entry) Object {
 			object.Headers[name] = value
 		}
 	}
-	if object.ETag == "" {
+	if _, hasETag := entry.Metadata[etagKey]; !hasETag {
 		// The file was not saved by a gateway. The part count tells clients that its ETag is not an MD5.
 		object.ETag = fmt.Sprintf("%032x-1", uint64(entry.Content))
+		// Last-Modified has whole seconds, so without this rclone would upload the same file again.
+		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", object.ModTime.Unix(), object.ModTime.Nanosecond())
 	}
 	return object
 }

@@ -1,0 +1,114 @@
+package s3
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func testTruncatedBody(t *testing.T, f fixture) {
+	for _, size := range []int{100, 9 << 20} {
+		request := f.plain.newSignedRequest("PUT", "key", generateContent(size), payloadHashHeader, "UNSIGNED-PAYLOAD")
+		var message bytes.Buffer
+		require.NoError(t, request.Write(&message))
+		connection, err := net.Dial("tcp", request.URL.Host)
+		require.NoError(t, err)
+		_, err = connection.Write(message.Bytes()[:message.Len()-1])
+		require.NoError(t, err)
+		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+		received, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, received.StatusCode, 400)
+		require.NoError(t, received.Body.Close())
+		require.NoError(t, connection.Close())
+	}
+	f.plain.requireKeys("")
+}
+
+func testReadsDuringOverwrites(t *testing.T, f fixture) {
+	f.plain.mustSend("PUT", "key", "first")
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for index := range 30 {
+			f.secure.mustSend("PUT", "key", generateContent(1000+index))
+		}
+	})
+	for range 100 {
+		received := f.plain.mustSend("GET", "key", "")
+		require.Equal(t, computeETag(received.body), received.header.Get("ETag"))
+	}
+}
+
+func TestSiteLoss(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	c, content := newBucketClient(t, cluster.StartGateway(), "run"), generateContent(96<<20)
+	cluster.Command("put", "-", "/run/large", "--site", "site-01").WithStdin(strings.NewReader(content)).Run().RequireExitCode(0)
+	saveUnreplicatedFile(t, cluster.NewClient("site-01"), "/run/unreplicated", content[:2<<20], "site-02", "site-01")
+
+	readBody := func(key string, interrupt func()) (string, error) {
+		received, err := c.http.Do(c.newSignedRequest("GET", key, ""))
+		require.NoError(t, err)
+		defer received.Body.Close()
+		require.Equal(t, http.StatusOK, received.StatusCode)
+		interrupt()
+		body, err := io.ReadAll(received.Body)
+		return string(body), err
+	}
+	body, err := readBody("large", func() { cluster.Kill(cluster.NodesAt("site-01")...) })
+	require.NoError(t, err)
+	require.True(t, body == content, "a read must survive the loss of the gateway's own site")
+
+	cluster.MustRun("ls", "/run") // waits for a new leader
+	gateway := cluster.StartGateway("--timeout", "5s")
+	c = newBucketClient(t, gateway, "run")
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		failure := c.send("GET", "unreplicated", "", "Range", "bytes=-1").requireError(500, "InternalError")
+		require.Contains(t, failure.body, "1048576", "the error must name the missing extent")
+	})
+	body, err = readBody("unreplicated", func() {})
+	readers.Wait()
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a missing extent must abort the response")
+	require.True(t, strings.HasPrefix(content[:1<<20], body))
+	log := gateway.Stop()
+	require.Equal(t, 2, strings.Count(log, "path=/run/unreplicated"), log)
+	require.NotContains(t, log, harness.SecretKey)
+}
+
+// saveUnreplicatedFile saves an equal share of content at each site, in order.
+func saveUnreplicatedFile(t *testing.T, c *client.Client, remotePath, content string, sites ...exnode.Site) {
+	savePart := func(content string, sites ...exnode.Site) exnode.File {
+		partPath, options := fmt.Sprint(remotePath, sites), client.PutOptions{Replicas: 1, Sites: sites}
+		result, err := c.PutStream(t.Context(), strings.NewReader(content), partPath, client.PutStreamOptions{Options: options})
+		require.NoError(t, err)
+		return exnode.File{Path: partPath, Content: result.Content, Size: result.Bytes}
+	}
+	parts := []exnode.File{savePart("")} // the file takes this part's policy, which pins no site
+	partSize := len(content) / len(sites)
+	for index, site := range sites {
+		parts = append(parts, savePart(content[index*partSize:][:partSize], site))
+	}
+	_, err := c.Concatenate(t.Context(), parts, remotePath, exnode.Attributes{}, nil)
+	require.NoError(t, err)
+}
+
+func testTooFewSites(t *testing.T, f fixture) {
+	c := newBucketClient(t, f.cli.StartGateway("--replicas", "5", "--timeout", "5s"), f.plain.bucket)
+	c.send("PUT", "key", "content").requireError(507, "InsufficientStorage")
+	c.requireKeys("")
+}

@@ -1,0 +1,54 @@
+// Package s3 tests "depotfs gateway" against clusters of real processes, with
+// requests that the AWS SDK signs. It needs no other program.
+package s3
+
+import (
+	"os"
+	"testing"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+
+// fixture gives one test its own bucket, through gateways at two sites.
+type fixture struct {
+	plain, secure bucketClient
+	cli           harness.User
+	client        *client.Client
+}
+
+func TestAPI(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	plain, secure := cluster.StartGateway(), cluster.AdminAt("site-02").StartTLSGateway()
+	for bucket, test := range map[string]func(*testing.T, fixture){
+		"authentication":     testAuthentication,
+		"buckets":            testBuckets,
+		"checksums":          testChecksums,
+		"command-line-files": testCommandLineFiles,
+		"conditional-reads":  testConditionalReads,
+		"conditional-writes": testConditionalWrites,
+		"copy":               testCopy,
+		"directories":        testDirectories,
+		"keys":               testKeys,
+		"listing":            testListing,
+		"multipart":          testMultipart,
+		"multipart-abort":    testMultipartAbort,
+		"overwrites":         testReadsDuringOverwrites,
+		"sizes":              testSizes,
+		"too-few-sites":      testTooFewSites,
+		"truncated":          testTruncatedBody,
+		"unsupported":        testUnsupported,
+		"usage":              testUsageErrors,
+	} {
+		t.Run(bucket, func(t *testing.T) {
+			t.Parallel()
+			f := fixture{newBucketClient(t, plain, bucket), newBucketClient(t, secure, bucket), cluster.ForTest(t), cluster.NewClient("site-01")}
+			f.plain.mustSend("PUT", "", "")
+			test(t, f)
+		})
+	}
+}
