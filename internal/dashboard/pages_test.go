@@ -1,0 +1,86 @@
+package dashboard
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+func TestFileNamesStayTextAndTheirLinksWork(t *testing.T) {
+	cluster := fakeCluster{
+		paths:   []string{`/"><marquee>`, "/a&path=b #+%41?", "/line\nbreak\u202e", "/\xff\xfe"},
+		extents: []exnode.Extent{newExtent(0, "a")},
+	}
+	body := cluster.getPage(t, "files", http.StatusOK)
+	require.Contains(t, body, `line\nbreak\u202e`)
+	require.Contains(t, body, `\xff\xfe`)
+	links := findLinks(body, `class="name"`)
+	require.Len(t, links, len(cluster.paths))
+	for index, link := range links {
+		body += cluster.getPage(t, link, http.StatusOK)
+		cluster.status.DamagedFiles = append(cluster.status.DamagedFiles, client.DamagedFile{Path: cluster.paths[index]})
+	}
+	require.NotContains(t, body+cluster.getPage(t, "", http.StatusOK), "<marquee")
+}
+
+func TestDirectoryPagesListEachEntryOnce(t *testing.T) {
+	var cluster fakeCluster
+	var expected, listed []string
+	for index := range 3 * directoryPageSize {
+		cluster.paths = append(cluster.paths, fmt.Sprintf("/\xff%04d", index))
+		expected = append(expected, fmt.Sprintf("files?path=%%2f%%ff%04d", index))
+	}
+	for next := []string{"files"}; len(next) > 0; {
+		body := cluster.getPage(t, next[0], http.StatusOK)
+		links := findLinks(body, `class="name"`)
+		require.Len(t, links, directoryPageSize)
+		listed, next = append(listed, links...), findLinks(body, `rel="next"`)
+	}
+	require.Equal(t, expected, listed)
+}
+
+func TestReplicaTableHasNoKey(t *testing.T) {
+	extent, key := newExtent(0, "a"), exnode.NewManageKey().ReadKey()
+	extent.Replicas[0].ReadKey = key
+	body := fakeCluster{paths: []string{"/file"}, extents: []exnode.Extent{extent}}.getPage(t, "files?path=/file", http.StatusOK)
+	require.Contains(t, body, key.AllocationID().String())
+	require.NotContains(t, body, exnode.FormatHex(key))
+}
+
+func TestErrorsHaveMatchingStatusCodes(t *testing.T) {
+	cluster := fakeCluster{paths: []string{"/file"}, extents: []exnode.Extent{newExtent(0)}}
+	cluster.getPage(t, "files?path=/missing", http.StatusNotFound)
+	cluster.getPage(t, "site?name=missing", http.StatusNotFound)
+	cluster.getPage(t, "files?path=/file&extents=0-1", http.StatusBadRequest)
+	fakeCluster{err: client.ErrUnavailable}.getPage(t, "", http.StatusServiceUnavailable)
+}
+
+func TestOverviewWithoutAQuorumIsNotHealthy(t *testing.T) {
+	body := fakeCluster{status: client.ClusterStatus{Stale: true}, err: client.ErrUnavailable}.getPage(t, "", http.StatusOK)
+	require.Contains(t, body, "no quorum")
+	require.NotContains(t, body, "Healthy")
+}
+
+func TestSiteTotalsCoverOnlineDepots(t *testing.T) {
+	site := groupBySite([]client.DepotStatus{
+		{Online: true, FreeBytes: 1, MaxLease: time.Hour, MinLeaseRemaining: time.Minute},
+		{Online: true, FreeBytes: 2, MaxLease: time.Hour},
+		{FreeBytes: 4, MinLeaseRemaining: time.Second},
+	})[""]
+	require.Equal(t, &siteSummary{Depots: site.Depots, OnlineCount: 2, FreeBytes: 3, MinLeaseRemaining: time.Minute, HasLowLease: true}, site)
+}
+
+func TestRepairTotalResetsWhenTheBacklogIsEmpty(t *testing.T) {
+	var tracker repairTracker
+	var peaks []int64
+	for _, backlogBytes := range []int64{50, 100, 30, 0, 20} {
+		peaks = append(peaks, tracker.recordBacklog(backlogBytes))
+	}
+	require.Equal(t, []int64{50, 100, 100, 0, 20}, peaks)
+}
