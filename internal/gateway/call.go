@@ -118,7 +118,7 @@ func (b requestBody) Read(buffer []byte) (int, error) {
 	b.extendDeadline()
 	byteCount, err := b.ReadCloser.Read(buffer)
 	switch {
-	case err == io.EOF:
+	case errors.Is(err, io.EOF):
 		// net/http keeps reading to detect a disconnect, and a timeout there would cancel the request.
 		_ = b.response.controller.SetReadDeadline(time.Time{})
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -46,7 +46,7 @@ func (c *chunkReader) Read(buffer []byte) (int, error) {
 	if c.chain != nil {
 		c.dataHash.Write(buffer[:byteCount])
 	}
-	if c.remainingBytes -= int64(byteCount); err == io.EOF {
+	if c.remainingBytes -= int64(byteCount); errors.Is(err, io.EOF) {
 		err = errTruncated
 	} else if err == nil && c.remainingBytes == 0 {
 		err = c.finishChunk()

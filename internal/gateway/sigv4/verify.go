@@ -99,20 +99,24 @@ func buildCanonicalRequest(request *http.Request, query url.Values, claimed auth
 	return strings.Join(append(lines, "", strings.Join(claimed.signedHeaders, ";"), claimed.payloadHash), "\n")
 }
 
+// buildCanonicalQuery sorts by encoded name and value, whereas [url.Values.Encode] sorts before encoding.
 func buildCanonicalQuery(query url.Values) string {
-	sorted := url.Values{}
+	var pairs []string
 	for name, values := range query {
-		if name != signatureParameter {
-			sorted[name] = slices.Sorted(slices.Values(values))
+		for _, value := range values {
+			if name != signatureParameter {
+				pairs = append(pairs, escapeText(name)+" "+escapeText(value)) // a space sorts before every encoded byte
+			}
 		}
 	}
-	return strings.ReplaceAll(sorted.Encode(), "+", "%20")
+	slices.Sort(pairs)
+	return strings.ReplaceAll(strings.Join(pairs, "&"), " ", "=")
 }
 
-var pathReplacer = strings.NewReplacer("+", "%20", "%2F", "/")
+func escapeText(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }
 
 // EscapePath percent-encodes every byte except "/" and the unreserved characters of RFC 3986.
-func EscapePath(path string) string { return pathReplacer.Replace(url.QueryEscape(path)) }
+func EscapePath(path string) string { return strings.ReplaceAll(escapeText(path), "%2F", "/") }
 
 // Chain verifies the signatures of one request in order. Each covers the one before it.
 type Chain struct {
