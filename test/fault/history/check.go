@@ -33,8 +33,11 @@ func (h *History) Check() []Result {
 		{"no lease lapses", h.checkLapses},
 		{"extents are back at k within W", h.checkRepairs},
 		{"listed replicas are never freed", h.checkListedReplicas},
+		{"only faults take an extent below k", h.checkListedSites},
+		{"every file is readable at the end", h.checkFinalReads},
 		{"changes are linearizable", h.checkLinearizability},
 		{"versions never go back", h.checkVersions},
+		{"conflicts have a concurrent change", h.checkConflicts},
 		{"uploads without k sites fail", h.checkRefusals},
 		{"most requests succeed", h.checkAvailability},
 	}
@@ -50,6 +53,15 @@ func (h *History) checkDownloadedBytes(result *Result) {
 	for _, operation := range h.Operations {
 		if operation.Kind == Get {
 			result.require(!operation.HasWrongBytes, "%+v", operation)
+		}
+	}
+}
+
+// checkFinalReads leaves it to checkLinearizability to decide whether "not found" was right.
+func (h *History) checkFinalReads(result *Result) {
+	for _, operation := range h.Operations {
+		if operation.IsFinal {
+			result.require(operation.Outcome == Succeeded || operation.Outcome == NotFound, "%+v", operation)
 		}
 	}
 }

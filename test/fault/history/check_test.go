@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,13 +45,24 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 		"saved means k sites with T left": func(_ *History, r *ObservedReplica) { r.ActualExpiry = time.Millisecond },
 		"leases are not overstated":       func(_ *History, r *ObservedReplica) { r.ClaimedExpiry = time.Hour },
 		"listed replicas are never freed": func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = Periodic, Absent },
-		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = AfterRepair, Corrupt },
+		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = AfterRepair, Unreachable },
 		"no lease lapses":                 func(h *History, r *ObservedReplica) { h.Expiries = []Expiry{{At: 4, Allocation: r.Allocation}} },
 		"downloads are exact":             func(h *History, _ *ObservedReplica) { h.Operations[2].HasWrongBytes = true },
 		"changes are linearizable":        func(h *History, _ *ObservedReplica) { h.Operations[1].State.TargetReplicas = 3 },
 		"versions never go back":          func(h *History, _ *ObservedReplica) { h.Operations[1].Version = 4 },
 		"uploads without k sites fail":    func(h *History, _ *ObservedReplica) { h.Operations[0].IsPastPromise = true },
 		"most requests succeed":           func(h *History, _ *ObservedReplica) { h.Operations[0].Outcome = Unknown },
+		"only faults take an extent below k": func(h *History, r *ObservedReplica) {
+			h.Observations[0].Occasion, r.Site = Periodic, "y"
+			h.Faults = []Fault{{Interval: Interval{1, 3}, DamagedAddresses: []string{"y"}}} // a listed site explains no missing one
+		},
+		"every file is readable at the end": func(h *History, _ *ObservedReplica) {
+			h.Operations = append(h.Operations, slices.Repeat(h.Operations[2:], 9)...)
+			h.Operations[2].IsFinal, h.Operations[2].Outcome = true, Missing
+		},
+		"conflicts have a concurrent change": func(h *History, _ *ObservedReplica) {
+			h.Operations = append(h.Operations, Operation{Interval: Interval{7, 8}, Kind: Put, Path: "/a", Outcome: Conflict})
+		},
 		"missing extents are named exactly": func(h *History, _ *ObservedReplica) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},

@@ -77,6 +77,8 @@ type Operation struct {
 	// HasWrongBytes means that a get left a file that is not the uploaded content of its size.
 	HasWrongBytes  bool    `json:",omitempty"`
 	MissingOffsets []int64 `json:",omitempty"`
+	// IsFinal marks a get made after the load ended and every fault was healed.
+	IsFinal bool `json:",omitempty"`
 	// IsPastPromise marks an operation made after all but k-1 sites were lost for good.
 	IsPastPromise bool `json:",omitempty"`
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -27,8 +28,7 @@ func (h *History) checkLinearizability(result *Result) {
 		var calls []porcupine.Operation
 		for _, operation := range operations {
 			call := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.From), Return: int64(operation.To)}
-			isRead := operation.Kind == Get || operation.Kind == Stat
-			if operation.Outcome == Unknown && !isRead {
+			if operation.Outcome == Unknown && !operation.isRead() {
 				call.Return = math.MaxInt64
 			}
 			calls = append(calls, call)
@@ -88,7 +88,31 @@ func (h *History) checkVersions(result *Result) {
 					newest = *earlier
 				}
 			}
-			result.require(later.Version >= newest.Version, "%+v followed %+v", later, newest)
+			// Every put has new content, and so needs a new version.
+			result.require(later.Version > newest.Version || later.Version == newest.Version && later.Kind != Put, "%+v followed %+v", later, newest)
 		}
 	}
 }
+
+// checkConflicts requires that another change overlaps each conflict. A
+// conditional put is exposed from the start of its client's previous operation, the stat.
+func (h *History) checkConflicts(result *Result) {
+	for _, operations := range h.groupByPath() {
+		previousStarts := make(map[int]time.Duration)
+		for index, operation := range operations {
+			since := operation.From
+			if operation.Condition != nil {
+				since = previousStarts[operation.Client]
+			}
+			previousStarts[operation.Client] = operation.From
+			isCause := func(other Operation) bool {
+				return !other.isRead() && other.From <= operation.To && (since <= other.To || other.Outcome == Unknown)
+			}
+			if operation.Outcome == Conflict {
+				result.require(slices.ContainsFunc(operations[:index], isCause) || slices.ContainsFunc(operations[index+1:], isCause), "%+v", operation)
+			}
+		}
+	}
+}
+
+func (o Operation) isRead() bool { return o.Kind == Get || o.Kind == Stat }

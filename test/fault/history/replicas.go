@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -95,23 +96,59 @@ func (h *History) checkClaimedLeases(result *Result) {
 	}
 }
 
-// checkListedReplicas requires that a listed replica exists, and that an extent
-// is listed at k sites, unless a fault explains the loss. So no trim went below k.
+// indexCreationTimes maps each allocation to a lower bound of the time of its creation: a
+// lease period before the last observation of its content that did not list it yet.
+func (h *History) indexCreationTimes() map[exnode.AllocationID]time.Duration {
+	observations := slices.SortedFunc(slices.Values(h.Observations), func(a, b Observation) int { return cmp.Compare(a.From, b.From) })
+	boundsBySize := h.indexUploadTimes()
+	times := make(map[exnode.AllocationID]time.Duration)
+	for _, observation := range observations {
+		for _, extent := range observation.Extents {
+			for _, replica := range extent.Replicas {
+				if _, isKnown := times[replica.Allocation]; !isKnown {
+					times[replica.Allocation] = boundsBySize[observation.Size]
+				}
+			}
+		}
+		boundsBySize[observation.Size] = max(boundsBySize[observation.Size], observation.From-h.MaxLease)
+	}
+	return times
+}
+
+// checkListedReplicas requires that a listed replica is intact, unless its depot was damaged since its creation.
 func (h *History) checkListedReplicas(result *Result) {
-	uploadTimes := h.indexUploadTimes()
+	creationTimes := h.indexCreationTimes()
 	for observation, extent := range h.listExtents() {
-		lifetime := Interval{uploadTimes[observation.Size], observation.To}
 		for _, replica := range extent.Replicas {
-			isFreed := replica.Answer == Absent && !replica.IsDelisted && !h.wasDamaged(replica.Address, lifetime)
-			result.require(!isFreed, "%s at %v: %+v", observation.Path, observation.From, replica)
+			isLost := (replica.Answer == Absent || replica.Answer == Corrupt) && !replica.IsDelisted
+			result.require(!isLost || h.wasDamaged(replica.Address, Interval{creationTimes[replica.Allocation], observation.To}),
+				"%s at %v: %+v", observation.Path, observation.From, replica)
 		}
-		if extent.countSites(func(ObservedReplica) bool { return true }) < h.MinReplicas {
-			since := max(lifetime.From, observation.From-h.RepairWindow)
-			isExplained := slices.ContainsFunc(h.Faults, func(fault Fault) bool {
-				return len(fault.DamagedAddresses) > 0 && fault.From <= observation.To && since <= fault.To
-			})
-			result.require(isExplained, "%s at %v is listed below k: %+v", observation.Path, observation.From, extent)
+	}
+}
+
+// checkListedSites requires that an extent is listed at k sites, so no trim went below k.
+// Each site that it lacks must be matched by a site that was damaged within the last W.
+func (h *History) checkListedSites(result *Result) {
+	uploadTimes := h.indexUploadTimes()
+	sitesByAddress := make(map[string]exnode.Site)
+	for _, extent := range h.listExtents() {
+		for _, replica := range extent.Replicas {
+			sitesByAddress[replica.Address] = replica.Site
 		}
+	}
+	for observation, extent := range h.listExtents() {
+		sites := make(map[exnode.Site]bool)
+		for _, replica := range extent.Replicas {
+			sites[replica.Site] = true
+		}
+		window := Interval{max(uploadTimes[observation.Size], observation.From-h.RepairWindow), observation.To}
+		for address, site := range sitesByAddress {
+			if len(sites) < h.MinReplicas && h.wasDamaged(address, window) {
+				sites[site] = true
+			}
+		}
+		result.require(len(sites) >= h.MinReplicas, "%s at %v: %+v", observation.Path, observation.From, extent)
 	}
 }
 

@@ -33,6 +33,7 @@ type worker struct {
 	client        *client.Client
 	random        *rand.Rand
 	localPath     string
+	isFinal       bool
 	isPastPromise bool
 }
 
@@ -70,7 +71,7 @@ func (w *worker) sendRandomRequest(ctx context.Context) error {
 
 // recordOperation times send, which fills in the operation's results.
 func (w *worker) recordOperation(kind history.OperationKind, path string, send func(*history.Operation) error) history.Operation {
-	operation := history.Operation{Client: w.index, Kind: kind, Path: path, IsPastPromise: w.isPastPromise}
+	operation := history.Operation{Client: w.index, Kind: kind, Path: path, IsFinal: w.isFinal, IsPastPromise: w.isPastPromise}
 	operation.From = w.history.Now()
 	err := send(&operation)
 	operation.To, operation.Outcome = w.history.Now(), classifyOutcome(err)

@@ -95,9 +95,11 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 func (w *Workload) ReadAllFiles(ctx context.Context) error {
 	var group errgroup.Group
 	for _, worker := range w.workers {
+		reader := *worker
+		reader.isFinal = true
 		group.Go(func() (err error) {
 			for index := range ownFileCount {
-				err = errors.Join(err, worker.getFile(ctx, worker.formatOwnPath(index)), worker.getFile(ctx, w.formatSharedPath(index%sharedFileCount)))
+				err = errors.Join(err, reader.getFile(ctx, reader.formatOwnPath(index)), reader.getFile(ctx, w.formatSharedPath(index%sharedFileCount)))
 			}
 			return err
 		})
