@@ -40,7 +40,12 @@ func (c *Client) List(ctx context.Context, remotePath string, options ListOption
 // Extents yields every extent of a file in offset order. An error ends the
 // sequence; it is [ErrNotFound] if the file was replaced or removed meanwhile.
 func (c *Client) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Extent, error] {
-	return classifyErrors(listing.Reader{Files: c.files}.Extents(ctx, entry))
+	return c.ExtentsFrom(ctx, entry, 0)
+}
+
+// ExtentsFrom is [Client.Extents], starting at the extent that contains offset.
+func (c *Client) ExtentsFrom(ctx context.Context, entry Entry, offset int64) iter.Seq2[exnode.Extent, error] {
+	return classifyErrors(listing.Reader{Files: c.files}.ExtentsFrom(ctx, entry, offset))
 }
 
 func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {

@@ -85,14 +85,14 @@ type replicaRow struct {
 	LeaseRemaining time.Duration
 }
 
-// buildExtentMap aggregates the selected extents, and reads none after them.
-func buildExtentMap(extents iter.Seq2[exnode.Extent, error], selected extentRange, minReplicas int) (*extentMap, error) {
+// buildExtentMap aggregates the selected extents, and reads none after them. The sequence starts at extent startIndex.
+func buildExtentMap(extents iter.Seq2[exnode.Extent, error], startIndex int64, selected extentRange, minReplicas int) (*extentMap, error) {
 	m := &extentMap{
 		extentRange: selected,
 		Columns:     make([]mapColumn, min(selected.Count(), maxColumnCount)),
 		Rows:        map[exnode.Site][]mapCell{},
 	}
-	var index int64
+	index := startIndex
 	for extent, err := range extents {
 		if err != nil {
 			return nil, err

@@ -35,7 +35,7 @@ func TestZoomingFindsOneLostExtentOfALargeFile(t *testing.T) {
 	}
 	selected := extentRange{0, extentCount - 1}
 	for range 3 {
-		m, err := buildExtentMap(extents, selected, 1)
+		m, err := buildExtentMap(extents, 0, selected, 1)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(m.Columns), maxColumnCount)
 		columnIndex := slices.IndexFunc(m.Columns, func(column mapColumn) bool { return column.WorstHealth() == "lost" })
@@ -61,7 +61,7 @@ func TestColumnsPartitionTheRangeAndKeepTheWorstState(t *testing.T) {
 	for range 50 {
 		extents := generateExtents(random)
 		last := random.Int64N(int64(len(extents)))
-		m, err := buildExtentMap(exnode.IterateExtents(extents), extentRange{random.Int64N(last + 1), last}, 2)
+		m, err := buildExtentMap(exnode.IterateExtents(extents), 0, extentRange{random.Int64N(last + 1), last}, 2)
 		require.NoError(t, err)
 		nextIndex := m.First
 		for columnIndex, column := range m.Columns {
@@ -83,7 +83,7 @@ func TestColumnsPartitionTheRangeAndKeepTheWorstState(t *testing.T) {
 }
 
 func TestIncompleteExNodeIsAnError(t *testing.T) {
-	_, err := buildExtentMap(exnode.IterateExtents([]exnode.Extent{newExtent(0, "a")}), extentRange{0, 1}, 1)
+	_, err := buildExtentMap(exnode.IterateExtents([]exnode.Extent{newExtent(0, "a")}), 0, extentRange{0, 1}, 1)
 	require.ErrorContains(t, err, "expected at least 2")
 }
 

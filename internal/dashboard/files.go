@@ -91,8 +91,20 @@ func (h *pageHandler) loadFile(request *http.Request, entry client.Entry) (page,
 	if err != nil {
 		return page{}, err
 	}
-	model.Map, err = buildExtentMap(h.cluster.Extents(request.Context(), entry), selected, entry.Policy.MinReplicas)
+	startIndex, startOffset := parseCursor(request.FormValue("cursor"), entry.Content, selected)
+	model.Map, err = buildExtentMap(h.cluster.ExtentsFrom(request.Context(), entry, startOffset), startIndex, selected, entry.Policy.MinReplicas)
 	return page{"file.html", model}, err
+}
+
+// parseCursor parses "CONTENT-INDEX-OFFSET", with which a zoom link skips the
+// preceding extents. A cursor for another content or range selects the file's start.
+func parseCursor(text string, content exnode.ContentID, selected extentRange) (index, offset int64) {
+	offsetText, matches := strings.CutPrefix(text, fmt.Sprintf("%d-%d-", content, selected.First))
+	offset, err := strconv.ParseInt(offsetText, 10, 64)
+	if !matches || err != nil {
+		return 0, 0
+	}
+	return selected.First, offset
 }
 
 // parseExtentRange parses "FIRST-LAST". Empty text selects all extentCount extents.

@@ -83,6 +83,11 @@ func groupBySite(depots []client.DepotStatus) map[exnode.Site]*siteSummary {
 	return sites
 }
 
+// compareSites sorts by name, with sites that are down first, so that they are visible without scrolling.
+func compareSites(a, b *siteSummary) int {
+	return cmp.Or(cmp.Compare(min(a.OnlineCount, 1), min(b.OnlineCount, 1)), cmp.Compare(a.Name, b.Name))
+}
+
 // repairTracker supplies the total for the progress bar, because managers report only the remaining backlog.
 type repairTracker struct {
 	mutex     sync.Mutex
@@ -103,7 +108,7 @@ type overviewModel struct {
 	client.ClusterStatus
 	PeakBacklogBytes, RepairedBytes int64
 	HasLowLease                     bool
-	Sites                           map[exnode.Site]*siteSummary
+	Sites                           []*siteSummary
 	SitesError                      error
 }
 
@@ -113,7 +118,7 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 	var depotListing errgroup.Group
 	depotListing.Go(func() error {
 		depots, err := h.cluster.ListDepots(request.Context())
-		model.Sites = groupBySite(depots)
+		model.Sites = slices.SortedFunc(maps.Values(groupBySite(depots)), compareSites)
 		return err
 	})
 	status, err := h.cluster.GetStatus(request.Context())
@@ -124,7 +129,7 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 	model.ClusterStatus = status
 	model.PeakBacklogBytes = h.repair.recordBacklog(status.RepairBacklogBytes)
 	model.RepairedBytes = model.PeakBacklogBytes - status.RepairBacklogBytes
-	model.HasLowLease = slices.ContainsFunc(slices.Collect(maps.Values(model.Sites)), func(site *siteSummary) bool { return site.HasLowLease })
+	model.HasLowLease = slices.ContainsFunc(model.Sites, func(site *siteSummary) bool { return site.HasLowLease })
 	return page{"overview.html", model}, nil
 }
 

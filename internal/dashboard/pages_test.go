@@ -53,6 +53,18 @@ func TestReplicaTableHasNoKey(t *testing.T) {
 	require.NotContains(t, body, exnode.FormatHex(key))
 }
 
+func TestZoomLinksSelectTheirExtent(t *testing.T) {
+	cluster := fakeCluster{paths: []string{"/file"}, extents: []exnode.Extent{newExtent(0, "a"), newExtent(1, "b"), newExtent(2, "c")}}
+	for _, link := range []string{
+		findLinks(cluster.getPage(t, "files?path=/file", http.StatusOK), `class="healthy"`)[2],
+		"files?path=/file&extents=2-2",
+		"files?path=/file&extents=2-2&cursor=0-1-64", // of another range
+		"files?path=/file&extents=2-2&cursor=9-2-64", // of a replaced content
+	} {
+		require.Contains(t, cluster.getPage(t, link, http.StatusOK), "site?name=c", link)
+	}
+}
+
 func TestErrorsHaveMatchingStatusCodes(t *testing.T) {
 	cluster := fakeCluster{paths: []string{"/file"}, extents: []exnode.Extent{newExtent(0)}}
 	cluster.getPage(t, "files?path=/missing", http.StatusNotFound)

@@ -33,7 +33,7 @@ type Cluster interface {
 	ListDepots(context.Context) ([]client.DepotStatus, error)
 	Stat(ctx context.Context, remotePath string) (client.Entry, error)
 	List(ctx context.Context, remotePath string, options client.ListOptions) iter.Seq2[client.Entry, error]
-	Extents(context.Context, client.Entry) iter.Seq2[exnode.Extent, error]
+	ExtentsFrom(ctx context.Context, entry client.Entry, offset int64) iter.Seq2[exnode.Extent, error]
 }
 
 // Server is a dashboard that is bound to a loopback port.

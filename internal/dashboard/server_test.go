@@ -51,8 +51,8 @@ func (c fakeCluster) List(ctx context.Context, _ string, options client.ListOpti
 	}
 }
 
-func (c fakeCluster) Extents(context.Context, client.Entry) iter.Seq2[exnode.Extent, error] {
-	return exnode.IterateExtents(c.extents)
+func (c fakeCluster) ExtentsFrom(_ context.Context, _ client.Entry, offset int64) iter.Seq2[exnode.Extent, error] {
+	return exnode.IterateExtents(slices.DeleteFunc(slices.Clone(c.extents), func(extent exnode.Extent) bool { return extent.End() <= offset }))
 }
 
 func (c fakeCluster) sendRequest(method, url string) *httptest.ResponseRecorder {

@@ -120,8 +120,16 @@ func (p entryPage) yieldEntries(yield func(Entry, error) bool, includeRoot bool)
 // Extents yields every extent of a saved file in offset order. An error ends
 // the sequence; it is NotFound if the file was replaced or removed meanwhile.
 func (r Reader) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Extent, error] {
+	return r.ExtentsFrom(ctx, entry, 0)
+}
+
+// ExtentsFrom is Extents, starting at the extent that contains startOffset.
+func (r Reader) ExtentsFrom(ctx context.Context, entry Entry, startOffset int64) iter.Seq2[exnode.Extent, error] {
+	if startOffset > 0 {
+		entry.FirstExtents = nil
+	}
 	return func(yield func(exnode.Extent, error) bool) {
-		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, int64(0)
+		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, max(0, startOffset)
 		for {
 			for _, extent := range page.Extents {
 				if !yield(extent, nil) {
