@@ -42,7 +42,7 @@ type Config struct {
 // LoadConfig reads a configuration file, as written by "depotfs login" or "depotfs cluster up".
 func LoadConfig(path string) (Config, error) {
 	var config Config
-	if err := jsonfile.Read(path, &config); err != nil {
+	if err := jsonfile.ReadVersioned(path, ConfigVersion, &config); err != nil {
 		return Config{}, fmt.Errorf("client configuration: %w", err)
 	}
 	if err := config.validate(); err != nil {
@@ -62,8 +62,6 @@ func (c Config) Save(path string) error {
 
 func (c Config) validate() error {
 	switch {
-	case c.Version != ConfigVersion:
-		return fmt.Errorf(`"version" is %d, expected %d`, c.Version, ConfigVersion)
 	case c.CredentialsFile == "":
 		return errors.New(`"credentials_file" is missing`)
 	case len(c.Managers) == 0:

@@ -22,10 +22,10 @@ func TestLoadConfig(t *testing.T) {
 	require.Equal(t, filepath.Join(filepath.Dir(path), "user.pem"), config.CredentialsFile)
 
 	for text, expected := range map[string]string{
-		"":                      "invalid JSON on line 1",
-		"{\n\"version\": 1,\n}": "invalid JSON on line 3",
-		`{"version": 2}`:        `"version" is 2, expected 1`,
-		`{"manager": []}`:       `unknown field "manager"`,
+		"":                              "invalid JSON on line 1",
+		"{\n\"version\": 1,\n}":         "invalid JSON on line 3",
+		`{"version": 2}`:                `"version" is 2, expected 1`,
+		`{"version": 1, "manager": []}`: `unknown field "manager"`,
 		`{"version": 1, "credentials_file": "a", "managers": [{"address": "host"}]}`: "missing port",
 	} {
 		_, err := loadText(text)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/pb"
 )
 
@@ -85,12 +86,12 @@ func loadNewestMembership(path string, logged *pb.RaftMembership) (*pb.RaftMembe
 	} else if err != nil {
 		return nil, err
 	}
+	if err := jsonfile.CheckVersion(path, "format_version", membershipFileVersion); err != nil {
+		return nil, err
+	}
 	file := &pb.RaftMembershipFile{}
 	if err := protojson.Unmarshal(data, file); err != nil {
 		return nil, fmt.Errorf("parse membership file %s: %w", path, err)
-	}
-	if file.GetFormatVersion() != membershipFileVersion {
-		return nil, fmt.Errorf("membership file %s has format version %d, expected %d", path, file.GetFormatVersion(), membershipFileVersion)
 	}
 	if logged.GetIndex() >= file.GetMembership().GetIndex() {
 		return logged, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -50,12 +51,27 @@ func Write(path string, value any) error {
 
 // ReadVersioned is like [Read], but first checks the file's "version" field.
 func ReadVersioned(path string, expectedVersion int, value any) error {
+	if err := CheckVersion(path, "version", expectedVersion); err != nil {
+		return err
+	}
+	return Read(path, value)
+}
+
+// CheckVersion reads only a file's version field, so that a newer file is
+// reported by its version and not by the first field that it added.
+func CheckVersion(path, fieldName string, expectedVersion int) error {
 	var fields map[string]any
 	if err := Read(path, &fields); err != nil {
 		return err
 	}
-	if version := fields["version"]; version != float64(expectedVersion) {
-		return fmt.Errorf(`%s: "version" is %v, expected %d`, path, version, expectedVersion)
+	var version any = "missing"
+	for name, value := range fields {
+		if strings.EqualFold(name, fieldName) { // as in Read
+			version = value
+		}
 	}
-	return Read(path, value)
+	if version != float64(expectedVersion) {
+		return fmt.Errorf("%s: %q is %v, expected %d", path, fieldName, version, expectedVersion)
+	}
+	return nil
 }

@@ -64,14 +64,12 @@ func (d *dataDirectory) unlock() { _ = d.lock.Close() }
 
 func (d *dataDirectory) readManifest() error {
 	var content manifest
-	err := jsonfile.Read(filepath.Join(d.path, manifestName), &content)
+	path := filepath.Join(d.path, manifestName)
+	err := cmp.Or(jsonfile.CheckVersion(path, "format", formatVersion), jsonfile.Read(path, &content))
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.checkUnused()
 	} else if err != nil {
 		return err
-	}
-	if content.Format != formatVersion {
-		return fmt.Errorf("%s has format %d, expected %d", manifestName, content.Format, formatVersion)
 	}
 	if d.secret, err = exnode.ParseHex[exnode.DepotSecret](content.Secret); err != nil || d.secret.DepotID() != content.ID {
 		return fmt.Errorf("%s is damaged: its secret does not match ID %s", manifestName, content.ID)
