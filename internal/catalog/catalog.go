@@ -31,6 +31,7 @@ type Log interface {
 	ReadBarrier(ctx context.Context) error
 	WaitDurable(ctx context.Context, index uint64, siteCount int) error
 	LiveSites() int
+	Members() []consensus.Member
 	IsLeader() bool
 }
 
@@ -89,26 +90,6 @@ func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
 
 // IsLeader reports whether this manager believes that it leads the log.
 func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
-
-// CountManagerSites returns the number of sites with a live manager. Only a
-// manager in contact with a quorum can tell that others are down, so it makes
-// sure of that before it returns fewer than requiredSites.
-func (c *Catalog) CountManagerSites(ctx context.Context, requiredSites int) (uint32, error) {
-	if c.log.LiveSites() < requiredSites {
-		if err := c.log.ReadBarrier(ctx); err != nil {
-			return 0, wrapUnavailable(err)
-		}
-	}
-	return uint32(c.log.LiveSites()), nil
-}
-
-// WaitDurable returns once managers at siteCount sites have synced the log up to revision.
-func (c *Catalog) WaitDurable(ctx context.Context, revision Revision, siteCount int) error {
-	if err := c.log.WaitDurable(ctx, uint64(revision), siteCount); err != nil {
-		return wrapUnavailable(err)
-	}
-	return nil
-}
 
 func wrapUnavailable(err error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("catalog: %w", err))

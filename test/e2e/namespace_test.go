@@ -91,3 +91,12 @@ func incrementCounter(t *testing.T, c *client.Client) (incremented bool, err err
 	}
 	return err == nil, err
 }
+
+// The other two managers are a quorum, and have not yet noticed the failure.
+func TestPutRightAfterAManagerFailsLeavesNoUnsavedFile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	cluster.Kill(cluster.Managers()[2])
+	cluster.Command("put", "--timeout", "10s", "-", "/file").WithStdin(strings.NewReader("data")).Run().RequireExitCode(4)
+	cluster.Run("stat", "/file").RequireExitCode(3)
+}

@@ -44,6 +44,9 @@ func (*Log) WaitDurable(context.Context, uint64, int) error { return nil }
 // LiveSites returns l.SiteCount.
 func (l *Log) LiveSites() int { return l.SiteCount }
 
+// Members returns no members.
+func (*Log) Members() []consensus.Member { return nil }
+
 // IsLeader returns true.
 func (*Log) IsLeader() bool { return true }
 

@@ -34,15 +34,32 @@ type depotAnswer struct {
 
 // confirmation is the result of asking the depots of a plan.
 type confirmation struct {
-	answers   map[catalog.DepotNumber]depotAnswer
-	message   *pb.Confirmation
-	encodedAt time.Time // from which the leases in message count
+	answers      map[catalog.DepotNumber]depotAnswer
+	message      *pb.Confirmation
+	encodedAt    time.Time // from which the leases in message count
+	durableSites int
 }
 
-// confirmPlan asks all depots of a plan in parallel. It returns when each has
+type confirmOptions struct {
+	timeout      time.Duration
+	silentDepots []uint32
+	durableSites int // manager sites that must store the command
+}
+
+// confirmPlan confirms a plan's replicas, and meanwhile that managers are live at enough sites.
+func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPlan, options confirmOptions) (confirmation, error) {
+	answers := make(chan map[catalog.DepotNumber]depotAnswer, 1)
+	go func() { answers <- s.queryDepots(ctx, plan, options.timeout, options.silentDepots) }()
+	managerSites, err := s.catalog.ConfirmManagerSites(ctx, options.durableSites)
+	confirmed := s.encodeConfirmation(plan, <-answers)
+	confirmed.message.ManagerSites, confirmed.durableSites = managerSites, options.durableSites
+	return confirmed, err
+}
+
+// queryDepots asks all depots of a plan in parallel. It returns when each has
 // answered or failed, when every extent has reached its target without the
 // others, or after timeout. It does not ask silentDepots, whose replicas therefore do not count.
-func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots ...uint32) confirmation {
+func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots []uint32) map[catalog.DepotNumber]depotAnswer {
 	timeout = min(max(timeout, minConfirmTimeout), maxConfirmTimeout) + time.Duration(len(plan.DepotSets))*confirmTimeoutPerExtent
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -67,7 +84,7 @@ func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPla
 			incomplete = incomplete[1:]
 		}
 	}
-	return s.encodeConfirmation(plan, answers)
+	return answers
 }
 
 // hasReachedTarget reports whether an extent on these depots needs no further answer.

@@ -25,13 +25,16 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 	if err != nil {
 		return nil, err
 	}
-	durableSites := 0
+	options := confirmOptions{timeout: time.Duration(request.GetConfirmTimeoutNanos()), silentDepots: request.GetSilentDepotNumbers()}
 	if catalog.HasCommit(request.GetFiles()) {
-		durableSites = plan.Policy.MinReplicas
+		options.durableSites = plan.Policy.MinReplicas
 	}
-	confirmed := s.confirmPlan(ctx, plan, time.Duration(request.GetConfirmTimeoutNanos()), request.GetSilentDepotNumbers()...)
+	confirmed, err := s.confirmPlan(ctx, plan, options)
+	if err != nil {
+		return nil, err
+	}
 	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed, durableSites)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
 	if err != nil {
 		return nil, err
 	}
@@ -55,9 +58,12 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 	if err != nil {
 		return nil, err
 	}
-	confirmed := s.confirmPlan(ctx, plan, concatenateConfirmTimeout)
+	confirmed, err := s.confirmPlan(ctx, plan, confirmOptions{timeout: concatenateConfirmTimeout, durableSites: plan.Policy.MinReplicas})
+	if err != nil {
+		return nil, err
+	}
 	command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed, plan.Policy.MinReplicas)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
 	return result.GetConcatenate(), err
 }
 
@@ -107,13 +113,8 @@ func commitsEarlierExtents(update *pb.FileUpdate) bool {
 }
 
 // proposeConfirmed commits a command that carries a confirmation, and returns
-// once managers at durableSites sites hold it: the exNode is data too.
-func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, confirmed confirmation, durableSites int) (*pb.CommandResult, error) {
-	managerSites, err := s.catalog.CountManagerSites(ctx, durableSites)
-	if err != nil {
-		return nil, err
-	}
-	confirmed.message.ManagerSites = managerSites
+// once managers at enough sites hold it: the exNode is data too.
+func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, confirmed confirmation) (*pb.CommandResult, error) {
 	result, err := s.catalog.Propose(ctx, command)
 	if err != nil {
 		return nil, err
@@ -124,8 +125,8 @@ func (s *Service) proposeConfirmed(ctx context.Context, command *pb.Command, con
 			s.resolver.Leases.RecordConfirmation(answer.depot.ID, revision, answer.deadline)
 		}
 	}
-	if durableSites > 0 {
-		if err := s.catalog.WaitDurable(ctx, revision, durableSites); err != nil {
+	if confirmed.durableSites > 0 {
+		if err := s.catalog.WaitDurable(ctx, revision, confirmed.durableSites); err != nil {
 			return nil, err
 		}
 	}
