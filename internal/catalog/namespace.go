@@ -174,7 +174,10 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 			return nil, err
 		}
 	}
-	return &pb.RemoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, nil
+	if !batch.more {
+		err = t.abandonUploads(root)
+	}
+	return &pb.RemoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, err
 }
 
 func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error {

@@ -38,6 +38,7 @@ type Upload struct {
 	RemainingBytes int64
 	LastHeartbeat  Time
 	Interrupted    bool
+	Superseded     bool // followers do not wait for it to be resumed
 	WriterSite     exnode.Site
 }
 
@@ -70,6 +71,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		RemainingBytes: record.GetRemainingBytes(),
 		LastHeartbeat:  Time(record.GetHeartbeatTime()),
 		Interrupted:    record.GetInterrupted(),
+		Superseded:     record.GetSuperseded(),
 		WriterSite:     exnode.Site(record.GetWriterSite()),
 	}, err
 }
@@ -88,6 +90,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		RemainingBytes: upload.RemainingBytes,
 		HeartbeatTime:  int64(upload.LastHeartbeat),
 		Interrupted:    upload.Interrupted,
+		Superseded:     upload.Superseded,
 		WriterSite:     string(upload.WriterSite),
 	})
 }
@@ -221,15 +224,18 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	case err != nil:
 		return err
 	case request.GetKeepResumable() && upload.IsResumable():
+		upload.Superseded = false
 		t.setInterrupted(upload, true)
 		return nil
+	case request.GetCompleted():
+		return cmp.Or(t.supersedeUploads(upload), t.dropUpload(upload))
 	default:
 		return t.dropUpload(upload)
 	}
 }
 
 func (t *transaction) recordHeartbeat(upload Upload) {
-	upload.LastHeartbeat = t.time
+	upload.LastHeartbeat, upload.Superseded = t.time, false
 	t.setInterrupted(upload, false)
 }
 

@@ -49,6 +49,20 @@ func Classify(err error) error {
 	if !ok {
 		return err
 	}
-	message := strings.Replace(err.Error(), rpcErr.Error(), rpcErr.Message(), 1)
-	return &classifiedError{message: message, kind: errorKinds[rpcErr.Code()], cause: err}
+	return &classifiedError{message: removeCodes(err.Error(), err), kind: errorKinds[rpcErr.Code()], cause: err}
+}
+
+// removeCodes deletes from message the code of every Connect error that err wraps.
+func removeCodes(message string, err error) string {
+	switch wrapper := err.(type) { //nolint:errorlint // this walks the tree itself
+	case *connect.Error:
+		return strings.Replace(message, wrapper.Error(), wrapper.Message(), 1)
+	case interface{ Unwrap() error }:
+		return removeCodes(message, wrapper.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, joined := range wrapper.Unwrap() {
+			message = removeCodes(message, joined)
+		}
+	}
+	return message
 }

@@ -1763,6 +1763,7 @@ type UploadRecord struct {
 	HeartbeatTime  int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
 	Interrupted    bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	WriterSite     string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	Superseded     bool                   `protobuf:"varint,10,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1858,6 +1859,13 @@ func (x *UploadRecord) GetWriterSite() string {
 		return x.WriterSite
 	}
 	return ""
+}
+
+func (x *UploadRecord) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 type DequeueFreesCommand_Batch struct {
@@ -2177,7 +2185,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"expiryTime\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12\x1b\n" +
-	"\tupload_id\x18\t \x01(\x04R\buploadId\"\xbe\x02\n" +
+	"\tupload_id\x18\t \x01(\x04R\buploadId\"\xde\x02\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2188,7 +2196,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eheartbeat_time\x18\a \x01(\x03R\rheartbeatTime\x12 \n" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x12\x1f\n" +
 	"\vwriter_site\x18\t \x01(\tR\n" +
-	"writerSiteB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
+	"writerSite\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\n" +
+	" \x01(\bR\n" +
+	"supersededB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_catalog_proto_rawDescOnce sync.Once

@@ -823,6 +823,7 @@ type CloseUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	KeepResumable bool                   `protobuf:"varint,2,opt,name=keep_resumable,json=keepResumable,proto3" json:"keep_resumable,omitempty"` // mark it interrupted instead of dropping its pending files
+	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, so followers need not wait for earlier attempts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +868,13 @@ func (x *CloseUploadRequest) GetToken() *UploadToken {
 func (x *CloseUploadRequest) GetKeepResumable() bool {
 	if x != nil {
 		return x.KeepResumable
+	}
+	return false
+}
+
+func (x *CloseUploadRequest) GetCompleted() bool {
+	if x != nil {
+		return x.Completed
 	}
 	return false
 }
@@ -1144,10 +1152,11 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x11deficient_extents\x18\x03 \x03(\v2\x12.depotfs.v1.ExtentR\x10deficientExtents\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"j\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"\x88\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
-	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\"\x15\n" +
+	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
+	"\tcompleted\x18\x03 \x01(\bR\tcompleted\"\x15\n" +
 	"\x13CloseUploadResponse\"\x83\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"iter"
 	"path"
 	"strings"
@@ -43,7 +44,13 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 	if err != nil {
 		return Result{}, err
 	}
-	return e.runOperation(ctx, session.Options{Root: root, ExpectedBytes: totals.TotalBytes}, options, func(o *operation) error {
+	// The source makes followers notice an incomplete import. A repeated one starts afresh.
+	source := sha256.Sum256([]byte(portable.Root))
+	upload := session.Options{Root: root, Source: source[:], ExpectedBytes: totals.TotalBytes}
+	return e.runOperation(ctx, upload, options, func(o *operation) error {
+		if err := o.session.FilterPendingFiles(o.ctx, func(string, exnode.ContentID) (bool, error) { return false, nil }); err != nil {
+			return err
+		}
 		return o.copyExNodes(portable.ExNodes(), portable.Root, totals)
 	})
 }

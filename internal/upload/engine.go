@@ -36,6 +36,9 @@ type Options struct {
 	// IfVersion, if set, fails the upload of a single file if the destination's content or policy
 	// has changed after that version. Version zero requires that the destination does not exist.
 	IfVersion *exnode.Version
+	// VerifyAll makes Put have every file that it would skip re-read on its depots. By default only
+	// the first 8 GiB are, and depots confirm the others from their indexes.
+	VerifyAll bool
 	// OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
 	// A notice says why the upload is waiting, or that it left out a special file.
 	OnProgress func(Progress)

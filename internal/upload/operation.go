@@ -47,11 +47,12 @@ type operation struct {
 	cancel  context.CancelCauseFunc
 	commits errgroup.Group
 
-	resultMutex sync.Mutex
-	result      Result
-	errs        []error
-	errorCount  int
-	missing     []download.MissingExtent
+	resultMutex    sync.Mutex
+	result         Result
+	errs           []error
+	errorCount     int
+	isRootRejected bool // the only file lost to another writer, so there is nothing to resume or wait for
+	missing        []download.MissingExtent
 }
 
 // runOperation opens a session, lets saveFiles queue its files, and waits for them.
@@ -70,7 +71,7 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 	}
 	_ = o.commits.Wait() // the commits record their own errors
 	fatalErr := o.session.Err()
-	o.session.Close(fatalErr != nil)
+	o.session.Close(o.getOutcome())
 
 	o.result.TransferredBytes = o.session.GetSentBytes()
 	if omittedCount := o.errorCount - len(o.errs); omittedCount > 0 {
@@ -81,6 +82,17 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 		o.errs = append(o.errs, &download.MissingExtentsError{Extents: o.missing})
 	}
 	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
+}
+
+func (o *operation) getOutcome() session.Outcome {
+	switch {
+	case o.isRootRejected:
+		return session.Dropped
+	case o.session.Err() != nil || o.errorCount > 0 || len(o.missing) > 0:
+		return session.Incomplete
+	default:
+		return session.Completed
+	}
 }
 
 // saveFile queues a file's extents, and commits it in the background. Calls come from one
@@ -142,11 +154,15 @@ func (o *operation) recordFileError(path string, err error) {
 	missing, isMissing := errors.AsType[*replicate.NoSourceError](err)
 	if !isMissing {
 		o.recordError(fmt.Errorf("saving %s: %w", path, err))
-		return
 	}
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
-	o.missing = append(o.missing, download.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
+	if isMissing {
+		o.missing = append(o.missing, download.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
+	}
+	if code := connect.CodeOf(err); path == o.root && (code == connect.CodeAborted || code == connect.CodePermissionDenied) {
+		o.isRootRejected = true
+	}
 }
 
 func (o *operation) recordError(err error) {

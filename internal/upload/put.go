@@ -9,6 +9,8 @@ import (
 	"path"
 	"path/filepath"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/upload/localsource"
@@ -23,8 +25,9 @@ type treeUpload struct {
 	saved   map[entryKey]savedEntry // what the destination already has
 	resumed map[string]resumedFile  // by relative path
 
-	totals      Progress
-	unsentBytes int64
+	totals       Progress
+	unsentBytes  int64
+	rereadBudget *semaphore.Weighted
 }
 
 // Put saves a local file or tree. It sends only what the destination lacks, and continues an
@@ -39,7 +42,7 @@ func (e *Engine) Put(ctx context.Context, localPath string, destination Destinat
 		return Result{}, err
 	}
 	upload := session.Options{Root: root, Source: identifySource(localPath)}
-	u := &treeUpload{reader: e.reader, tree: tree}
+	u := &treeUpload{reader: e.reader, tree: tree, rereadBudget: semaphore.NewWeighted(maxRereadBytes)}
 	if !exists {
 		u.measureTree(ctx)
 		upload.ExpectedBytes = u.unsentBytes

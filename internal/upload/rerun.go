@@ -24,6 +24,9 @@ import (
 const (
 	comparePageSize   = 1024
 	maxParallelChecks = 8
+	// maxRereadBytes is how much of what a Put skips is re-read on the depots. Without a limit, saving
+	// a run output by output would re-read all earlier outputs each time.
+	maxRereadBytes = 8 << 30
 )
 
 // entryKey names one version of one local entry, so what was found out about a file no longer
@@ -80,7 +83,7 @@ func (u *treeUpload) findSavedEntries() (map[entryKey]savedEntry, error) {
 // comparePage returns the entries that match the local tree and whose depots confirm that they are still saved.
 func (u *treeUpload) comparePage(ctx context.Context, page []listing.Entry) (map[entryKey]savedEntry, error) {
 	matches := map[entryKey]savedEntry{}
-	var contents []exnode.ContentID
+	var contents, rereadContents []exnode.ContentID
 	for _, remote := range page {
 		local, err := u.lookupLocal(remote.Path)
 		if err != nil {
@@ -94,10 +97,17 @@ func (u *treeUpload) comparePage(ctx context.Context, page []listing.Entry) (map
 		}
 		if matches[newEntryKey(local)] = match; match.Content != 0 {
 			contents = append(contents, match.Content)
+			if u.options.VerifyAll || u.rereadBudget.TryAcquire(remote.Size) {
+				rereadContents = append(rereadContents, match.Content)
+			}
 		}
 	}
 	unsaved, err := u.session.FindUnsaved(ctx, contents)
-	maps.DeleteFunc(matches, func(_ entryKey, match savedEntry) bool { return unsaved[match.Content] })
+	if err != nil {
+		return nil, err
+	}
+	damaged, err := u.session.FindDamaged(ctx, rereadContents)
+	maps.DeleteFunc(matches, func(_ entryKey, match savedEntry) bool { return unsaved[match.Content] || damaged[match.Content] })
 	return matches, err
 }
 
@@ -136,23 +146,15 @@ func satisfiesPolicy(actual, requested exnode.Policy) bool {
 // resumePendingFiles keeps the files of an interrupted upload whose registered extents all match
 // the local data, and returns the ranges that each still lacks. It discards the other files.
 func (u *treeUpload) resumePendingFiles() (map[string]resumedFile, error) {
-	pending, err := u.session.ListPendingFiles(u.ctx)
-	if err != nil {
-		return nil, err
-	}
 	resumed := map[string]resumedFile{}
-	for remotePath, content := range pending {
+	return resumed, u.session.FilterPendingFiles(u.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
 		file, err := u.comparePendingFile(remotePath, content)
-		if err == nil {
-			resumed[file.entry.RelativePath] = file
-		} else if errors.Is(err, errMismatch) {
-			err = u.session.DiscardPendingFile(u.ctx, remotePath)
+		if errors.Is(err, errMismatch) {
+			return false, nil
 		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return resumed, nil
+		resumed[file.entry.RelativePath] = file
+		return true, err
+	})
 }
 
 func (u *treeUpload) comparePendingFile(remotePath string, content exnode.ContentID) (resumedFile, error) {

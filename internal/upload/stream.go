@@ -73,8 +73,12 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	defer s.Close(false)
 	result, err := u.run(ctx, s)
+	if err == nil {
+		s.Close(session.Completed)
+	} else {
+		s.Close(session.Dropped)
+	}
 	result.TransferredBytes = s.GetSentBytes()
 	return result, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -152,8 +153,18 @@ func TestStreamOutlivesLeasesAndReplacesLostReplicas(t *testing.T) {
 func TestPutSendsAFileThatIsNoLongerSaved(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
-	data := harness.WriteRandomFile(t, source, 1000)
+	data := harness.WriteRandomFile(t, source, 1<<20)
 	runPut(cluster.User, source, "/file")
+	for _, depot := range cluster.Depots() {
+		paths, err := filepath.Glob(depot.DataDirectory() + "/allocations/*")
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Truncate(path, 10))
+		}
+	}
+	runPut(cluster.User, source, "/file")
+	requireRemoteContent(t, cluster.User, "/file", data)
+
 	cluster.Wipe(cluster.Depots()...)
 	cluster.Start(cluster.Depots()...)
 	runPut(cluster.User, source, "/file")
@@ -172,4 +183,27 @@ func TestPutWaitsForSpace(t *testing.T) {
 	cluster.MustRun("rm", "/first")
 	waiting.Wait().RequireExitCode(0)
 	requireRemoteContent(t, cluster.User, "/second", data)
+}
+
+func TestFollowerFailsUntilAnIncompletePutIsRedone(t *testing.T) {
+	t.Parallel()
+	cluster, source, other := harness.StartCluster(t, localcluster.Options{}), t.TempDir(), t.TempDir()
+	follow := func(remotePath, timeout string) harness.Result {
+		return cluster.Run("get", "--follow", "--timeout", timeout, remotePath, t.TempDir())
+	}
+	harness.WriteRandomFile(t, source+"/blocked", 10)
+	runPut(cluster.User, source+"/blocked", "/runs/1/blocked/")
+	require.Contains(t, cluster.Run("put", source, "/runs/1").RequireExitCode(1).Stderr, "is a directory")
+	require.NotZero(t, follow("/runs", "1s").ExitCode)
+	cluster.MustRun("rm", "-r", "/runs/1")
+	follow("/runs", "1m").RequireExitCode(0)
+
+	// Another source supersedes an interrupted upload only if it saves the files that are pending.
+	harness.WriteRandomFile(t, source+"/file", 5<<20)
+	require.Error(t, putIntercepted(t, cluster, source+"/file", func(func() error) error { return errInjectedOutage }))
+	runPut(cluster.User, other, "/")
+	require.NotZero(t, follow("/", "1s").ExitCode)
+	harness.WriteRandomFile(t, other+"/file", 10)
+	runPut(cluster.User, other, "/")
+	follow("/", "1m").RequireExitCode(0)
 }

@@ -81,7 +81,7 @@ func countUploads(response *pb.ListChangesResponse, view *catalog.View, root str
 		switch {
 		case err != nil:
 			return err
-		case !areNested(upload.Root, root):
+		case !areNested(upload.Root, root), upload.Interrupted && upload.Superseded:
 		case upload.Interrupted:
 			response.InterruptedUploads++
 		default:

@@ -94,18 +94,31 @@ func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
 	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
 	file, err := os.OpenFile(e.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return 0, cmp.Or(e.CheckUnchanged(), err)
+		return 0, cmp.Or(e.checkVersion(os.Stat(e.Path)), err)
 	}
 	defer file.Close()
 	byteCount, readErr := file.ReadAt(buffer, offset)
+	excessCount := 0
+	if offset+int64(byteCount) >= e.Size() {
+		excessCount, _ = file.ReadAt(make([]byte, 1), e.Size())
+	}
 	if err := e.checkVersion(file.Stat()); err != nil {
 		return 0, err
+	}
+	if excessCount > 0 { // as in /proc
+		return 0, fmt.Errorf("%s has more than its stated %d bytes; save it from standard input", e.Path, e.Size())
 	}
 	return byteCount, readErr
 }
 
 // CheckUnchanged returns ErrChanged if the regular file is no longer the entry's version.
-func (e *Entry) CheckUnchanged() error { return e.checkVersion(os.Stat(e.Path)) }
+func (e *Entry) CheckUnchanged() error {
+	if e.Size() == 0 { // nothing else reads an empty file
+		_, err := e.ReadAt(nil, 0)
+		return err
+	}
+	return e.checkVersion(os.Stat(e.Path))
+}
 
 func (e *Entry) checkVersion(info fs.FileInfo, statErr error) error {
 	if errors.Is(statErr, fs.ErrNotExist) || statErr == nil && getFileVersion(info) != e.version {

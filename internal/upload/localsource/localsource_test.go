@@ -71,3 +71,11 @@ func TestEntriesFollowOnlyTheRootLink(t *testing.T) {
 		require.Equal(t, map[string]fs.FileMode{"": fs.ModeDir, "a": fs.ModeDir, "a/empty": fs.ModeDir, "a/file": 0, "a/loop": fs.ModeSymlink}, types)
 	}
 }
+
+func TestFileLongerThanItsStatedSizeIsRejected(t *testing.T) {
+	tree, err := OpenTree("/proc/version")
+	if err != nil {
+		t.Skip("this system has no /proc")
+	}
+	require.Error(t, tree.Root.CheckUnchanged())
+}

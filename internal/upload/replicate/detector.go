@@ -13,9 +13,12 @@ import (
 const (
 	baseStallTimeout = time.Second
 	maxStallTimeout  = 32 * time.Second
-	baseBackoff      = 100 * time.Millisecond
-	probeTimeout     = 10 * time.Second
-	// slowMarkDuration is how long a slow depot is avoided, and a raised stall timeout kept.
+	// Each successful hop shortens a raised stall timeout by 1/stallDecayDivisor, so it stays high
+	// only while about 2% of hops or more are suspected falsely.
+	stallDecayDivisor = 64
+	baseBackoff       = 100 * time.Millisecond
+	probeTimeout      = 10 * time.Second
+	// slowMarkDuration is how long a slow depot is avoided.
 	slowMarkDuration = 30 * time.Second
 )
 
@@ -27,11 +30,11 @@ type FailureDetector struct {
 	client     DepotClient
 	maxBackoff time.Duration
 
-	mutex              sync.Mutex
-	suspects           map[exnode.DepotID]*suspect
-	slowDepots         map[exnode.DepotID]slowMark
-	raisedStallTimeout time.Duration
-	raisedAt           time.Time
+	mutex        sync.Mutex
+	suspects     map[exnode.DepotID]*suspect
+	slowDepots   map[exnode.DepotID]slowMark
+	stallTimeout time.Duration
+	raisedAt     time.Time
 }
 
 type suspect struct {
@@ -53,7 +56,7 @@ type slowMark struct {
 // suspected depot at least every maxBackoff while uploads need one.
 func NewFailureDetector(ctx context.Context, client DepotClient, maxBackoff time.Duration) *FailureDetector {
 	return &FailureDetector{
-		ctx: ctx, client: client, maxBackoff: maxBackoff,
+		ctx: ctx, client: client, maxBackoff: maxBackoff, stallTimeout: baseStallTimeout,
 		suspects: map[exnode.DepotID]*suspect{}, slowDepots: map[exnode.DepotID]slowMark{},
 	}
 }
@@ -119,6 +122,7 @@ func (d *FailureDetector) postponeProbeLocked(entry *suspect) {
 func (d *FailureDetector) recordSuccess(id exnode.DepotID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.stallTimeout = max(baseStallTimeout, d.stallTimeout-d.stallTimeout/stallDecayDivisor)
 	if entry := d.suspects[id]; entry != nil && entry.hasAnswered {
 		delete(d.suspects, id)
 	}
@@ -168,16 +172,15 @@ func (d *FailureDetector) probeDepot(entry *suspect, depot exnode.Depot) {
 	ctx, cancel := context.WithTimeout(d.ctx, probeTimeout)
 	defer cancel()
 	_, err := d.client.GetStatus(ctx, depot)
-	stallTimeout := d.getStallTimeout()
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	entry.isProbing, entry.hasAnswered = false, err == nil
 	if err != nil {
 		d.postponeProbeLocked(entry)
-	} else if entry.stalledAt.After(d.raisedAt) && time.Since(entry.stalledAt) < 2*stallTimeout {
+	} else if entry.stalledAt.After(d.raisedAt) && time.Since(entry.stalledAt) < 2*d.stallTimeout {
 		// The depot was alive, so the timeout is too short for this network or this load.
-		d.raisedStallTimeout, d.raisedAt = min(2*stallTimeout, maxStallTimeout), time.Now()
+		d.stallTimeout, d.raisedAt = min(2*d.stallTimeout, maxStallTimeout), time.Now()
 	}
 }
 
@@ -185,7 +188,7 @@ func (d *FailureDetector) probeDepot(entry *suspect, depot exnode.Depot) {
 func (d *FailureDetector) getStallTimeout() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return max(baseStallTimeout, d.raisedStallTimeout>>(time.Since(d.raisedAt)/slowMarkDuration))
+	return d.stallTimeout
 }
 
 func (d *FailureDetector) markSlow(depot exnode.Depot) {

@@ -72,7 +72,6 @@ func (f *File) Add(batch Batch) error {
 		defer f.session.window.Release(submitted.weight)
 		err := f.waitUntilStored(submitted)
 		if err == nil {
-			f.session.hasPending.Store(true)
 			_, err = f.registerBatch(submitted, nil)
 		}
 		if err != nil {

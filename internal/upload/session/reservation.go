@@ -36,6 +36,14 @@ func (r *reservation) getRemainingBytes() int64 {
 // Reserve obtains admission for byteCount more bytes, waiting up to the timeout for space.
 // The caller reserves all bytes before it adds them to a File.
 func (s *Session) Reserve(ctx context.Context, byteCount int64) error {
+	err := s.claimBytes(ctx, byteCount)
+	if err == nil {
+		s.isAdmitted.Store(true)
+	}
+	return err
+}
+
+func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
 	r := &s.reservation
 	claimedBytes := r.claimedBytes.Add(byteCount)
 	if claimedBytes <= r.grantedBytes.Load() {

@@ -73,7 +73,7 @@ type Session struct {
 	saver       saver
 	reservation reservation
 	sentBytes   atomic.Int64
-	hasPending  atomic.Bool // extents have been registered ahead of their file's commit
+	isAdmitted  atomic.Bool // a call of Reserve has succeeded
 }
 
 // Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
@@ -120,15 +120,28 @@ func computeMedianFreeBytes(candidates []placement.Candidate) int64 {
 	return freeBytes[len(freeBytes)/2]
 }
 
-// Close ends the upload. If isInterrupted, a resumable upload keeps its registered extents.
-func (s *Session) Close(isInterrupted bool) {
+// Outcome says why a session is closed.
+type Outcome int
+
+const (
+	// Dropped discards the files that are not committed.
+	Dropped Outcome = iota
+	// Completed also tells followers not to wait for earlier attempts to save the same root.
+	Completed
+	// Incomplete keeps a resumable upload that was admitted, with its registered extents, so that
+	// followers do not take a part of the root for the whole.
+	Incomplete
+)
+
+// Close ends the upload.
+func (s *Session) Close(outcome Outcome) {
 	s.cancel(nil)
 	s.heartbeats.Wait()
 	s.scheduler.Close()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
 	defer cancel()
-	keepResumable := isInterrupted && len(s.options.Source) > 0 && (s.isResumed || s.hasPending.Load())
-	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{Token: s.token, KeepResumable: keepResumable})
+	keepResumable := outcome == Incomplete && (s.isResumed || s.isAdmitted.Load())
+	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed})
 }
 
 // Err returns the reason why the session can save no more files, or nil.
@@ -165,27 +178,27 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	return err
 }
 
-// ListPendingFiles returns the contents, by path, that an earlier client of this upload left uncommitted.
-func (s *Session) ListPendingFiles(ctx context.Context) (map[string]exnode.ContentID, error) {
-	contents := map[string]exnode.ContentID{}
+// FilterPendingFiles discards the files that an earlier client of this upload left uncommitted,
+// except those for which shouldKeep returns true.
+func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path string, content exnode.ContentID) (bool, error)) error {
 	request := &pb.ListPendingRequest{Path: []byte(s.options.Root), UploadId: s.token.GetId()}
 	for hasMore := s.isResumed; hasMore; hasMore = len(request.Cursor) > 0 {
 		page, err := s.cluster.Files.ListPending(ctx, request)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, file := range page.GetFiles() {
-			contents[string(file.GetPath())] = exnode.ContentID(file.GetContentId())
+			isKept, err := shouldKeep(string(file.GetPath()), exnode.ContentID(file.GetContentId()))
+			if err == nil && !isKept {
+				_, err = s.saveUpdate(ctx, &pb.FileUpdate{Path: file.GetPath(), Restart: true}, baseConfirmTimeout)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		request.Cursor = page.GetNextCursor()
 	}
-	return contents, nil
-}
-
-// DiscardPendingFile drops the extents that are registered for path.
-func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Restart: true}, baseConfirmTimeout)
-	return err
+	return nil
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
