@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -212,7 +213,7 @@ func (f *fixture) ListExtents(_ context.Context, request *pb.ListExtentsRequest)
 	if file == nil {
 		return nil, errFakeNotFound
 	}
-	rest := slices.DeleteFunc(slices.Clone(file.extents), func(extent exnode.Extent) bool { return extent.End() <= request.GetOffset() })
+	rest := file.extents[sort.Search(len(file.extents), func(index int) bool { return file.extents[index].End() > request.GetOffset() }):]
 	page := rest[:min(len(rest), fakePageSize)]
 	return &pb.ListExtentsResponse{Extents: f.encodeExtents(page), Depots: f.encodeDepots(), More: len(page) < len(rest)}, nil
 }

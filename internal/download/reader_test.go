@@ -140,3 +140,16 @@ func TestReaderRecoversFromAnOutageAndNeverReadsAReplacement(t *testing.T) {
 		require.ErrorIs(t, err, fetch.ErrSuperseded)
 	})
 }
+
+func TestManyUnreachableExtentsCostOneTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const extentCount = 8 * fetch.MaxRequestRanges
+		reader, startedAt := f.openReader(f.saveFile("/a", getLargeData()[:64*extentCount], 64)), time.Now()
+		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots...)
+		_, err := reader.WriteRange(t.Context(), io.Discard, 0, math.MaxInt64)
+		var missing *MissingExtentsError
+		require.ErrorAs(t, err, &missing)
+		require.Len(t, missing.Extents, extentCount)
+		require.Less(t, time.Since(startedAt), testTimeout+2*time.Second)
+	})
+}

@@ -20,6 +20,7 @@ func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, lengt
 	if err != nil {
 		return 0, err
 	}
+	ctx = fetch.StartOperation(ctx)
 	written, err := r.copyInOrder(ctx, output, offset, offset+length)
 	if known, ok := errors.AsType[*MissingExtentsError](err); ok {
 		err = r.findLaterMissing(ctx, known, offset+length)

@@ -49,7 +49,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	if err != nil {
 		return Result{}, err
 	}
-	ctx, abort := context.WithCancelCause(ctx)
+	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &transfer{
 		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort,

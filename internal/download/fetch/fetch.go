@@ -84,7 +84,9 @@ func New(config Config) *Fetcher {
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one
 // range does not affect the others. No buffer is written after Fetch returns.
-func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) { newJob(f, ranges).run(ctx) }
+func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
+	newJob(f, getOperation(ctx), ranges).run(ctx)
+}
 
 // GetStreamLimit returns how many concurrent calls to Fetch, of
 // MaxRequestBytes each, fill the link at the latency observed so far.

@@ -283,3 +283,17 @@ func checkRandomRanges(t *testing.T, random *rand.Rand, network *fetchtest.Netwo
 		}
 	}
 }
+
+func TestOperationThatTimedOutDoesNotWaitAgainForOtherDepots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[:2]...)
+		f.SetBehavior(fetchtest.Behavior{IsUnreachable: true}, f.Depots[2])
+		fetcher, ctx, startedAt := New(Config{Loader: f.Network, Timeout: testTimeout}), StartOperation(t.Context()), time.Now()
+		for index, depot := range f.Depots {
+			requested := &Range{Extent: f.StoreExtent(0, f.data[:10], depot), Buffer: make([]byte, 10)}
+			fetcher.Fetch(ctx, []*Range{requested})
+			require.Equal(t, index == 3, requested.Err == nil)
+		}
+		require.Less(t, time.Since(startedAt), testTimeout+2*maxStallTimeout)
+	})
+}

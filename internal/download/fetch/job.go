@@ -18,6 +18,7 @@ const (
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
 type job struct {
 	*Fetcher
+	operation        *operation
 	finishedAttempts chan *attempt
 	finishedLookups  chan []lookup
 
@@ -34,8 +35,8 @@ type job struct {
 	isLookingUp bool
 }
 
-func newJob(fetcher *Fetcher, ranges []*Range) *job {
-	j := &job{Fetcher: fetcher, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
+func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
+	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
 	for _, requested := range ranges {
 		j.tasks = append(j.tasks, &task{Range: requested})
 	}
@@ -101,13 +102,19 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 		if task.hasRunningAttempt(func(a *attempt) bool { return !a.needsHedge }) {
 			continue
 		}
-		if replicas := task.listUntriedReplicas(); len(replicas) > 0 {
+		if replicas := j.listUntriedReplicas(task, now); len(replicas) > 0 {
 			choices = append(choices, choice{task, j.scores.keepBestRanked(replicas, task.AvoidedSites, now)})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return a.pace != paceStalled }) {
 			exhausted = append(exhausted, task)
 		}
 	}
 	return choices, exhausted
+}
+
+func (j *job) listUntriedReplicas(task *task, now time.Time) []exnode.Replica {
+	return slices.DeleteFunc(slices.Clone(task.Extent.Replicas), func(replica exnode.Replica) bool {
+		return task.findRequest(replica) != nil || j.hasTimedOutSince(replica.Depot, j.operation.startedAt, now)
+	})
 }
 
 func (j *job) countHealthyAttempts() (count int) {

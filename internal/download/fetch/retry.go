@@ -20,16 +20,17 @@ const (
 // lookup re-reads one task's extent from the catalog, since repair or trim may have moved its replicas.
 type lookup struct {
 	task *task
-	// wasHopeless is isHopeless when the lookup started. Only an exNode that was
+	// wasUnrecoverable is isUnrecoverable when the lookup started. Only an exNode that was
 	// read after the last failure proves that no other replica exists.
-	wasHopeless bool
-	extent      exnode.Extent
-	err         error
+	wasUnrecoverable bool
+	extent           exnode.Extent
+	err              error
 }
 
 // handleExhausted retries tasks with backoff, and fails them after the timeout.
 func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time) {
 	if j.idleTime >= j.config.Timeout {
+		j.operation.hasTimedOut.Store(true)
 		for _, task := range tasks {
 			j.failTask(task, now)
 		}
@@ -42,8 +43,8 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 	j.retryCount++
 	lookups := make([]lookup, len(tasks))
 	for index, task := range tasks {
-		lookups[index] = lookup{task: task, wasHopeless: j.isHopeless(task, now), extent: task.Extent}
-		if !lookups[index].wasHopeless {
+		lookups[index] = lookup{task: task, wasUnrecoverable: j.isUnrecoverable(task, now), extent: task.Extent}
+		if !lookups[index].wasUnrecoverable {
 			task.forgetTransientFailures()
 		}
 	}
@@ -56,19 +57,28 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 	}
 }
 
-// isHopeless reports whether no listed replica is worth waiting for.
-func (j *job) isHopeless(task *task, now time.Time) bool {
-	return !slices.ContainsFunc(task.Extent.Replicas, func(replica exnode.Replica) bool {
-		request := task.findRequest(replica)
-		return request == nil || !request.hasFailedPermanently() && !j.scores.isDown(replica.Depot, now)
-	})
+// isUnrecoverable reports whether no listed replica is worth trying or waiting for.
+func (j *job) isUnrecoverable(task *task, now time.Time) bool {
+	isWorthWaitingFor := func(request *replicaRequest) bool {
+		if request.hasFailedPermanently() || j.hasTimedOutSince(request.replica.Depot, time.Time{}, now) {
+			return false
+		}
+		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxStallTimeout
+	}
+	return len(j.listUntriedReplicas(task, now)) == 0 && !slices.ContainsFunc(task.requests, isWorthWaitingFor)
+}
+
+// hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
+func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
+	timedOutAt := j.scores.getLastTimeout(depot)
+	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, maxStallTimeout)
 }
 
 func (j *job) failTask(task *task, now time.Time) {
 	task.Err = task.newMissingError()
 	for _, request := range task.requests {
 		if !request.hasFailedPermanently() {
-			j.scores.markDown(request.replica.Depot, now.Add(max(j.config.Timeout, maxStallTimeout)))
+			j.scores.recordTimeout(request.replica.Depot, now)
 		}
 	}
 }
@@ -119,7 +129,7 @@ func (j *job) applyLookups(lookups []lookup, now time.Time) {
 			task.Err = lookup.err
 		case lookup.err == nil:
 			task.Extent.Replicas, task.WasRefreshed = lookup.extent.Replicas, true
-			if lookup.wasHopeless && j.isHopeless(task, now) {
+			if lookup.wasUnrecoverable && j.isUnrecoverable(task, now) {
 				j.failTask(task, now)
 			}
 		}

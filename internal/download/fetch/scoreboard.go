@@ -56,9 +56,8 @@ type depotScore struct {
 	requestCount int // in flight
 	failureCount int // consecutive
 	suspectUntil time.Time
-	// downUntil is set once a job has waited its whole timeout for the depot.
-	// Until then other jobs try the depot but do not wait for it again.
-	downUntil time.Time
+	// timedOutAt is when a job last gave up on the depot. It is zero if the depot has answered since.
+	timedOutAt time.Time
 }
 
 // isSuspect lets one request at a time probe a depot whose suspicion has expired.
@@ -160,7 +159,7 @@ func (d *depotScore) addRequests(count int) {
 
 func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration) {
 	s.withScore(depot, func(score *depotScore) {
-		score.downUntil = time.Time{}
+		score.timedOutAt = time.Time{}
 		score.site.latency = min(cmp.Or(score.site.latency, latency), latency)
 		s.baseline.latency = smooth(s.baseline.latency, score.site.latency)
 	})
@@ -195,13 +194,13 @@ func (s *scoreboard) recordFailure(depot exnode.Depot, now time.Time) {
 	})
 }
 
-func (s *scoreboard) markDown(depot exnode.Depot, until time.Time) {
-	s.withScore(depot, func(score *depotScore) { score.downUntil = until })
+func (s *scoreboard) recordTimeout(depot exnode.Depot, now time.Time) {
+	s.withScore(depot, func(score *depotScore) { score.timedOutAt = now })
 }
 
-func (s *scoreboard) isDown(depot exnode.Depot, now time.Time) (isDown bool) {
-	s.withScore(depot, func(score *depotScore) { isDown = now.Before(score.downUntil) })
-	return isDown
+func (s *scoreboard) getLastTimeout(depot exnode.Depot) (timedOutAt time.Time) {
+	s.withScore(depot, func(score *depotScore) { timedOutAt = score.timedOutAt })
+	return timedOutAt
 }
 
 func (s *scoreboard) hasFailedRecently(depot exnode.Depot, now time.Time) (hasFailed bool) {

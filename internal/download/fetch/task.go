@@ -63,10 +63,6 @@ func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
 	return nil
 }
 
-func (t *task) listUntriedReplicas() []exnode.Replica {
-	return slices.DeleteFunc(slices.Clone(t.Extent.Replicas), func(replica exnode.Replica) bool { return t.findRequest(replica) != nil })
-}
-
 // forgetTransientFailures makes the replicas that might do better next time untried again.
 func (t *task) forgetTransientFailures() {
 	requestCount := len(t.requests)
@@ -86,12 +82,12 @@ func isDataLoss(err error) bool {
 // newMissingError says what became of each replica.
 func (t *task) newMissingError() error {
 	var reasons []string
-	for _, request := range t.requests {
+	for _, replica := range t.Extent.Replicas {
 		reason := "no response"
-		if request.err != nil {
+		if request := t.findRequest(replica); request != nil && request.err != nil {
 			reason = request.err.Error()
 		}
-		reasons = append(reasons, fmt.Sprintf("%s: %s", request.replica.Depot.Site, reason))
+		reasons = append(reasons, fmt.Sprintf("%s: %s", replica.Depot.Site, reason))
 	}
 	if len(reasons) == 0 {
 		return fmt.Errorf("%w (the exNode lists none)", ErrMissing)

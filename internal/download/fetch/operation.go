@@ -1,0 +1,31 @@
+package fetch
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// operation is the state that the jobs of one download share, so that together
+// they wait for the timeout once instead of once per range.
+type operation struct {
+	startedAt time.Time
+	// hasTimedOut means that a job waited for the whole timeout, and no byte has arrived since.
+	hasTimedOut atomic.Bool
+}
+
+type operationKey struct{}
+
+// StartOperation returns a context for the calls to Fetch that make up one
+// download. A depot that times out during it is skipped by the calls that soon
+// follow. Any other call is an operation by itself.
+func StartOperation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, operationKey{}, &operation{startedAt: time.Now()})
+}
+
+func getOperation(ctx context.Context) *operation {
+	if shared, ok := ctx.Value(operationKey{}).(*operation); ok {
+		return shared
+	}
+	return &operation{startedAt: time.Now()}
+}
