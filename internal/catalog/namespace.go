@@ -78,9 +78,9 @@ func (t *transaction) getReplacedEntry(entry Entry) (*Entry, error) {
 	case existing.IsDirectory() && entry.IsDirectory():
 		return &existing, nil
 	case existing.IsDirectory():
-		return nil, reject(connect.CodeFailedPrecondition, "%q is a directory", entry.Path)
+		return nil, reject(connect.CodeFailedPrecondition, "%q is a directory; remove it first", entry.Path)
 	case entry.IsDirectory():
-		return nil, reject(connect.CodeFailedPrecondition, "%q is not a directory", entry.Path)
+		return nil, reject(connect.CodeFailedPrecondition, "%q is not a directory; remove it first", entry.Path)
 	default:
 		return &existing, t.checkOwner(existing)
 	}
