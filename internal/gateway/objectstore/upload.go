@@ -137,8 +137,18 @@ func (s Store) PutPart(ctx context.Context, upload Upload, number int, content *
 	if err := content.RequireAlgorithm(upload.ChecksumAlgorithm); err != nil {
 		return Properties{}, err
 	}
-	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention}
+	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention, ExtentSize: choosePartExtentSize(number, content.Size())}
 	return s.saveFile(ctx, upload.getPartPath(number), content, nil, options)
+}
+
+// choosePartExtentSize keeps an object of up to 5 TiB within the 131,072 extents that Concatenate accepts.
+// Large extents cost memory, so the start of an object has the automatic size, which is zero.
+func choosePartExtentSize(number int, partSize int64) int64 {
+	const automaticBytes, maxExtentsPerPart, minExtentSize = 64 << 30, 11, 8 << 20
+	if partSize <= automaticBytes/int64(number) {
+		return 0
+	}
+	return min(max(partSize/maxExtentsPerPart+1, minExtentSize), exnode.MaxExtentSize)
 }
 
 // CopyPart saves a range of source as a part. The bytes pass through the gateway, which must compute their MD5.
