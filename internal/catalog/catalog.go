@@ -17,12 +17,20 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/transport"
+)
+
+// Every read and write waits until the commands before it are applied. Large
+// commands therefore queue outside the log, where small ones can pass them.
+const (
+	minBulkCommandBytes  = 32 << 10
+	maxBulkBytesInFlight = 2 << 20
 )
 
 // Log is the replicated log that feeds a Store. [consensus.Node] implements it.
@@ -37,12 +45,15 @@ type Log interface {
 
 // Catalog is one manager's access to the replicated catalog.
 type Catalog struct {
-	store *Store
-	log   Log
+	store     *Store
+	log       Log
+	bulkBytes *semaphore.Weighted
 }
 
 // New returns a Catalog. The store must be the state machine of log.
-func New(store *Store, log Log) *Catalog { return &Catalog{store: store, log: log} }
+func New(store *Store, log Log) *Catalog {
+	return &Catalog{store: store, log: log, bulkBytes: semaphore.NewWeighted(maxBulkBytesInFlight)}
+}
 
 // Propose commits a command and returns its result once this manager has
 // applied it. The command's caller is the authenticated peer of ctx, and a
@@ -63,6 +74,12 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
+	}
+	if weight := min(int64(len(encoded)), maxBulkBytesInFlight); weight >= minBulkCommandBytes {
+		if err := c.bulkBytes.Acquire(ctx, weight); err != nil {
+			return nil, wrapUnavailable(err)
+		}
+		defer c.bulkBytes.Release(weight)
 	}
 	applied, err := c.log.Propose(ctx, encoded)
 	if err != nil {
