@@ -56,6 +56,14 @@ func (f leaseFixture) waitUntilReplicas(description string, condition func(depot
 	}
 }
 
+// waitUntilRenewedPast fails the test if a replica disappears before its lease extends past deadline.
+func (f leaseFixture) waitUntilRenewedPast(deadline time.Time) {
+	f.waitUntilReplicas("the lease is renewed", func(allocation depotclient.Allocation) bool {
+		require.NoError(f.t, allocation.Err)
+		return allocation.Deadline.After(deadline)
+	})
+}
+
 func (f leaseFixture) getStatus() client.ClusterStatus {
 	status, err := f.admin.GetStatus(f.t.Context())
 	require.NoError(f.t, err)
@@ -69,11 +77,7 @@ func TestRestartedManagerRenewsAloneWithoutQuorum(t *testing.T) {
 	f.Pause(managers[0])
 	f.Kill(managers[1:]...)
 	f.Start(managers[2])
-	laterPeriodEnd := time.Now().Add(maxLease * 3 / 2)
-	f.waitUntilReplicas("the lease is renewed", func(allocation depotclient.Allocation) bool {
-		require.NoError(t, allocation.Err)
-		return allocation.Deadline.After(laterPeriodEnd)
-	})
+	f.waitUntilRenewedPast(time.Now().Add(maxLease * 3 / 2))
 
 	f.Start(managers...)
 	f.MustRun("verify", "/file")
