@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
 )
@@ -13,11 +13,15 @@ import (
 const drainPollInterval = 250 * time.Millisecond
 
 // SetDraining starts or stops moving every replica off a depot, given by its
-// ID, or off all the depots of a site. It needs the admin role. Each replica is
+// ID or address, or off all the depots of a site. It needs the admin role. Each replica is
 // copied before it is removed, so no extent drops below k.
 func (c *Client) SetDraining(ctx context.Context, depotOrSite string, draining bool) error {
-	_, err := c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{
-		RequestId: managerclient.NewRequestID(), Depots: parseDepotSelection(depotOrSite), Draining: draining,
+	depots, err := c.selectDepots(ctx, depotOrSite)
+	if err != nil {
+		return err
+	}
+	_, err = c.maintenance.SetDraining(ctx, &pb.SetDrainingRequest{
+		RequestId: managerclient.NewRequestID(), Depots: depots, Draining: draining,
 	})
 	return classifyError(err)
 }
@@ -25,9 +29,13 @@ func (c *Client) SetDraining(ctx context.Context, depotOrSite string, draining b
 // WaitUntilDrained returns once no replica is listed on a depot or site.
 // onProgress, if set, receives the number that remain whenever it changes.
 func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onProgress func(replicaCount int64)) error {
+	depots, err := c.selectDepots(ctx, depotOrSite)
+	if err != nil {
+		return err
+	}
 	var replicaCount int64
 	for progressAt := time.Now(); time.Since(progressAt) < c.config.Timeout; {
-		response, err := c.maintenance.GetDrainProgress(ctx, &pb.GetDrainProgressRequest{Depots: parseDepotSelection(depotOrSite)})
+		response, err := c.maintenance.GetDrainProgress(ctx, &pb.GetDrainProgressRequest{Depots: depots})
 		if err != nil || response.GetReplicas() == 0 {
 			return classifyError(err)
 		}
@@ -46,9 +54,19 @@ func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onPro
 	return fmt.Errorf("%d replicas on %s did not move for %v; draining continues, and needs other sites with free space", replicaCount, depotOrSite, c.config.Timeout)
 }
 
-func parseDepotSelection(depotOrSite string) *pb.DepotSelection {
-	if id, err := exnode.ParseHex[exnode.DepotID](depotOrSite); err == nil {
-		return &pb.DepotSelection{DepotId: id[:]}
+func (c *Client) selectDepots(ctx context.Context, depotOrSite string) (*pb.DepotSelection, error) {
+	depots, err := c.ListDepots(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return &pb.DepotSelection{Site: depotOrSite}
+	// An emptied depot rejoins at the same address with a new ID, so the latest one is meant.
+	for _, depot := range slices.Backward(depots) {
+		switch depotOrSite {
+		case string(depot.Site):
+			return &pb.DepotSelection{Site: depotOrSite}, nil
+		case depot.ID.String(), depot.Address:
+			return &pb.DepotSelection{DepotId: depot.ID[:]}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %q is not a site, or the ID or address of a listed depot", ErrNotFound, depotOrSite)
 }

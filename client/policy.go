@@ -37,7 +37,8 @@ type PolicyResult struct {
 // Augment adds replicas to a file or tree by depot-to-depot copy, and waits
 // for them. It fails with [ErrRefused] if there are too few sites or too little
 // space, and with [ErrConflict] if a concurrent change supersedes it. Once
-// accepted, the change continues even if the call stops waiting.
+// accepted, the change continues even if the call stops waiting. Extents with
+// no readable replica are named by a [*MissingExtentsError] after the others are done.
 func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
 	return c.changePolicy(ctx, remotePath, &pb.PolicyChange{}, options)
 }
@@ -100,6 +101,7 @@ func (c *Client) submitPolicyPages(ctx context.Context, request *pb.ChangePolicy
 func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyRequest, reportProgress func(doneBytes int64)) (exnode.Version, error) {
 	var version exnode.Version
 	var doneBytes int64
+	var lost []*pb.LostExtent
 	var previous *pb.WaitForPolicyResponse
 	for progressAt := time.Now(); time.Since(progressAt) < c.config.Timeout; {
 		response, err := c.maintenance.WaitForPolicy(managerclient.WithServerTime(ctx, time.Second), request)
@@ -108,8 +110,8 @@ func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyReq
 		}
 		version, doneBytes = max(version, exnode.Version(response.GetVersion())), doneBytes+response.GetBytes()
 		reportProgress(doneBytes)
-		if response.GetNextCursor() == nil {
-			return version, nil
+		if lost = append(lost, response.GetLostExtents()...); response.GetNextCursor() == nil {
+			return version, reportLostExtents(lost)
 		}
 		if response.GetVersion() != previous.GetVersion() || !proto.Equal(response.GetNextCursor(), request.Cursor) {
 			progressAt = time.Now()

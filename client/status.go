@@ -32,7 +32,8 @@ type ClusterStatus struct {
 	UnderReplicatedExtents int64 // with verified replicas at fewer than k sites, lost ones included
 	LostExtents            int64 // with no verified replica on a reachable depot
 	RepairBacklogBytes     int64 // to copy until every readable extent is at k
-	DamagedFiles           []DamagedFile
+	DamagedFileCount       int64
+	DamagedFiles           []DamagedFile // the worst few
 
 	Held         bool  // the catalog was restored or recovered, and frees no space until an admin releases it
 	LapsedLeases int64 // replicas ever lost to an expired lease
@@ -44,7 +45,7 @@ type ClusterStatus struct {
 	Stale bool
 }
 
-// DamagedFile is one of the first few files that have under-replicated extents.
+// DamagedFile is a file that has under-replicated extents.
 type DamagedFile struct {
 	Path                   string
 	UnderReplicatedExtents int64
@@ -77,6 +78,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		UnderReplicatedExtents: response.GetUnderReplicatedExtents(),
 		LostExtents:            response.GetLostExtents(),
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
+		DamagedFileCount:       response.GetDamagedFileCount(),
 		Held:                   response.GetHeld(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),

@@ -41,25 +41,32 @@ func checkFiles(ctx context.Context, checkPage checkPageFunc, remotePath string,
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return result, err
 	}
-	var missing []MissingExtent
+	var lost []*pb.LostExtent
 	for cursor := (&pb.ExtentCursor{}); cursor != nil; {
 		page, err := checkPage(managerclient.WithServerTime(ctx, checkPageTime), &pb.CheckFilesRequest{Path: []byte(remotePath), Cursor: cursor})
 		if err != nil {
 			return result, classifyError(err)
 		}
 		result.addPage(page)
-		for _, lost := range page.GetLostExtents() {
-			missing = append(missing, MissingExtent{Path: string(lost.GetPath()), Offset: lost.GetOffset(), Length: lost.GetLength()})
-		}
+		lost = append(lost, page.GetLostExtents()...)
 		if onProgress != nil {
 			onProgress(result)
 		}
 		cursor = page.GetNextCursor()
 	}
-	if len(missing) > 0 {
-		return result, &MissingExtentsError{Extents: missing}
+	return result, reportLostExtents(lost)
+}
+
+// reportLostExtents returns a [*MissingExtentsError], or nil if lost is empty.
+func reportLostExtents(lost []*pb.LostExtent) error {
+	if len(lost) == 0 {
+		return nil
 	}
-	return result, nil
+	missing := make([]MissingExtent, len(lost))
+	for index, extent := range lost {
+		missing[index] = MissingExtent{Path: string(extent.GetPath()), Offset: extent.GetOffset(), Length: extent.GetLength()}
+	}
+	return &MissingExtentsError{Extents: missing}
 }
 
 func (r *CheckResult) addPage(page *pb.CheckFilesResponse) {

@@ -43,6 +43,7 @@ type statusReport struct {
 	MinLeaseRemainingSeconds float64             `json:"min_lease_remaining_seconds"`
 	Stale                    bool                `json:"stale"`
 	Held                     bool                `json:"held"`
+	DamagedFileCount         int64               `json:"damaged_file_count"`
 	DamagedFiles             []damagedFileReport `json:"damaged_files,omitempty"`
 }
 
@@ -67,6 +68,7 @@ func newStatusReport(status client.ClusterStatus) statusReport {
 		MinLeaseRemainingSeconds: status.MinLeaseRemaining.Seconds(),
 		Held:                     status.Held,
 		Stale:                    status.Stale,
+		DamagedFileCount:         status.DamagedFileCount,
 	}
 	for _, file := range status.DamagedFiles {
 		report.DamagedFiles = append(report.DamagedFiles, damagedFileReport(file))
@@ -99,6 +101,9 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 	addRow("Repair:", "%s left to copy", terminal.FormatSize(status.RepairBacklogBytes))
 	for _, file := range status.DamagedFiles {
 		addRow("Damaged:", "%s (%d under-replicated, %d lost)", file.Path, file.UnderReplicatedExtents, file.LostExtents)
+	}
+	if omittedCount := status.DamagedFileCount - int64(len(status.DamagedFiles)); omittedCount > 0 {
+		addRow("", `and %d more; "depotfs stat -r /" shows every replica, and "depotfs verify --json /" every lost extent`, omittedCount)
 	}
 	return table.Flush()
 }

@@ -79,8 +79,9 @@ type GetStatusResponse struct {
 	RepairBacklogBytes     int64                  `protobuf:"varint,10,opt,name=repair_backlog_bytes,json=repairBacklogBytes,proto3" json:"repair_backlog_bytes,omitempty"` // to copy until every readable extent is at k
 	LapsedLeases           int64                  `protobuf:"varint,11,opt,name=lapsed_leases,json=lapsedLeases,proto3" json:"lapsed_leases,omitempty"`
 	MinLeaseRemainingNanos *int64                 `protobuf:"varint,12,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the online depots; unset if no lease is known
-	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // a bounded sample, lost extents first
-	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"`                                                                             // the catalog was restored or recovered, and frees nothing
+	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // the worst few, in order
+	DamagedFileCount       int64                  `protobuf:"varint,14,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
+	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"` // the catalog was restored or recovered, and frees nothing
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -204,6 +205,13 @@ func (x *GetStatusResponse) GetDamagedFiles() []*DamagedFile {
 		return x.DamagedFiles
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetDamagedFileCount() int64 {
+	if x != nil {
+		return x.DamagedFileCount
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetHeld() bool {
@@ -1091,6 +1099,7 @@ type WaitForPolicyResponse struct {
 	NextCursor    *ExtentCursor          `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`          // unset once every extent does
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                                 // the highest of the files examined; it rises while there is progress
 	BlockedReason string                 `protobuf:"bytes,4,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"` // set if the extent at next_cursor has no depot to be copied to
+	LostExtents   []*LostExtent          `protobuf:"bytes,5,rep,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`       // passed over, because they have no replica to copy or re-read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1160,13 @@ func (x *WaitForPolicyResponse) GetBlockedReason() string {
 		return x.BlockedReason
 	}
 	return ""
+}
+
+func (x *WaitForPolicyResponse) GetLostExtents() []*LostExtent {
+	if x != nil {
+		return x.LostExtents
+	}
+	return nil
 }
 
 // DepotSelection names the depots of a site, or one depot.
@@ -1398,7 +1414,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xe4\x04\n" +
+	"allowStale\"\x92\x05\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1414,7 +1430,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	" \x01(\x03R\x12repairBacklogBytes\x12#\n" +
 	"\rlapsed_leases\x18\v \x01(\x03R\flapsedLeases\x12>\n" +
 	"\x19min_lease_remaining_nanos\x18\f \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12<\n" +
-	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12\x12\n" +
+	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12,\n" +
+	"\x12damaged_file_count\x18\x0e \x01(\x03R\x10damagedFileCount\x12\x12\n" +
 	"\x04held\x18\x14 \x01(\bR\x04heldB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +
 	"\vDamagedFile\x12\x12\n" +
@@ -1487,13 +1504,14 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x120\n" +
 	"\x06change\x18\x02 \x01(\v2\x18.depotfs.v1.PolicyChangeR\x06change\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x120\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\"\xa9\x01\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\"\xe4\x01\n" +
 	"\x15WaitForPolicyResponse\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x129\n" +
 	"\vnext_cursor\x18\x02 \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
 	"nextCursor\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
-	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\"?\n" +
+	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x129\n" +
+	"\flost_extents\x18\x05 \x03(\v2\x16.depotfs.v1.LostExtentR\vlostExtents\"?\n" +
 	"\x0eDepotSelection\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\fR\adepotId\"\x83\x01\n" +
@@ -1573,31 +1591,32 @@ var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
 	12, // 11: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
 	5,  // 12: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
 	5,  // 13: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	17, // 14: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	17, // 15: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 16: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 17: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	6,  // 18: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	6,  // 19: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	9,  // 20: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	13, // 21: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	15, // 22: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	18, // 23: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	20, // 24: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 25: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 26: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	7,  // 27: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	7,  // 28: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	11, // 29: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	14, // 30: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	16, // 31: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	19, // 32: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	21, // 33: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 14: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	17, // 15: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	17, // 16: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 17: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 18: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	6,  // 19: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	6,  // 20: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	9,  // 21: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	13, // 22: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	15, // 23: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	18, // 24: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	20, // 25: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 26: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 27: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	7,  // 28: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	7,  // 29: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	11, // 30: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	14, // 31: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	16, // 32: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	19, // 33: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	21, // 34: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.StopDepot(1)
 	f.StopDepot(2)
 	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
-	require.Equal(t, Survey{damage, []DamagedFile{{"/file", damage}}}, f.surveyDamage())
+	require.Equal(t, Survey{damage, 1, []DamagedFile{{"/file", damage}}}, f.surveyDamage())
 
 	f.startReconciler()
 
@@ -26,6 +27,22 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.requireGoodCopies("/file", 3)
 	require.EqualValues(t, damage.BacklogBytes, f.readMetric("copied_bytes_total"))
 	require.Zero(t, f.surveyDamage().Damage)
+}
+
+func TestSurveyNamesTheWorstFiles(t *testing.T) {
+	f := newFixture(t, 2)
+	for index := range 3 * maxDamagedFiles {
+		f.SaveFile(fmt.Sprintf("/%d", index), 1, 1, 2)
+	}
+	f.SaveFile("/large", 3, 1, 2)
+	f.SaveFile("/lost", 1, 1)
+	f.StopDepot(1)
+
+	survey := f.surveyDamage()
+
+	require.Equal(t, 3*maxDamagedFiles+2, survey.FileCount)
+	require.Len(t, survey.Files, maxDamagedFiles)
+	require.Equal(t, []string{"/lost", "/large"}, []string{survey.Files[0].Path, survey.Files[1].Path})
 }
 
 func TestLastReplicasGetTheScarceSpace(t *testing.T) {

@@ -39,25 +39,24 @@ type DamagedFile struct {
 // Survey is the damage to all saved files.
 type Survey struct {
 	Damage
-	Files []DamagedFile // a sample, those with lost extents first
+	FileCount int
+	Files     []DamagedFile // the worst: by lost extents, then by under-replicated ones
 }
 
 // SurveyDamage applies the health rule to every extent that may fail it. Its
 // cost grows with the damage, not with the catalog. Any manager may call it.
 func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver) (Survey, error) {
 	var survey Survey
-	files := map[string]DamagedFile{}
+	files := map[exnode.ContentID]Damage{}
 	countExtent := func(extent *extentState) error {
-		health, path, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Path, extent.content.Policy.MinReplicas
+		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
 		if extent.content.IsPending() || health.Satisfies(minReplicas) {
 			return ctx.Err()
 		}
 		survey.addExtent(extent.Length, health, minReplicas)
-		if file, isSampled := files[path]; isSampled || len(files) < maxDamagedFiles || health.IsLost() && len(files) < 2*maxDamagedFiles {
-			file.Path = path
-			file.addExtent(extent.Length, health, minReplicas)
-			files[path] = file
-		}
+		damage := files[extent.Content]
+		damage.addExtent(extent.Length, health, minReplicas)
+		files[extent.Content] = damage
 		return ctx.Err()
 	}
 
@@ -69,8 +68,25 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 		}
 		return countExtent(extent)
 	}))
-	survey.Files = slices.SortedFunc(maps.Values(files), func(a, b DamagedFile) int {
-		return cmp.Or(cmp.Compare(b.LostExtents, a.LostExtents), cmp.Compare(a.Path, b.Path))
-	})[:min(len(files), maxDamagedFiles)]
+	if err == nil {
+		survey.FileCount = len(files)
+		survey.Files, err = listWorstFiles(view, files)
+	}
 	return survey, err
+}
+
+func listWorstFiles(view *catalog.View, files map[exnode.ContentID]Damage) ([]DamagedFile, error) {
+	ids := slices.SortedFunc(maps.Keys(files), func(a, b exnode.ContentID) int {
+		first, second := files[a], files[b]
+		return cmp.Or(cmp.Compare(second.LostExtents, first.LostExtents), cmp.Compare(second.UnderReplicatedExtents, first.UnderReplicatedExtents), cmp.Compare(a, b))
+	})
+	var worst []DamagedFile
+	for _, id := range ids[:min(len(ids), maxDamagedFiles)] {
+		content, err := view.RequireContent(id)
+		if err != nil {
+			return nil, err
+		}
+		worst = append(worst, DamagedFile{content.Path, files[id]})
+	}
+	return worst, nil
 }

@@ -79,6 +79,8 @@ func TestAugmentTrimAndDrain(t *testing.T) {
 	f.runReport(0, "trim", "/run")
 	f.requireReplicas(3, "site-05", true)
 
+	f.runReport(3, "drain", "site-99")
+	f.MustRun("drain", f.Depots()[0].Address)
 	f.MustRun("drain", "site-01")
 	f.requireReplicas(3, "site-01", false)
 	f.Kill(f.Depots()[0])
@@ -121,6 +123,7 @@ func TestSitesKeepFailingUntilTheFileIsLost(t *testing.T) {
 	require.Len(t, verified.MissingExtents, 5)
 	harness.WaitUntil(t, "status shows the loss", func() bool { return f.runReport(0, "status").LostExtents == 5 })
 	require.Contains(t, f.MustRun("status").Stdout, "/run/file")
+	harness.WaitUntil(t, "augment reports the loss", func() bool { return f.Run("augment", "/run", "--replicas", "3").ExitCode == 5 })
 	require.Contains(t, f.MustRun("depots").Stdout, "offline")
 
 	f.Start(depots[4:]...)

@@ -51,6 +51,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		UnderReplicatedExtents: survey.UnderReplicatedExtents,
 		LostExtents:            survey.LostExtents,
 		RepairBacklogBytes:     survey.BacklogBytes,
+		DamagedFileCount:       int64(survey.FileCount),
 	}
 	for _, file := range survey.Files {
 		status.DamagedFiles = append(status.DamagedFiles,

@@ -90,6 +90,10 @@ func (w *policyWait) visitFile(file catalog.File, _ bool) (bool, error) {
 func (w *policyWait) visitExtent(file *catalog.File, extent catalog.Extent) bool {
 	replicas := w.resolver.ResolveExtent(w.view, extent).Replicas
 	health := exnode.AssessHealth(replicas, 0)
+	if health.IsLost() && !slices.ContainsFunc(replicas, func(replica exnode.Replica) bool { return replica.State == exnode.StateUnknown }) {
+		w.response.LostExtents = append(w.response.LostExtents, &pb.LostExtent{Path: []byte(file.Path), Offset: extent.Offset, Length: extent.Length})
+		return true
+	}
 	needed := placement.Request{
 		Count:         max(0, file.Policy.TargetReplicas-len(exnode.SubtractSites(health.Sites, file.Policy.ExcludedSites))),
 		Length:        extent.Length,
