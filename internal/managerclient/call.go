@@ -69,7 +69,10 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 				c.client.preferred.Store(int64(result.index))
 				return result.response, nil
 			}
-			lastErr = result.err
+			// A manager's own reason says more than the failure to reach another, which may be long retired.
+			if isReply(result.err) || !isReply(lastErr) {
+				lastErr = result.err
+			}
 		case <-c.suspected:
 			needsAttempt = true
 			unsuspectedCount--

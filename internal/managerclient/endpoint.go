@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,6 +30,11 @@ type endpoint struct {
 	wasReady   bool
 }
 
+// replyError is a manager's answer that it cannot serve a request.
+type replyError struct{ error }
+
+func isReply(err error) bool { return errors.As(err, new(replyError)) }
+
 // sendRequest returns the manager's whole reply, or an error if another manager might do better.
 func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+e.address+original.URL.Path, bytes.NewReader(body))
@@ -49,7 +55,7 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 	case http.StatusServiceUnavailable, http.StatusGatewayTimeout, statusCanceled:
 		failure := struct{ Message string }{Message: response.Status}
 		_ = json.Unmarshal(reply, &failure) // the status stands if there is no message
-		return nil, fmt.Errorf("manager %s: %s", e.address, failure.Message)
+		return nil, replyError{fmt.Errorf("manager %s: %s", e.address, failure.Message)}
 	}
 	response.Body = io.NopCloser(bytes.NewReader(reply))
 	return response, nil

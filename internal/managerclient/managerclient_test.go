@@ -81,7 +81,7 @@ func TestSlowCallToReadyManagerIsNotRepeated(t *testing.T) {
 
 func TestCallFailsAsUnavailableAndNamesTheCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, elapsed, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusServiceUnavailable}))
+		_, elapsed, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusServiceUnavailable, callDelay: 7 * time.Second}, &fakeManager{}))
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 		require.ErrorContains(t, err, "no leader")
 		require.Equal(t, time.Minute, elapsed)
