@@ -23,6 +23,8 @@ const (
 	// heartbeatGracePeriod is added to 1.25 intervals to give the silence timeout.
 	heartbeatGracePeriod = 3 * time.Second
 	silenceTick          = 250 * time.Millisecond
+
+	reasonRenewalFailing = "no manager can renew its leases"
 )
 
 // Status is a depot's report on itself.
@@ -55,6 +57,7 @@ type record struct {
 	incarnation    uint64
 	heartbeatCount uint64
 	heardAt        time.Duration // in Directory.runningTime
+	grantedAt      time.Time     // of the latest lease known
 	renewalFailing bool
 }
 
@@ -114,6 +117,22 @@ func (d *Directory) ReportUnreachable(id exnode.DepotID) {
 	d.markOffline(id, "a request failed")
 }
 
+// ReportGrant takes a lease that the depot granted at or after grantedAt, to any
+// manager, as proof that it was reachable. After a partition, uploads succeed seconds before
+// the heartbeat gets through its stalled connection.
+func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	age := time.Since(grantedAt)
+	if age < 0 || age > d.getSilenceTimeout() {
+		return
+	}
+	if record := d.ensureRecord(id); grantedAt.After(record.OfflineSince) && grantedAt.After(record.grantedAt) {
+		record.grantedAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
+		d.markOnline(id)
+	}
+}
+
 // SetRenewalFailing keeps a depot offline, despite its heartbeats, while no
 // manager can renew its leases, so that repair starts before they end.
 func (d *Directory) SetRenewalFailing(id exnode.DepotID, failing bool) {
@@ -121,7 +140,7 @@ func (d *Directory) SetRenewalFailing(id exnode.DepotID, failing bool) {
 	defer d.mutex.Unlock()
 	d.ensureRecord(id).renewalFailing = failing
 	if failing {
-		d.markOffline(id, "no manager can renew its leases")
+		d.markOffline(id, reasonRenewalFailing)
 	}
 }
 
@@ -145,6 +164,8 @@ func (d *Directory) advanceTick() {
 	for id, record := range d.records {
 		if d.runningTime-record.heardAt > d.getSilenceTimeout() {
 			d.markOffline(id, "heartbeat timeout")
+		} else if record.renewalFailing && time.Since(record.grantedAt) > d.getSilenceTimeout() {
+			d.markOffline(id, reasonRenewalFailing)
 		}
 	}
 }
@@ -174,10 +195,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
 	if !record.renewalFailing {
-		if record.IsOffline() {
-			d.logger.Info("depot is online again", "depot", beat.depot.ID, "address", beat.depot.Address)
-		}
-		record.Online, record.OfflineSince = true, time.Time{}
+		d.markOnline(beat.depot.ID)
 	}
 	return record.heartbeatCount, d.getHeartbeatInterval()
 }
@@ -190,6 +208,15 @@ func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) 
 	if d.records[id].heartbeatCount == heartbeatNumber {
 		d.markOffline(id, "the heartbeat connection closed")
 	}
+}
+
+// markOnline leaves a depot that has sent no heartbeat neither online nor offline.
+func (d *Directory) markOnline(id exnode.DepotID) {
+	record := d.ensureRecord(id)
+	if record.IsOffline() {
+		d.logger.Info("depot is online again", "depot", id, "address", record.Address)
+	}
+	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
 }
 
 func (d *Directory) markOffline(id exnode.DepotID, reason string) {

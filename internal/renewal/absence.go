@@ -31,7 +31,6 @@ func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) er
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	var absences []absence
-	var newCount, lapsedCount int
 	for _, row := range rows {
 		_, extent, _, err := view.GetLiveExtent(row.ExtentID)
 		if err != nil {
@@ -45,16 +44,6 @@ func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) er
 		status := getLeaseStatus(r.config.Leases, view, replica)
 		lapsed := replica.State == exnode.StateVerified && !status.Deadline.After(time.Now())
 		absences = append(absences, absence{row, lapsed})
-		if !status.Absent {
-			newCount++
-			if lapsed {
-				lapsedCount++
-			}
-		}
-	}
-	if newCount > 0 {
-		r.metrics.lapsedLeases.Add(float64(lapsedCount))
-		r.config.Logger.Warn("listed replicas are absent", "depot", depot.ID, "absent_count", newCount, "lapsed_count", lapsedCount)
 	}
 	if len(absences) > 0 {
 		r.absences.byDepot.Store(depot.Number, &absences)
@@ -67,13 +56,37 @@ func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) er
 func (r *Renewer) proposeAbsences(ctx context.Context) {
 	for depot, absences := range r.absences.byDepot.Range {
 		for batch := range slices.Chunk(*absences.(*[]absence), catalog.BatchLimit) {
-			if _, err := r.config.Catalog.Propose(ctx, encodeAbsences(depot.(catalog.DepotNumber), batch)); err != nil {
+			if err := r.proposeBatch(ctx, depot.(catalog.DepotNumber), batch); err != nil {
 				r.config.Logger.Debug("recording absent replicas failed", "depot_number", depot, "error", err)
 				return
 			}
 		}
 		r.absences.byDepot.CompareAndDelete(depot, absences)
 	}
+}
+
+// proposeBatch records the absences that are still listed. A sweep from a
+// stale catalog copy also finds the replicas that were freed on purpose since.
+func (r *Renewer) proposeBatch(ctx context.Context, number catalog.DepotNumber, absences []absence) error {
+	view, err := r.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	absences = slices.DeleteFunc(slices.Clone(absences), func(absent absence) bool {
+		_, extent, _, err := view.GetLiveExtent(absent.ExtentID)
+		return err == nil && extent.FindReplica(number, absent.Key) < 0
+	})
+	if len(absences) == 0 {
+		return nil
+	}
+	if _, err := r.config.Catalog.Propose(ctx, encodeAbsences(number, absences)); err != nil {
+		return err
+	}
+	depot, _ := view.Depots().Get(number)
+	r.config.Logger.Warn("listed replicas are absent", "depot", depot.ID, "replica_count", len(absences),
+		"lapsed", slices.ContainsFunc(absences, func(absent absence) bool { return absent.lapsed }))
+	return nil
 }
 
 func encodeAbsences(depot catalog.DepotNumber, absences []absence) *pb.Command {

@@ -9,7 +9,6 @@ type metrics struct {
 	sweepDuration prometheus.Histogram
 	failedSweeps  prometheus.Counter
 	renewedLeases prometheus.Counter
-	lapsedLeases  prometheus.Counter
 }
 
 func newMetrics(config Config) *metrics {
@@ -27,9 +26,6 @@ func newMetrics(config Config) *metrics {
 		}),
 		renewedLeases: factory.NewCounter(prometheus.CounterOpts{
 			Name: "depotfs_renewal_renewed_leases_total", Help: "Leases that this manager's sweeps extended.",
-		}),
-		lapsedLeases: factory.NewCounter(prometheus.CounterOpts{
-			Name: "depotfs_renewal_lapsed_leases_total", Help: "Listed replicas that this manager found expired.",
 		}),
 	}
 }

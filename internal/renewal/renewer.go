@@ -81,6 +81,13 @@ type dueSweep struct {
 
 // New returns a Renewer. The caller must call Run.
 func New(config Config) *Renewer {
+	config.Leases.SetLeaseObserver(func(id exnode.DepotID, deadline time.Time) {
+		view := config.Catalog.OpenLocalView()
+		defer view.Close()
+		if depot, found := view.Depots().GetByID(id); found {
+			config.Directory.ReportGrant(id, deadline.Add(-depot.MaxLease))
+		}
+	})
 	return &Renewer{
 		config:    config,
 		metrics:   newMetrics(config),

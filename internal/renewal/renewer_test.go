@@ -227,6 +227,23 @@ func TestOlderViewDoesNotUseASweepThatSkippedADelistedReplica(t *testing.T) {
 	})
 }
 
+func TestConfirmationBringsAnOfflineDepotBackAtEveryManager(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		manager, depot := s.managers[1], s.depots[0]
+		manager.receiveHeartbeat(t, depot, 0)
+		time.Sleep(5 * time.Second)
+		s.saveFile(s.managers[0], depot, 1)
+		time.Sleep(time.Millisecond)
+		manager.resolver.Directory.ReportUnreachable(depot.ID)
+		time.Sleep(time.Second)
+		require.Equal(t, exnode.StateUnreachable, manager.listReplicas(t)[1].State, "the confirmation preceded the failure")
+
+		s.saveFile(s.managers[0], depot, 1)
+		require.Equal(t, exnode.StateVerified, manager.listReplicas(t)[2].State)
+	})
+}
+
 func TestAbsenceIsVisibleWithoutQuorumAndRecordedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 3, 2)

@@ -109,9 +109,12 @@ func (r *Resolver) AwaitLeases(ctx context.Context, view *catalog.View, extents 
 func (r *Resolver) hasUnknownLease(view *catalog.View, extent catalog.Extent) bool {
 	return slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool {
 		depot, _ := view.Depots().Get(replica.Depot)
-		return replica.State == exnode.StateVerified &&
-			!getLeaseStatus(r.Leases, view, replica).IsKnown() &&
-			!r.Directory.Get(depot.ID).IsOffline()
+		status := getLeaseStatus(r.Leases, view, replica)
+		if replica.State != exnode.StateVerified || status.IsKnown() {
+			return false
+		}
+		// No sweep will cover an offline depot, but a recent confirmation may still be on its way.
+		return !r.Directory.Get(depot.ID).IsOffline() || time.Since(status.AppliedAt) < 2*maxPollInterval
 	})
 }
 

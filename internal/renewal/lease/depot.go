@@ -116,7 +116,7 @@ func (d *depotLeases) getStatus(replica Replica) Status {
 		return Status{Deadline: sweep.Deadline}
 	}
 	if index, found := d.searchAdditions(replica.Added); found {
-		return Status{Deadline: d.additions[index].deadline}
+		return Status{Deadline: d.additions[index].deadline, AppliedAt: d.additions[index].listedAt}
 	}
 	return Status{}
 }

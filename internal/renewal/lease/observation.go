@@ -42,6 +42,7 @@ func (t *Table) MergeObservation(observation Observation) {
 	if !t.isInEpoch(observation.Revision) {
 		return
 	}
+	t.onLease(observation.Depot, observation.Deadline)
 	leases := t.ensureDepot(observation.Depot)
 	if observation.IsConfirmation {
 		leases.addConfirmation(observation.Revision, observation.Deadline, 0)

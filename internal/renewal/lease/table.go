@@ -31,7 +31,7 @@ type Sweep struct {
 
 // Replica is an allocation that the catalog listed from revision Added to at least revision ListedAt.
 type Replica struct {
-	Key exnode.ManageKey
+	Key             exnode.ManageKey
 	Added, ListedAt exnode.Version
 }
 
@@ -40,6 +40,8 @@ type Status struct {
 	// Deadline is zero if the lease is unknown or the replica is absent.
 	Deadline time.Time
 	Absent   bool
+	// AppliedAt is when the local catalog listed the replica. It is set only until a sweep covers the replica.
+	AppliedAt time.Time
 }
 
 // IsKnown reports whether a sweep or a confirmation covers the replica.
@@ -68,11 +70,20 @@ type Table struct {
 	sequence uint64
 	// epochStart identifies the epoch of the local catalog.
 	epochStart uint64
+	onLease    func(exnode.DepotID, time.Time)
 }
 
 // NewTable returns a table for an empty catalog.
 func NewTable() *Table {
-	return &Table{depots: make(map[exnode.DepotID]*depotLeases)}
+	return &Table{depots: make(map[exnode.DepotID]*depotLeases), onLease: func(exnode.DepotID, time.Time) {}}
+}
+
+// SetLeaseObserver sets a function that receives the deadline of every later
+// observation, local or merged. It must not block or use the table.
+func (t *Table) SetLeaseObserver(onLease func(depot exnode.DepotID, deadline time.Time)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.onLease = onLease
 }
 
 // ObserveRevision tells the table the revision of the local catalog. A catalog
@@ -117,6 +128,7 @@ func (t *Table) RecordConfirmation(depot exnode.DepotID, revision exnode.Version
 	defer t.mutex.Unlock()
 	t.sequence++
 	t.ensureDepot(depot).addConfirmation(revision, deadline, t.sequence)
+	t.onLease(depot, deadline)
 }
 
 // RecordSweep records a complete sweep of depot by this manager. It takes
@@ -128,6 +140,7 @@ func (t *Table) RecordSweep(depot exnode.DepotID, sweep Sweep) {
 	if t.isInEpoch(sweep.Revision) {
 		t.sequence++
 		t.ensureDepot(depot).addSweep(sweep, t.sequence)
+		t.onLease(depot, sweep.Deadline)
 	}
 }
 
