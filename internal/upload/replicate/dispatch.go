@@ -29,7 +29,8 @@ func (s *Scheduler) startTransfer(group *group) error {
 		failureCount = max(failureCount, extent.failureCount)
 	}
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
-	t.stallTimeout = ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
+	stallTimeout := ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
+	t.stallTimeout, t.minReplacementAge = max(stallTimeout, s.stragglers.getQueueingTimeout()), 2*stallTimeout
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
 	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
@@ -69,7 +70,7 @@ func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	if slices.Max(unusedBytes) == 0 {
 		duration := time.Since(t.startedAt)
 		s.limit.recordTransfer(t.byteCount, duration, t.completedAtStart, s.queue.findReadyGroup() != nil)
-		s.stragglers.recordRate(computeRate(t.byteCount, duration))
+		s.stragglers.recordTransfer(t.byteCount, duration)
 	}
 	delete(s.transfers, t)
 

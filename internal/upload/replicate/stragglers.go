@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// stragglerFactor is how many times slower than its peers a transfer must be to be replaced.
-	stragglerFactor = 8
+	// A transfer is replaced if it is this many times slower than its peers. At the end of an upload
+	// most streams are idle, so sending its bytes again delays nothing.
+	busyStragglerFactor = 8
+	idleStragglerFactor = 2
+	// maxQueueingTimeout bounds the part of the stall timeout that is due to a congested path.
+	maxQueueingTimeout = 3 * time.Second
 	// initialRateFloor is in bytes per second.
 	initialRateFloor = 512 << 10
 	recentRateCount  = 15
@@ -20,7 +24,8 @@ var errTooSlow = errors.New("transfer was much slower than the others")
 
 // stragglerDetector recognises a transfer that makes progress, and so never stalls, but too slowly.
 type stragglerDetector struct {
-	recentRates []float64 // of successful transfers, oldest first
+	recentRates    []float64     // of successful transfers, oldest first
+	typicalSeconds movingAverage // their duration
 	// A transfer below rateFloor is replaced even with no faster peer, because all may share one slow
 	// depot. The floor falls each time, so a slow link costs only a few such experiments.
 	rateFloor float64
@@ -28,12 +33,19 @@ type stragglerDetector struct {
 
 func newStragglerDetector() stragglerDetector { return stragglerDetector{rateFloor: initialRateFloor} }
 
-func (d *stragglerDetector) recordRate(rate float64) {
-	d.recentRates = append(d.recentRates[max(0, len(d.recentRates)+1-recentRateCount):], rate)
+func (d *stragglerDetector) recordTransfer(byteCount int64, duration time.Duration) {
+	d.typicalSeconds.addSample(duration.Seconds())
+	d.recentRates = append(d.recentRates[max(0, len(d.recentRates)+1-recentRateCount):], computeRate(byteCount, duration))
+}
+
+// getQueueingTimeout returns a silence that is normal on this path. On a full link, a healthy
+// connection can lose a packet and its retransmissions.
+func (d *stragglerDetector) getQueueingTimeout() time.Duration {
+	return min(time.Duration(2*d.typicalSeconds*movingAverage(time.Second)), maxQueueingTimeout)
 }
 
 // shouldReplace reports whether to replace a transfer that has delivered deliveredBytes of totalBytes in elapsed.
-func (d *stragglerDetector) shouldReplace(deliveredBytes, totalBytes int64, elapsed time.Duration) bool {
+func (d *stragglerDetector) shouldReplace(deliveredBytes, totalBytes int64, elapsed time.Duration, stragglerFactor float64) bool {
 	if deliveredBytes >= totalBytes {
 		return false
 	}
@@ -65,14 +77,18 @@ func findBottleneck(hops []depotclient.HopProgress, totalBytes int64) int {
 
 // cancelStragglers ends the transfers that are worth repeating elsewhere. It requires s.mutex.
 func (s *Scheduler) cancelStragglers() {
+	factor, minAge := float64(busyStragglerFactor), 2*s.stragglers.getQueueingTimeout()
+	if len(s.transfers) <= s.limit.value/2 {
+		factor, minAge = idleStragglerFactor, 0
+	}
 	for t := range s.transfers {
 		elapsed := time.Since(t.startedAt)
-		if !t.isReplaceable || elapsed < 2*t.stallTimeout {
+		if !t.isReplaceable || elapsed < max(minAge, t.minReplacementAge) {
 			continue
 		}
 		hops := t.getProgress()
 		hop := findBottleneck(hops, t.byteCount)
-		if !s.stragglers.shouldReplace(hops[hop].ReceivedBytes, t.byteCount, elapsed) {
+		if !s.stragglers.shouldReplace(hops[hop].ReceivedBytes, t.byteCount, elapsed, factor) {
 			continue
 		}
 		s.config.Detector.markSlow(t.chain.depots[hop].Depot)

@@ -32,11 +32,11 @@ func TestStreamLimitDoesNotGrowWhileUnused(t *testing.T) {
 
 func TestStragglerDetection(t *testing.T) {
 	detector := newStragglerDetector()
-	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second), "the first slow transfer is an experiment")
-	require.False(t, detector.shouldReplace(100e3, 4e6, 2*time.Second), "an equally slow one suggests a slow link")
-	detector.recordRate(20e6)
-	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second))
-	require.False(t, detector.shouldReplace(3.9e6, 4e6, 20*time.Second), "it finishes sooner than a replacement")
+	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second, busyStragglerFactor), "the first slow transfer is an experiment")
+	require.False(t, detector.shouldReplace(100e3, 4e6, 2*time.Second, busyStragglerFactor), "an equally slow one suggests a slow link")
+	detector.recordTransfer(20e6, time.Second)
+	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second, busyStragglerFactor))
+	require.False(t, detector.shouldReplace(3.9e6, 4e6, 20*time.Second, busyStragglerFactor), "it finishes sooner than a replacement")
 }
 
 func TestFindBottleneck(t *testing.T) {

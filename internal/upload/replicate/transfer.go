@@ -13,16 +13,17 @@ import (
 
 // transfer is one store or copy request. Its methods do the I/O and leave the extents unchanged.
 type transfer struct {
-	route            route
-	chain            *chain
-	extents          []*Extent
-	byteCount        int64
-	fansOut          bool
-	stallTimeout     time.Duration
-	startedAt        time.Time
-	completedAtStart int // see streamLimit
-	cancel           context.CancelCauseFunc
-	isReplaceable    bool // guarded by the scheduler's mutex
+	route             route
+	chain             *chain
+	extents           []*Extent
+	byteCount         int64
+	fansOut           bool
+	stallTimeout      time.Duration
+	startedAt         time.Time
+	completedAtStart  int // see streamLimit
+	cancel            context.CancelCauseFunc
+	minReplacementAge time.Duration
+	isReplaceable     bool // guarded by the scheduler's mutex
 
 	progressMutex sync.Mutex
 	progress      []depotclient.HopProgress
