@@ -223,10 +223,12 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 		return nil // this epoch has already ended
 	case err != nil:
 		return err
-	case request.GetKeepResumable() && upload.IsResumable():
+	case request.GetKeepResumable():
 		upload.Superseded = false
-		t.setInterrupted(upload, true)
-		return nil
+		if t.setInterrupted(upload, true); upload.IsResumable() {
+			return nil
+		}
+		return t.discardPendingFiles(upload)
 	case request.GetCompleted():
 		return cmp.Or(t.supersedeUploads(upload), t.dropUpload(upload))
 	default:
@@ -247,13 +249,20 @@ func (t *transaction) setInterrupted(upload Upload, interrupted bool) {
 	t.writeUpload(upload)
 }
 
-// dropUpload deletes an upload and discards its pending files.
-func (t *transaction) dropUpload(upload Upload) error {
+func (t *transaction) discardPendingFiles(upload Upload) error {
 	for content, err := range t.ScanPending(upload.ID, "") {
 		if err != nil {
 			return err
 		}
 		t.discardContent(content)
+	}
+	return nil
+}
+
+// dropUpload deletes an upload and discards its pending files.
+func (t *transaction) dropUpload(upload Upload) error {
+	if err := t.discardPendingFiles(upload); err != nil {
+		return err
 	}
 	t.delete(encodeUploadKey(upload.ID))
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})

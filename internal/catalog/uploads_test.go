@@ -55,7 +55,7 @@ func TestReservationLastsUntilTheUploadIsInterrupted(t *testing.T) {
 
 func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 	s := startSession(t)
-	s.closeUpload(true) // it has no source, so it is dropped
+	s.closeUpload(false)
 	s = s.resumeUpload(false)
 	isInterrupted := func() bool {
 		uploads := collectAll(t, s.GetView().ScanUploads())
@@ -109,4 +109,16 @@ func TestRacingLeadersDoNotSpeedUpTheClock(t *testing.T) {
 		require.LessOrEqual(t, elapsed, time.Since(start))
 		require.Greater(t, elapsed, time.Since(start)-time.Second)
 	})
+}
+
+func TestInterruptedUploadWithoutSourceKeepsNoExtents(t *testing.T) {
+	s := startSession(t)
+	s.saveFile(newRegistration("/file", catalogtest.NewExtent(0, 1, 2, 3)))
+	s.closeUpload(true)
+	require.True(t, collectAll(t, s.GetView().ScanUploads())[0].Interrupted)
+	collectAllGarbage(t, s.Fixture)
+	require.Zero(t, s.GetView().Counters())
+
+	s.AdvanceTime(time.Hour)
+	require.Empty(t, collectAll(t, s.GetView().ScanUploads()))
 }

@@ -65,7 +65,7 @@ func (a *app) putStandardInput(ctx context.Context, c *client.Client, remotePath
 		_, err := io.CopyBuffer(output, struct{ io.Reader }{a.stdin}, make([]byte, 1<<20))
 		output.CloseWithError(err)
 	}()
-	return c.PutStream(ctx, input, remotePath, client.PutStreamOptions{Options: options})
+	return c.PutStream(ctx, input, remotePath, client.PutStreamOptions{Options: options, FailsFollowers: true})
 }
 
 // uploadFlags are the flags that put and import share.

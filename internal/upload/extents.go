@@ -25,13 +25,13 @@ const (
 	minExtentsPerDepot = 16
 )
 
-// chooseExtentSize returns the extent size for a file of fileSize bytes, given a typical depot's free space.
+// chooseExtentSize returns the extent size for a file of fileSize bytes, given the free space of the best depots.
 func (o Options) chooseExtentSize(fileSize, depotFreeBytes int64) int64 {
 	if o.ExtentSize != 0 {
 		return o.ExtentSize
 	}
 	size := min(max(fileSize/targetExtentCount, minAutomaticExtentSize), depotFreeBytes/minExtentsPerDepot)
-	size = min(max(size, fileSize/(targetExtentCount*minExtentsPerDepot), exnode.BlockSize), exnode.MaxExtentSize)
+	size = min(max(size, fileSize/(targetExtentCount*minExtentsPerDepot), 1<<10), exnode.MaxExtentSize)
 	return 1 << (bits.Len64(uint64(size)) - 1)
 }
 

@@ -160,7 +160,7 @@ func (o *operation) recordFileError(path string, err error) {
 	if isMissing {
 		o.missing = append(o.missing, download.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
 	}
-	if code := connect.CodeOf(err); path == o.root && (code == connect.CodeAborted || code == connect.CodePermissionDenied) {
+	if path == o.root && isWriteConflict(err) {
 		o.isRootRejected = true
 	}
 }
@@ -177,4 +177,10 @@ func (o *operation) recordError(err error) {
 	if o.errorCount++; o.errorCount <= maxReportedErrors {
 		o.errs = append(o.errs, err)
 	}
+}
+
+// isWriteConflict reports whether a commit failed because the path belongs to another writer's version.
+func isWriteConflict(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeAborted || code == connect.CodePermissionDenied
 }

@@ -134,7 +134,7 @@ func (u *treeUpload) saveEntry(entry *localsource.Entry) error {
 	case exnode.TypeFile:
 		unsent := u.findUnsentRanges(entry)
 		source.size, source.data, source.checkSource = entry.Size(), entry, entry.CheckUnchanged
-		source.extents = listLocalExtents(entry, unsent, u.options.chooseExtentSize(entry.Size(), u.session.TypicalFreeBytes))
+		source.extents = listLocalExtents(entry, unsent, u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
 		u.addBytes(entry.Size() - sumLengths(unsent))
 	}
 	saved, isSaved := u.saved[newEntryKey(entry)]

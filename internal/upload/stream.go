@@ -25,6 +25,9 @@ type StreamOptions struct {
 	Options
 	// SizeHint, if set, is the expected length. An upload that cannot fit is then refused early.
 	SizeHint int64
+	// FailsFollowers makes readers that follow the destination fail if this upload does, for the
+	// next T or until the file is saved. By default a failed stream leaves no trace.
+	FailsFollowers bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.
 	GetAttributes func() (exnode.Attributes, error)
@@ -61,8 +64,8 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 	} else {
 		u.input = io.MultiReader(u.input, input)
 	}
-	// A shared session cannot tell one caller why it waits.
-	if isWhole && options.OnNotice == nil {
+	// A shared session cannot tell one caller why it waits, nor be interrupted for one.
+	if isWhole && options.OnNotice == nil && !options.FailsFollowers {
 		return e.putInSharedSession(ctx, u)
 	}
 	return e.putInOwnSession(ctx, u)
@@ -74,9 +77,12 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 		return Result{}, err
 	}
 	result, err := u.run(ctx, s)
-	if err == nil {
+	switch {
+	case err == nil:
 		s.Close(session.Completed)
-	} else {
+	case u.FailsFollowers && !isWriteConflict(err):
+		s.Close(session.Incomplete)
+	default:
 		s.Close(session.Dropped)
 	}
 	result.TransferredBytes = s.GetSentBytes()
@@ -121,7 +127,7 @@ func (u *streamUpload) run(ctx context.Context, s *session.Session) (Result, err
 
 // sendBuffer reads the next batch of extents from the input and adds it to file.
 func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLast bool, err error) {
-	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.TypicalFreeBytes), maxStreamExtentSize))
+	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.GetDepotFreeBytes()), maxStreamExtentSize))
 	bufferSize := extentSize * min(max(replicate.MaxBatchBytes/extentSize, 1), replicate.MaxBatchExtents)
 	releaseQuota, err := u.quota.acquire(file.Context(), bufferSize)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -196,6 +197,13 @@ func TestFollowerFailsUntilAnIncompletePutIsRedone(t *testing.T) {
 	require.Contains(t, cluster.Run("put", source, "/runs/1").RequireExitCode(1).Stderr, "is a directory")
 	require.NotZero(t, follow("/runs", "1s").ExitCode)
 	cluster.MustRun("rm", "-r", "/runs/1")
+	follow("/runs", "1m").RequireExitCode(0)
+
+	c, options := cluster.NewClient("site-01"), client.PutStreamOptions{FailsFollowers: true}
+	_, err := c.PutStream(t.Context(), io.MultiReader(bytes.NewReader(make([]byte, 5<<20)), iotest.ErrReader(errInjectedOutage)), "/runs/log", options)
+	require.ErrorIs(t, err, errInjectedOutage)
+	require.NotZero(t, follow("/runs", "1s").ExitCode)
+	cluster.MustRun("put", "-", "/runs/log")
 	follow("/runs", "1m").RequireExitCode(0)
 
 	// Another source supersedes an interrupted upload only if it saves the files that are pending.

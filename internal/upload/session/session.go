@@ -4,6 +4,7 @@ package session
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,8 +56,6 @@ type Options struct {
 type Session struct {
 	// Policy has the cluster's defaults filled in.
 	Policy exnode.Policy
-	// TypicalFreeBytes is the median free space of a depot when the session was opened.
-	TypicalFreeBytes int64
 
 	cluster   Cluster
 	options   Options
@@ -68,12 +67,13 @@ type Session struct {
 	cancel     context.CancelCauseFunc
 	heartbeats sync.WaitGroup
 
-	scheduler   *replicate.Scheduler
-	window      *semaphore.Weighted
-	saver       saver
-	reservation reservation
-	sentBytes   atomic.Int64
-	isAdmitted  atomic.Bool // a call of Reserve has succeeded
+	scheduler      *replicate.Scheduler
+	window         *semaphore.Weighted
+	saver          saver
+	reservation    reservation
+	depotFreeBytes atomic.Int64
+	sentBytes      atomic.Int64
+	isAdmitted     atomic.Bool // a call of Reserve has succeeded
 }
 
 // Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
@@ -98,11 +98,9 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 
 	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
-	candidates := placement.ListCandidates(response.GetDepots(), s.minLease)
-	s.TypicalFreeBytes = computeMedianFreeBytes(candidates)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.scheduler = replicate.Start(s.ctx, replicate.Config{
-		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: candidates, Policy: s.Policy,
+		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            func(byteCount int64) { s.sentBytes.Add(byteCount) },
@@ -111,14 +109,21 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	return s, nil
 }
 
-func computeMedianFreeBytes(candidates []placement.Candidate) int64 {
-	freeBytes := []int64{0}
+// readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
+func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
+	candidates := placement.ListCandidates(directory, s.minLease)
+	largestBySite := map[exnode.Site]int64{}
 	for _, candidate := range candidates {
-		freeBytes = append(freeBytes, candidate.FreeBytes)
+		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
 	}
-	slices.Sort(freeBytes)
-	return freeBytes[len(freeBytes)/2]
+	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
+		s.depotFreeBytes.Store(largest[len(largest)-s.Policy.MinReplicas])
+	}
+	return candidates
 }
+
+// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites.
+func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
 
 // Outcome says why a session is closed.
 type Outcome int
@@ -128,8 +133,8 @@ const (
 	Dropped Outcome = iota
 	// Completed also tells followers not to wait for earlier attempts to save the same root.
 	Completed
-	// Incomplete keeps a resumable upload that was admitted, with its registered extents, so that
-	// followers do not take a part of the root for the whole.
+	// Incomplete keeps an upload that was admitted, so that followers do not take a part of the
+	// root for the whole. A resumable one also keeps its registered extents.
 	Incomplete
 )
 
@@ -171,7 +176,7 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
 	switch {
 	case err == nil:
-		s.scheduler.UpdateCandidates(placement.ListCandidates(response.GetDepots(), s.minLease))
+		s.scheduler.UpdateCandidates(s.readDirectory(response.GetDepots()))
 	case connect.CodeOf(err) == connect.CodeAborted:
 		s.cancel(err)
 	}
