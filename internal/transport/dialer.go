@@ -63,7 +63,7 @@ func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn,
 	if d.SourceAddress.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddress, 0))
 	}
-	return wrapBulkConn(dialer.DialContext(ctx, network, address))
+	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, address) }))
 }
 
 func newTLSConfig() *tls.Config {
