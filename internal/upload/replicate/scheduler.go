@@ -134,6 +134,13 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 	s.chains.updateCandidates(candidates)
 }
 
+// GetStallTimeout returns how long a depot may be silent at present before it is suspected.
+func (s *Scheduler) GetStallTimeout() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.config.Detector.getStallTimeout(), s.stragglers.getQueueingTimeout())
+}
+
 // ListSilentDepots returns the numbers of the depots that were unreachable and have not answered since.
 func (s *Scheduler) ListSilentDepots() (numbers []uint32) {
 	s.mutex.Lock()

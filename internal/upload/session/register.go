@@ -14,13 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/upload/replicate"
 )
 
-// A manager waits this long for a depot to confirm a replica. The timeout doubles from the third
-// attempt on, so a dead depot is replaced early and a slow one is waited for in the end.
-const (
-	baseConfirmTimeout = time.Second
-	maxConfirmTimeout  = 16 * time.Second
-)
-
 // registerBatch lists the replicas of a stored batch in the catalog, and commits the file if commit
 // is set. It replaces the replicas that the manager cannot confirm, until none is deficient.
 func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (saveReply, error) {
@@ -28,8 +21,7 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
 	for attempt := 0; ; attempt++ {
 		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
-		confirmTimeout := replicate.ComputeBackoff(baseConfirmTimeout, max(0, attempt-1), min(maxConfirmTimeout, max(s.cluster.Timeout/2, 2*baseConfirmTimeout)))
-		reply, err := s.saveUpdate(f.ctx, update, confirmTimeout)
+		reply, err := s.saveUpdate(f.ctx, update, attempt)
 		// Even after an error the replicas may be listed, so they must not be freed.
 		s.scheduler.Release(job)
 		if err != nil {

@@ -14,12 +14,14 @@ import (
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/upload/replicate"
 )
 
 const (
 	maxSaveRequests = 4
 	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
 	maxSaveRequestBytes = 512 << 10
+	maxConfirmTimeout   = 16 * time.Second
 )
 
 // saver combines concurrent file updates into SaveFiles requests. An update never waits for
@@ -31,10 +33,10 @@ type saver struct {
 }
 
 type queuedUpdate struct {
-	update         *pb.FileUpdate
-	encodedSize    int
-	confirmTimeout time.Duration
-	reply          chan saveReply
+	update      *pb.FileUpdate
+	encodedSize int
+	attempt     int // zero for the first
+	reply       chan saveReply
 }
 
 // saveReply is the catalog's answer for one file.
@@ -49,8 +51,8 @@ type saveReply struct {
 }
 
 // saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
-func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, confirmTimeout time.Duration) (saveReply, error) {
-	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), confirmTimeout: confirmTimeout, reply: make(chan saveReply, 1)}
+func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
+	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
 	if s.saver.enqueue(queued) {
 		go s.sendQueuedUpdates()
 	}
@@ -106,12 +108,14 @@ func (s *Session) sendQueuedUpdates() {
 
 func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	request := &pb.SaveFilesRequest{Token: s.token}
+	attempt := 0
 	for _, queued := range batch {
-		request.Files = append(request.Files, queued.update)
-		request.ConfirmTimeoutNanos = max(request.ConfirmTimeoutNanos, int64(queued.confirmTimeout))
+		request.Files, attempt = append(request.Files, queued.update), max(attempt, queued.attempt)
 	}
-	// A request with a longer timeout is a late retry, for which the manager's own view decides.
-	if time.Duration(request.ConfirmTimeoutNanos) <= baseConfirmTimeout {
+	// A dead depot is replaced after the first attempt. From the third on, the timeout doubles and
+	// only the manager's view of a depot counts, so a slow one is waited for in the end.
+	confirmTimeout := replicate.ComputeBackoff(s.scheduler.GetStallTimeout(), max(0, attempt-1), min(maxConfirmTimeout, s.cluster.Timeout/2))
+	if request.ConfirmTimeoutNanos = int64(confirmTimeout); attempt < 2 {
 		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
 	}
 	var sentAt time.Time

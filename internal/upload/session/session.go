@@ -195,7 +195,7 @@ func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path s
 		for _, file := range page.GetFiles() {
 			isKept, err := shouldKeep(string(file.GetPath()), exnode.ContentID(file.GetContentId()))
 			if err == nil && !isKept {
-				_, err = s.saveUpdate(ctx, &pb.FileUpdate{Path: file.GetPath(), Restart: true}, baseConfirmTimeout)
+				_, err = s.saveUpdate(ctx, &pb.FileUpdate{Path: file.GetPath(), Restart: true}, 0)
 			}
 			if err != nil {
 				return err
