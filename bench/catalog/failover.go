@@ -16,6 +16,8 @@ const (
 	failoverRounds = 3
 	warmUpDuration = 2 * time.Second
 	faultDuration  = 6 * time.Second
+
+	latencyHeader = "| Interval | Requests per second | p50, ms | p99, ms | Worst put, ms | Worst read, ms | Worst stat or ls, ms |\n|---|---|---|---|---|---|---|"
 )
 
 type leaderFault struct {
@@ -35,23 +37,49 @@ func (b *benchmark) runFailover(ctx context.Context) error {
 	}
 	faults := []leaderFault{{"healthy", func(...localcluster.Node) error { return nil }}}
 	for range failoverRounds {
-		faults = append(faults, leaderFault{"killed", b.cluster.Kill}, leaderFault{"paused", b.cluster.Pause})
+		faults = append(faults, leaderFault{"leader killed", b.cluster.Kill}, leaderFault{"leader paused", b.cluster.Pause})
 	}
-	fmt.Println("| Leader | Requests per second | p50, ms | p99, ms | Worst put, ms | Worst read, ms | Worst stat or ls, ms |\n|---|---|---|---|---|---|---|")
+	fmt.Println(latencyHeader)
 	for _, fault := range faults {
-		start := time.Now()
-		users, err := measureUsers(ctx, clients, func() error { return b.failLeader(ctx, fault) })
-		if err != nil {
-			return fmt.Errorf("leader %s: %w", fault.name, err)
+		if err := reportLatencies(ctx, fault.name, clients, func() error { return b.failLeader(ctx, fault) }); err != nil {
+			return err
 		}
-		requestCount := len(operations) * len(users.milliseconds["put"])
-		fmt.Printf("| %s | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f |\n", fault.name, float64(requestCount)/time.Since(start).Seconds(),
-			users.getPercentile(50, operations...), users.getPercentile(99, operations...),
-			users.getPercentile(100, "put"), users.getPercentile(100, "read"), users.getPercentile(100, "stat", "ls"))
 		if err := errors.Join(b.cluster.Start(ctx, b.cluster.Managers()...), b.cluster.WaitUntilReady(ctx)); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// observeFailover runs the users of runFailover on an existing cluster, whose faults are left to the caller.
+func observeFailover(ctx context.Context, configPath string, userCount int, duration time.Duration) error {
+	const reportInterval = 20 * time.Second
+	config, err := client.LoadConfig(configPath)
+	clients := make([]*client.Client, userCount)
+	for index := 0; index < userCount && err == nil; index++ {
+		clients[index], err = client.New(config)
+	}
+	fmt.Println(latencyHeader)
+	start := time.Now()
+	for end := reportInterval; end <= duration && err == nil; end += reportInterval {
+		err = reportLatencies(ctx, end.String(), clients, func() error {
+			time.Sleep(time.Until(start.Add(end)))
+			return nil
+		})
+	}
+	return err
+}
+
+func reportLatencies(ctx context.Context, name string, clients []*client.Client, work func() error) error {
+	start := time.Now()
+	users, err := measureUsers(ctx, clients, work)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	requestCount := len(operations) * len(users.milliseconds["put"])
+	fmt.Printf("| %s | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f |\n", name, float64(requestCount)/time.Since(start).Seconds(),
+		users.getPercentile(50, operations...), users.getPercentile(99, operations...),
+		users.getPercentile(100, "put"), users.getPercentile(100, "read"), users.getPercentile(100, "stat", "ls"))
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"time"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/localcluster"
@@ -48,15 +49,23 @@ func main() {
 	nodes := flag.String("nodes", os.TempDir(), "directory for the cluster's data")
 	scratch := flag.String("scratch", os.TempDir(), "directory for local files")
 	wan := flag.Bool("wan", false, "give each site an address on the emulated network of bench/wan, which must run this command")
+	configPath := flag.String("config", "", "failover only: use this existing cluster, and leave faults to the caller")
+	duration := flag.Duration("duration", 2*time.Minute, "how long to run with -config")
 	flag.Parse()
 	selected, found := scenarios[flag.Arg(0)]
-	if !found || flag.NArg() != 1 {
+	if !found || flag.NArg() != 1 || *configPath != "" && flag.Arg(0) != "failover" {
 		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
 	b := &benchmark{count: cmp.Or(*count, selected.defaultCount), topology: buildTopology(*wan)}
-	if err := b.runScenario(selected, *nodes, *scratch); err != nil {
+	var err error
+	if *configPath != "" {
+		err = observeFailover(context.Background(), *configPath, b.count, *duration)
+	} else {
+		err = b.runScenario(selected, *nodes, *scratch)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "catalog:", err)
 		os.Exit(1)
 	}

@@ -26,6 +26,9 @@ const (
 // operations are the requests of a user, in the order in which it sends them.
 var operations = []string{"put", "stat", "ls", "read"}
 
+// userRoot is unique, so that several machines can run users on one cluster.
+var userRoot = "/users/" + rand.Text() + "/"
+
 // latencies collects the duration of each request by operation. It is safe for concurrent use.
 type latencies struct {
 	mutex        sync.Mutex
@@ -60,7 +63,7 @@ func measureUsers(ctx context.Context, clients []*client.Client, work func() err
 	for index, c := range clients {
 		users.Go(func() error {
 			for round := 0; round == 0 || !finished.Load(); round++ {
-				if err := runUserRound(ctx, c, fmt.Sprint("/users/", index), fmt.Sprint(round%userFileCount), result); err != nil {
+				if err := runUserRound(ctx, c, fmt.Sprint(userRoot, index), fmt.Sprint(round%userFileCount), result); err != nil {
 					return err
 				}
 			}
