@@ -92,14 +92,12 @@ func (r *Reader) fetchRanges(ctx context.Context, buffer []byte, offset int64) (
 	return ranges, nil
 }
 
-// collectMissing adds the missing extents among ranges to missing, and returns any other error.
-func (r *Reader) collectMissing(missing missingSet, ranges ...*fetch.Range) error {
-	for _, fetched := range ranges {
-		if errors.Is(fetched.Err, fetch.ErrMissing) {
-			missing[newMissingExtent(r.file.Path, fetched.Extent)] = fetched.Err
-		} else if fetched.Err != nil {
-			return fmt.Errorf("%q: %w", r.file.Path, fetched.Err)
-		}
+// collectMissing adds the range's extent to missing if it is, and returns any other error.
+func (r *Reader) collectMissing(missing missingSet, fetched *fetch.Range) error {
+	if errors.Is(fetched.Err, fetch.ErrMissing) {
+		missing[newMissingExtent(r.file.Path, fetched.Extent)] = fetched.Err
+	} else if fetched.Err != nil {
+		return fmt.Errorf("%q: %w", r.file.Path, fetched.Err)
 	}
 	return nil
 }

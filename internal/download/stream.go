@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/suvela/depotfs/internal/download/fetch"
 )
@@ -61,20 +62,20 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *MissingExtentsErro
 	for _, extent := range known.Extents {
 		missing[extent], offset = known.Cause, extent.Offset+extent.Length
 	}
-	var probes []*fetch.Range
+	var mutex sync.Mutex
+	probes := startBatcher(ctx, r.engine.fetcher)
 	for offset < end {
 		extent, err := r.extents.find(ctx, offset)
 		if err != nil {
 			break
 		}
-		probes = append(probes, &fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset, Buffer: make([]byte, 1)})
-		if offset = extent.End(); len(probes) == fetch.MaxRequestRanges || offset >= end {
-			r.engine.fetcher.Fetch(ctx, probes)
-			if r.collectMissing(missing, probes...) != nil {
-				break
-			}
-			probes = nil
-		}
+		probes.add(&piece{Range: fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset}, length: 1, onFinish: func(probe *fetch.Range) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			_ = r.collectMissing(missing, probe) // only missing extents are of interest
+		}})
+		offset = extent.End()
 	}
+	probes.stop()
 	return missing.toError()
 }

@@ -82,6 +82,7 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	if a.requests[itemIndex].task.acceptBlock(offset, block) {
 		a.duplicateBytes, a.job.idleTime = 0, 0
 		a.job.operation.hasTimedOut.Store(false)
+		a.job.scores.recordNewBytes(a.depot, len(block), now)
 	} else {
 		a.duplicateBytes += len(block)
 	}

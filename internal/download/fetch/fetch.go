@@ -89,5 +89,5 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 }
 
 // GetStreamLimit returns how many concurrent calls to Fetch, of
-// MaxRequestBytes each, fill the link at the latency observed so far.
-func (f *Fetcher) GetStreamLimit() int { return computeStreamLimit(f.scores.getBaseline().latency) }
+// MaxRequestBytes each, should fill the link. It changes over time.
+func (f *Fetcher) GetStreamLimit() int { return f.scores.getStreamLimit() }

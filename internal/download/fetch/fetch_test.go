@@ -91,7 +91,6 @@ func TestRemoteReadsAreSpreadOverSites(t *testing.T) {
 		for _, depot := range f.Depots[1:] {
 			require.InDelta(t, 3, f.GetTraffic(depot).RequestCount, 1)
 		}
-		require.Equal(t, MaxStreams, f.fetcher.GetStreamLimit())
 	})
 }
 

@@ -7,18 +7,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// The bounds of [Fetcher.GetStreamLimit].
 const (
-	MinStreams = 16
-	MaxStreams = 64
-)
-
-const (
-	// latencyPerStream is the round-trip time that calls for one more stream.
-	// A stream carries about one 2 MiB window per round trip, which is 1.6 ms
-	// of a 10 Gbit/s link.
-	latencyPerStream = 1600 * time.Microsecond
-
 	// initialStallTimeout covers TCP and TLS handshakes and slow start at 80 ms.
 	initialStallTimeout = 600 * time.Millisecond
 	minStallTimeout     = 250 * time.Millisecond
@@ -33,7 +22,7 @@ const (
 // A request is judged against it, so a slow link or a busy client, which slows
 // every request alike, causes no hedging.
 type baseline struct {
-	latency time.Duration // to the sites in use
+	latency time.Duration // to the remote sites in use
 	// silence and silenceDeviation estimate a request's longest wait for a block, as TCP estimates round-trip time.
 	silence, silenceDeviation time.Duration
 	streamRate                float64 // bytes per second
@@ -84,10 +73,6 @@ func (b baseline) classifyPace(age, silence time.Duration, blockCount int) pace 
 	default:
 		return paceNormal
 	}
-}
-
-func computeStreamLimit(latency time.Duration) int {
-	return min(MinStreams+int(latency/latencyPerStream), MaxStreams)
 }
 
 // computeBackoff doubles initial for each earlier attempt, up to limit.

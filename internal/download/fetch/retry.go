@@ -15,6 +15,8 @@ const (
 	minRetryInterval     = 50 * time.Millisecond
 	maxRetryInterval     = time.Second
 	maxConcurrentLookups = 16
+	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
+	minTimeoutRetention = 20 * time.Second
 )
 
 // lookup re-reads one task's extent from the catalog, since repair or trim may have moved its replicas.
@@ -71,7 +73,7 @@ func (j *job) isUnrecoverable(task *task, now time.Time) bool {
 // hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
 func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
 	timedOutAt := j.scores.getLastTimeout(depot)
-	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, maxStallTimeout)
+	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, minTimeoutRetention)
 }
 
 func (j *job) failTask(task *task, now time.Time) {

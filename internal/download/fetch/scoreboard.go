@@ -41,6 +41,7 @@ type scoreboard struct {
 
 	mutex    sync.Mutex
 	baseline baseline
+	streams  streamTuner
 	depots   map[exnode.DepotID]*depotScore
 	sites    map[exnode.Site]*siteScore
 }
@@ -67,7 +68,7 @@ func (d *depotScore) isSuspect(now time.Time) bool {
 
 func newScoreboard(localSite exnode.Site) *scoreboard {
 	return &scoreboard{
-		localSite: localSite, slowHedges: semaphore.NewWeighted(maxSlowHedges),
+		localSite: localSite, streams: newStreamTuner(), slowHedges: semaphore.NewWeighted(maxSlowHedges),
 		depots: map[exnode.DepotID]*depotScore{}, sites: map[exnode.Site]*siteScore{},
 	}
 }
@@ -95,6 +96,22 @@ func (s *scoreboard) getBaseline() baseline {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.baseline
+}
+
+func (s *scoreboard) getStreamLimit() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.streams.limit
+}
+
+// recordNewBytes ignores the local site, whose bursts say nothing about the wide-area link.
+func (s *scoreboard) recordNewBytes(depot exnode.Depot, byteCount int, now time.Time) {
+	if depot.Site == s.localSite {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streams.addBytes(byteCount, s.baseline.latency, now)
 }
 
 // keepBestRanked filters replicas in place, to those that share the best rank.
@@ -161,7 +178,9 @@ func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration)
 	s.withScore(depot, func(score *depotScore) {
 		score.timedOutAt = time.Time{}
 		score.site.latency = min(cmp.Or(score.site.latency, latency), latency)
-		s.baseline.latency = smooth(s.baseline.latency, score.site.latency)
+		if depot.Site != s.localSite {
+			s.baseline.latency = smooth(s.baseline.latency, score.site.latency)
+		}
 	})
 }
 
