@@ -65,6 +65,9 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
 	pace := urgency{priority: work.priority, deadline: r.getRepairDeadline(extent)}
 	tryCopy := func(sites []exnode.Site) {
+		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
+			return // further copies are less urgent than the first copies of other extents
+		}
 		site, next := r.addCopy(extent, work.sources, exnode.SubtractSites(sites, usedSites), pace)
 		if result = max(result, next); next == attemptStarted {
 			usedSites = append(usedSites, site)
@@ -86,15 +89,15 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	return result
 }
 
-// getRepairDeadline allows half the repair window from the start of an outage,
-// which leaves the other half for retries. Damage of any other kind has an
+// getRepairDeadline allows 3/4 of the repair window from the start of an outage,
+// which leaves the rest for retries. Damage of any other kind has an
 // unknown age, so its deadline has already passed.
 func (r *round) getRepairDeadline(extent *extentState) time.Time {
 	var damagedAt time.Time
 	if index := extent.findAffectedReplica(); index >= 0 {
 		damagedAt = r.config.Resolver.Directory.Get(extent.resolved[index].Depot.ID).OfflineSince
 	}
-	return damagedAt.Add(r.snapshot.view.Settings().RepairWindow / 2)
+	return damagedAt.Add(r.snapshot.view.Settings().RepairWindow / 4 * 3)
 }
 
 // addCopy adds one copy of an extent to one of sites, which it may reorder.
