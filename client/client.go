@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/download"
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
@@ -21,14 +22,15 @@ import (
 // Client is a connection to one cluster. It is safe for concurrent use, and
 // keeps connections warm, so a program should share one.
 type Client struct {
-	config      Config // with defaults filled in
-	dialer      transport.Dialer
-	managers    *managerclient.Client
-	files       pbconnect.FileServiceClient
-	maintenance pbconnect.MaintenanceServiceClient
-	depots      *depotclient.Client
-	downloads   *download.Engine
-	uploads     *upload.Engine
+	config           Config // with defaults filled in
+	dialer           transport.Dialer
+	managers         *managerclient.Client
+	files            pbconnect.FileServiceClient
+	maintenance      pbconnect.MaintenanceServiceClient
+	entries, exNodes *listing.StatBatcher // without and with extents
+	depots           *depotclient.Client
+	downloads        *download.Engine
+	uploads          *upload.Engine
 }
 
 // New returns a client. It connects on first use.
@@ -44,6 +46,8 @@ func New(config Config) (*Client, error) {
 	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	c.entries = &listing.StatBatcher{Files: c.files}
+	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.depots = depotclient.New(c.dialer)
 	c.downloads = download.NewEngine(download.Config{
 		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,

@@ -22,7 +22,7 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	entry, err := listing.Reader{Files: c.files}.Stat(ctx, remotePath, false)
+	entry, err := c.entries.Stat(ctx, remotePath)
 	return entry, classifyError(err)
 }
 

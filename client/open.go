@@ -6,7 +6,6 @@ import (
 	"io/fs"
 
 	"github.com/suvela/depotfs/internal/download"
-	"github.com/suvela/depotfs/internal/listing"
 )
 
 // File reads one content of a remote file. It returns only verified bytes: an
@@ -29,7 +28,7 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, err := listing.Reader{Files: c.files, SkipLeaseWait: true}.Stat(ctx, remotePath, true)
+	entry, err := c.exNodes.Stat(ctx, remotePath)
 	if err != nil {
 		return nil, classifyError(err)
 	}

@@ -135,6 +135,112 @@ func (x *StatResponse) GetDepots() []*Depot {
 	return nil
 }
 
+// StatBatchRequest reads several entries from one snapshot. It does not wait for leases.
+type StatBatchRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Paths          [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	IncludeExtents bool                   `protobuf:"varint,2,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StatBatchRequest) Reset() {
+	*x = StatBatchRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatBatchRequest) ProtoMessage() {}
+
+func (x *StatBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatBatchRequest.ProtoReflect.Descriptor instead.
+func (*StatBatchRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StatBatchRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *StatBatchRequest) GetIncludeExtents() bool {
+	if x != nil {
+		return x.IncludeExtents
+	}
+	return false
+}
+
+type StatBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the first paths, until the page is full. It is empty if the path does not exist.
+	Files         []*File  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Depots        []*Depot `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatBatchResponse) Reset() {
+	*x = StatBatchResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatBatchResponse) ProtoMessage() {}
+
+func (x *StatBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatBatchResponse.ProtoReflect.Descriptor instead.
+func (*StatBatchResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StatBatchResponse) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *StatBatchResponse) GetDepots() []*Depot {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
 // ListRequest reads one page of a directory from one snapshot. Entries are in
 // byte order of their sort keys: the path, followed by "/" for a directory.
 type ListRequest struct {
@@ -151,7 +257,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[2]
+	mi := &file_depotfs_v1_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +269,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[2]
+	mi := &file_depotfs_v1_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +282,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRequest) GetPath() []byte {
@@ -234,7 +340,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[3]
+	mi := &file_depotfs_v1_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +352,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[3]
+	mi := &file_depotfs_v1_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +365,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListResponse) GetRoot() *File {
@@ -310,7 +416,7 @@ type ListExtentsRequest struct {
 
 func (x *ListExtentsRequest) Reset() {
 	*x = ListExtentsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[4]
+	mi := &file_depotfs_v1_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +428,7 @@ func (x *ListExtentsRequest) String() string {
 func (*ListExtentsRequest) ProtoMessage() {}
 
 func (x *ListExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[4]
+	mi := &file_depotfs_v1_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +441,7 @@ func (x *ListExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ListExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListExtentsRequest) GetContentId() uint64 {
@@ -377,7 +483,7 @@ type ListExtentsResponse struct {
 
 func (x *ListExtentsResponse) Reset() {
 	*x = ListExtentsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[5]
+	mi := &file_depotfs_v1_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +495,7 @@ func (x *ListExtentsResponse) String() string {
 func (*ListExtentsResponse) ProtoMessage() {}
 
 func (x *ListExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[5]
+	mi := &file_depotfs_v1_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +508,7 @@ func (x *ListExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ListExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListExtentsResponse) GetExtents() []*Extent {
@@ -438,7 +544,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[6]
+	mi := &file_depotfs_v1_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +556,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[6]
+	mi := &file_depotfs_v1_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +569,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPendingRequest) GetPath() []byte {
@@ -498,7 +604,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[7]
+	mi := &file_depotfs_v1_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +616,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[7]
+	mi := &file_depotfs_v1_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +629,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPendingResponse) GetFiles() []*File {
@@ -560,7 +666,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[8]
+	mi := &file_depotfs_v1_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +678,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[8]
+	mi := &file_depotfs_v1_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +691,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListChangesRequest) GetPath() []byte {
@@ -628,7 +734,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[9]
+	mi := &file_depotfs_v1_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +746,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[9]
+	mi := &file_depotfs_v1_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +759,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListChangesResponse) GetRevision() uint64 {
@@ -715,7 +821,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +833,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[10]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +846,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetUsageRequest) GetPath() []byte {
@@ -770,7 +876,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +888,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[11]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +901,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetUsageResponse) GetFiles() int64 {
@@ -839,7 +945,7 @@ type MakeDirectoryRequest struct {
 
 func (x *MakeDirectoryRequest) Reset() {
 	*x = MakeDirectoryRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +957,7 @@ func (x *MakeDirectoryRequest) String() string {
 func (*MakeDirectoryRequest) ProtoMessage() {}
 
 func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +970,7 @@ func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MakeDirectoryRequest) GetRequestId() []byte {
@@ -904,7 +1010,7 @@ type MakeDirectoryResponse struct {
 
 func (x *MakeDirectoryResponse) Reset() {
 	*x = MakeDirectoryResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1022,7 @@ func (x *MakeDirectoryResponse) String() string {
 func (*MakeDirectoryResponse) ProtoMessage() {}
 
 func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1035,7 @@ func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MakeDirectoryResponse) GetCreated() bool {
@@ -953,7 +1059,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1071,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1084,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRequest) GetRequestId() []byte {
@@ -1020,7 +1126,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1138,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1151,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveResponse) GetEntries() int64 {
@@ -1083,7 +1189,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1201,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1214,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveRequest) GetRequestId() []byte {
@@ -1164,7 +1270,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1282,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1295,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveResponse) GetEntries() int64 {
@@ -1225,6 +1331,12 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"Q\n" +
+	"\x10StatBatchRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12'\n" +
+	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\"f\n" +
+	"\x11StatBatchResponse\x12&\n" +
+	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xc7\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
@@ -1315,9 +1427,10 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor2\x8c\x05\n" +
+	"nextCursor2\xd6\x05\n" +
 	"\vFileService\x129\n" +
-	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x129\n" +
+	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
+	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
 	"\x04List\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse\x12N\n" +
 	"\vListExtents\x12\x1e.depotfs.v1.ListExtentsRequest\x1a\x1f.depotfs.v1.ListExtentsResponse\x12N\n" +
 	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
@@ -1339,69 +1452,75 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),           // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),          // 1: depotfs.v1.StatResponse
-	(*ListRequest)(nil),           // 2: depotfs.v1.ListRequest
-	(*ListResponse)(nil),          // 3: depotfs.v1.ListResponse
-	(*ListExtentsRequest)(nil),    // 4: depotfs.v1.ListExtentsRequest
-	(*ListExtentsResponse)(nil),   // 5: depotfs.v1.ListExtentsResponse
-	(*ListPendingRequest)(nil),    // 6: depotfs.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),   // 7: depotfs.v1.ListPendingResponse
-	(*ListChangesRequest)(nil),    // 8: depotfs.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 9: depotfs.v1.ListChangesResponse
-	(*GetUsageRequest)(nil),       // 10: depotfs.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),      // 11: depotfs.v1.GetUsageResponse
-	(*MakeDirectoryRequest)(nil),  // 12: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil), // 13: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),           // 14: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),          // 15: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),         // 16: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 17: depotfs.v1.RemoveResponse
-	(*File)(nil),                  // 18: depotfs.v1.File
-	(*Depot)(nil),                 // 19: depotfs.v1.Depot
-	(*Extent)(nil),                // 20: depotfs.v1.Extent
-	(*Attributes)(nil),            // 21: depotfs.v1.Attributes
-	(FileType)(0),                 // 22: depotfs.v1.FileType
+	(*StatBatchRequest)(nil),      // 2: depotfs.v1.StatBatchRequest
+	(*StatBatchResponse)(nil),     // 3: depotfs.v1.StatBatchResponse
+	(*ListRequest)(nil),           // 4: depotfs.v1.ListRequest
+	(*ListResponse)(nil),          // 5: depotfs.v1.ListResponse
+	(*ListExtentsRequest)(nil),    // 6: depotfs.v1.ListExtentsRequest
+	(*ListExtentsResponse)(nil),   // 7: depotfs.v1.ListExtentsResponse
+	(*ListPendingRequest)(nil),    // 8: depotfs.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),   // 9: depotfs.v1.ListPendingResponse
+	(*ListChangesRequest)(nil),    // 10: depotfs.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 11: depotfs.v1.ListChangesResponse
+	(*GetUsageRequest)(nil),       // 12: depotfs.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),      // 13: depotfs.v1.GetUsageResponse
+	(*MakeDirectoryRequest)(nil),  // 14: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil), // 15: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),           // 16: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),          // 17: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),         // 18: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),        // 19: depotfs.v1.RemoveResponse
+	(*File)(nil),                  // 20: depotfs.v1.File
+	(*Depot)(nil),                 // 21: depotfs.v1.Depot
+	(*Extent)(nil),                // 22: depotfs.v1.Extent
+	(*Attributes)(nil),            // 23: depotfs.v1.Attributes
+	(FileType)(0),                 // 24: depotfs.v1.FileType
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	18, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	19, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	18, // 2: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	18, // 3: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	19, // 4: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 5: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	19, // 6: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	18, // 7: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	19, // 8: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	18, // 9: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	19, // 10: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	21, // 11: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	22, // 12: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	0,  // 13: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 14: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 15: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	6,  // 16: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	8,  // 17: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	10, // 18: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
-	12, // 19: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	14, // 20: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	16, // 21: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	1,  // 22: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 23: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 24: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	7,  // 25: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	9,  // 26: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	11, // 27: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
-	13, // 28: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	15, // 29: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	17, // 30: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	21, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	20, // 2: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	21, // 3: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	20, // 4: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	20, // 5: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	21, // 6: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	22, // 7: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	21, // 8: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	20, // 9: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	21, // 10: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	20, // 11: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
+	21, // 12: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
+	23, // 13: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	24, // 14: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	0,  // 15: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 16: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 17: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	6,  // 18: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 19: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 20: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
+	12, // 21: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
+	14, // 22: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	16, // 23: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	18, // 24: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	1,  // 25: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 26: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 27: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	7,  // 28: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 29: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 30: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
+	13, // 31: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
+	15, // 32: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	17, // 33: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	19, // 34: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -1416,7 +1535,7 @@ func file_depotfs_v1_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,8 @@ const (
 const (
 	// FileServiceStatProcedure is the fully-qualified name of the FileService's Stat RPC.
 	FileServiceStatProcedure = "/depotfs.v1.FileService/Stat"
+	// FileServiceStatBatchProcedure is the fully-qualified name of the FileService's StatBatch RPC.
+	FileServiceStatBatchProcedure = "/depotfs.v1.FileService/StatBatch"
 	// FileServiceListProcedure is the fully-qualified name of the FileService's List RPC.
 	FileServiceListProcedure = "/depotfs.v1.FileService/List"
 	// FileServiceListExtentsProcedure is the fully-qualified name of the FileService's ListExtents RPC.
@@ -57,6 +59,7 @@ const (
 // FileServiceClient is a client for the depotfs.v1.FileService service.
 type FileServiceClient interface {
 	Stat(context.Context, *pb.StatRequest) (*pb.StatResponse, error)
+	StatBatch(context.Context, *pb.StatBatchRequest) (*pb.StatBatchResponse, error)
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
@@ -82,6 +85,12 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+FileServiceStatProcedure,
 			connect.WithSchema(fileServiceMethods.ByName("Stat")),
+			connect.WithClientOptions(opts...),
+		),
+		statBatch: connect.NewClient[pb.StatBatchRequest, pb.StatBatchResponse](
+			httpClient,
+			baseURL+FileServiceStatBatchProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("StatBatch")),
 			connect.WithClientOptions(opts...),
 		),
 		list: connect.NewClient[pb.ListRequest, pb.ListResponse](
@@ -138,6 +147,7 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // fileServiceClient implements FileServiceClient.
 type fileServiceClient struct {
 	stat          *connect.Client[pb.StatRequest, pb.StatResponse]
+	statBatch     *connect.Client[pb.StatBatchRequest, pb.StatBatchResponse]
 	list          *connect.Client[pb.ListRequest, pb.ListResponse]
 	listExtents   *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
 	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
@@ -151,6 +161,15 @@ type fileServiceClient struct {
 // Stat calls depotfs.v1.FileService.Stat.
 func (c *fileServiceClient) Stat(ctx context.Context, req *pb.StatRequest) (*pb.StatResponse, error) {
 	response, err := c.stat.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StatBatch calls depotfs.v1.FileService.StatBatch.
+func (c *fileServiceClient) StatBatch(ctx context.Context, req *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
+	response, err := c.statBatch.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -232,6 +251,7 @@ func (c *fileServiceClient) Remove(ctx context.Context, req *pb.RemoveRequest) (
 // FileServiceHandler is an implementation of the depotfs.v1.FileService service.
 type FileServiceHandler interface {
 	Stat(context.Context, *pb.StatRequest) (*pb.StatResponse, error)
+	StatBatch(context.Context, *pb.StatBatchRequest) (*pb.StatBatchResponse, error)
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
@@ -253,6 +273,12 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		FileServiceStatProcedure,
 		svc.Stat,
 		connect.WithSchema(fileServiceMethods.ByName("Stat")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceStatBatchHandler := connect.NewUnaryHandlerSimple(
+		FileServiceStatBatchProcedure,
+		svc.StatBatch,
+		connect.WithSchema(fileServiceMethods.ByName("StatBatch")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServiceListHandler := connect.NewUnaryHandlerSimple(
@@ -307,6 +333,8 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case FileServiceStatProcedure:
 			fileServiceStatHandler.ServeHTTP(w, r)
+		case FileServiceStatBatchProcedure:
+			fileServiceStatBatchHandler.ServeHTTP(w, r)
 		case FileServiceListProcedure:
 			fileServiceListHandler.ServeHTTP(w, r)
 		case FileServiceListExtentsProcedure:
@@ -334,6 +362,10 @@ type UnimplementedFileServiceHandler struct{}
 
 func (UnimplementedFileServiceHandler) Stat(context.Context, *pb.StatRequest) (*pb.StatResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.Stat is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) StatBatch(context.Context, *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.StatBatch is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) List(context.Context, *pb.ListRequest) (*pb.ListResponse, error) {

@@ -35,7 +35,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
 	t.startedAt, t.completedAtStart = time.Now(), s.limit.completedCount
-	t.progressedAt = t.startedAt
+	t.progressedAt, s.pacer.lastStartTime = t.startedAt, t.startedAt
 
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	t.cancel, s.transfers[t] = cancel, struct{}{}

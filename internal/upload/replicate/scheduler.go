@@ -57,6 +57,7 @@ type Scheduler struct {
 	transfers  map[*transfer]struct{}
 	limit      streamLimit
 	stragglers stragglerDetector
+	pacer      pacer
 	blockedErr error // why some queued extents could not be dispatched at the last tick
 }
 
@@ -211,7 +212,7 @@ func (s *Scheduler) failJob(job *Job, err error) {
 func (s *Scheduler) dispatchTransfers() {
 	for len(s.transfers) < s.limit.value && s.ctx.Err() == nil {
 		group := s.queue.findReadyGroup()
-		if group == nil {
+		if group == nil || s.deferSmallBatch(group) {
 			return
 		}
 		group.blockedErr = s.startTransfer(group)

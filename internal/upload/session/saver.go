@@ -21,15 +21,19 @@ const (
 	maxSaveRequests = 4
 	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
 	maxSaveRequestBytes = 512 << 10
+	// saveRequestInterval spaces out concurrent requests. Each costs a round of consensus and a
+	// call to every depot involved, however few files it has (journal/s3-gateway.md).
+	saveRequestInterval = 4 * time.Millisecond
 	maxConfirmTimeout   = 16 * time.Second
 )
 
-// saver combines concurrent file updates into SaveFiles requests. An update never waits for
-// others: a request takes whatever has queued while all the permitted requests were in flight.
+// saver combines concurrent file updates into SaveFiles requests. A lone update is sent at once.
+// Otherwise a request takes whatever has queued while it waited for its turn.
 type saver struct {
 	mutex        sync.Mutex
 	queue        []*queuedUpdate
 	requestCount int
+	lastTurnTime time.Time
 }
 
 type queuedUpdate struct {
@@ -81,8 +85,23 @@ func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
 	return true
 }
 
+// reserveTurn returns how long the caller must wait before it starts a request.
+func (q *saver) reserveTurn() (delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.queue) == 0 {
+		return 0
+	}
+	if q.requestCount > 1 {
+		delay = max(0, saveRequestInterval-time.Since(q.lastTurnTime))
+	}
+	q.lastTurnTime = time.Now().Add(delay)
+	return delay
+}
+
 // takeBatch returns the next request's updates. If there are none, the calling goroutine must end.
 func (q *saver) takeBatch() (batch []*queuedUpdate) {
+	time.Sleep(q.reserveTurn())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
