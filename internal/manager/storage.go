@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -38,13 +39,18 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 		Registerer: registerer,
 	}))
 	if err != nil {
-		return nil, err
+		return nil, addRecoveryHint(err, config)
 	}
 	node, err := consensus.Open(config.buildConsensusConfig(store, registerer))
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
 	return &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases}, nil
+}
+
+// addRecoveryHint leaves the decision to the operator, because a damaged copy may be the last one.
+func addRecoveryHint(openErr error, config Config) error {
+	return fmt.Errorf("%w; if %s is damaged and other managers are running, move it aside, and this manager will copy their catalog", openErr, config.DataDirectory)
 }
 
 func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus.Registerer) consensus.Config {
