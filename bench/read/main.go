@@ -31,7 +31,7 @@ type benchmark struct {
 	measuresMount, usesSiteAddresses bool
 	size                             units.Size
 	runCount                         int
-	binary, directory                string
+	binary, directory, configPath    string
 
 	cluster *localcluster.Cluster
 }
@@ -43,6 +43,7 @@ func main() {
 	flag.Var(&b.size, "size", "total size of the tree")
 	flag.IntVar(&b.runCount, "runs", 3, "repetitions, each on new data")
 	flag.StringVar(&b.directory, "scratch", os.TempDir(), "directory for the cluster and the data")
+	flag.StringVar(&b.configPath, "config", "", "client configuration of an existing cluster, on which to repeat the range reads -runs times")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := b.run(ctx)
@@ -58,6 +59,9 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.RemoveAll(b.directory)
+	if b.configPath != "" {
+		return b.measureExistingCluster(ctx)
+	}
 	if b.binary, err = testbinary.Build(b.directory); err != nil {
 		return err
 	}
