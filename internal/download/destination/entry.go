@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,9 +23,15 @@ type entry struct {
 	name   string
 }
 
+var partialNamePattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
+
 func (t *Tree) validateName(name string) error {
 	if !filepath.IsLocal(name) {
 		return fmt.Errorf("name %q is outside the destination %s", name, t.root.Name())
+	}
+	// An upload of an interrupted download contains partial files, which would collide with this download's own.
+	if partialNamePattern.MatchString(path.Base(name)) {
+		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)
 	}
 	return nil
 }
@@ -72,6 +79,13 @@ func (e entry) call(operation string, systemCall func(parent int) error) error {
 func (e entry) stat() (stat unix.Stat_t, err error) {
 	err = e.call("stat", func(parent int) error { return unix.Fstatat(parent, e.name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
 	return stat, err
+}
+
+// refersTo reports whether the name still belongs to an open file, and returns its size.
+func (e entry) refersTo(file *os.File) (size int64, ok bool) {
+	var opened unix.Stat_t
+	named, err := e.stat()
+	return named.Size, err == nil && unix.Fstat(int(file.Fd()), &opened) == nil && opened.Ino == named.Ino
 }
 
 func (e entry) open(flags int) (file *os.File, err error) {

@@ -137,6 +137,9 @@ func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
 		return p.describeError(err)
 	}
 	partial := p.final.getPartialEntry()
+	if _, isCurrent := partial.refersTo(p.file); !isCurrent {
+		return p.describeError(errors.New("its partial file was removed during the download"))
+	}
 	if err := partial.setModTime(attributes.ModTime, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
@@ -216,10 +219,10 @@ func openLocked(partial entry, flags int) (file *os.File, size int64, err error)
 	// Any other error means a file system without locks, such as Lustre mounted with noflock.
 	isBusy := errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 	// The previous holder of the lock may have published the file after it was opened here.
-	var opened unix.Stat_t
-	if named, err := partial.stat(); isBusy || err != nil || unix.Fstat(int(file.Fd()), &opened) != nil || opened.Ino != named.Ino {
+	size, isCurrent := partial.refersTo(file)
+	if isBusy || !isCurrent {
 		file.Close()
 		return nil, 0, ErrBusy
 	}
-	return file, opened.Size, nil
+	return file, size, nil
 }

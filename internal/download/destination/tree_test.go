@@ -110,3 +110,18 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 	require.NoError(t, tree.Finish())
 	requireContent(t, root+"/a", string(expected))
 }
+
+func TestAnotherFileUnderThePartialNameIsNeverPublished(t *testing.T) {
+	root, partialName := t.TempDir(), entry{name: "a"}.getPartialEntry().name
+	tree := openTestTree(t, root)
+	partial := tree.NewPartial("a")
+	defer partial.Close()
+	require.NoError(t, partial.Write(0, []byte("right")))
+	require.ErrorContains(t, tree.WriteFile(partialName, []byte("wrong"), fileAttributes), "reserved")
+
+	require.NoError(t, os.Remove(root+"/"+partialName))
+	require.NoError(t, os.WriteFile(root+"/"+partialName, []byte("wrong"), 0o600))
+	require.Error(t, partial.Publish(5, fileAttributes))
+	require.NoError(t, tree.Finish())
+	require.NoFileExists(t, root+"/a")
+}
