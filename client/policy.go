@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -23,8 +24,14 @@ type PolicyOptions struct {
 	Sites []exnode.Site
 	// IfVersion, if set, causes ErrConflict if content or policy changed after that version.
 	IfVersion *exnode.Version
-	// OnProgress, if set, receives how many bytes of the files follow the new policy.
-	OnProgress func(doneBytes, totalBytes int64)
+	// OnProgress, if set, is called after each step.
+	OnProgress func(PolicyProgress)
+}
+
+// PolicyProgress is the state of an augment or trim. The totals grow while the files are counted.
+type PolicyProgress struct {
+	Files, TotalFiles int64 // Files have the new policy
+	Bytes, TotalBytes int64 // the replicas of Bytes follow it
 }
 
 // PolicyResult describes a completed augment or trim.
@@ -62,40 +69,49 @@ func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb
 	change.Sites = pbconv.ConvertStrings[string](options.Sites)
 	change.IfVersion = (*uint64)(options.IfVersion)
 
+	if options.OnProgress == nil {
+		options.OnProgress = func(PolicyProgress) {}
+	}
+
 	// The dry run keeps a tree from being changed in part when a later page would be refused.
-	if _, _, err := c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}); err != nil {
+	var progress PolicyProgress
+	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}, func(page *pb.ChangePolicyResponse) {
+		progress.TotalFiles += page.GetFiles()
+		progress.TotalBytes += page.GetBytes()
+		options.OnProgress(progress)
+	})
+	if err != nil {
 		return PolicyResult{}, err
 	}
-	result, revision, err := c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change})
+	var result PolicyResult
+	wait := &pb.WaitForPolicyRequest{Path: []byte(remotePath), Change: change}
+	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change}, func(page *pb.ChangePolicyResponse) {
+		wait.Revision = cmp.Or(wait.Revision, page.GetRevision())
+		progress.Files += page.GetFiles()
+		result.Files, result.Bytes = progress.Files, result.Bytes+page.GetBytes()
+		options.OnProgress(progress)
+	})
 	if err != nil {
 		return result, err
 	}
-	request := &pb.WaitForPolicyRequest{Path: []byte(remotePath), Change: change, Revision: revision}
-	result.Version, err = c.waitForPolicy(ctx, request, func(doneBytes int64) {
-		if options.OnProgress != nil {
-			options.OnProgress(doneBytes, result.Bytes)
-		}
+	result.Version, err = c.waitForPolicy(ctx, wait, func(doneBytes int64) {
+		progress.Bytes = doneBytes
+		options.OnProgress(progress)
 	})
 	return result, err
 }
 
-func (c *Client) submitPolicyPages(ctx context.Context, request *pb.ChangePolicyRequest) (result PolicyResult, firstRevision uint64, err error) {
-	for {
+func (c *Client) submitPolicyPages(ctx context.Context, request *pb.ChangePolicyRequest, onPage func(*pb.ChangePolicyResponse)) error {
+	for request.Cursor = (&pb.ExtentCursor{}); request.Cursor != nil; {
 		request.RequestId = managerclient.NewRequestID()
 		page, err := c.maintenance.ChangePolicy(ctx, request)
 		if err != nil {
-			return result, 0, classifyError(err)
+			return classifyError(err)
 		}
-		if request.Cursor == nil {
-			firstRevision = page.GetRevision()
-		}
-		result.Files += page.GetFiles()
-		result.Bytes += page.GetBytes()
-		if page.GetNextCursor() == nil {
-			return result, firstRevision, nil
-		}
+		onPage(page)
 		request.Cursor, request.AddedBytes = page.GetNextCursor(), page.GetAddedBytes()
 	}
+	return nil
 }
 
 func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyRequest, reportProgress func(doneBytes int64)) (exnode.Version, error) {

@@ -56,11 +56,9 @@ func (a *app) newPolicyCommand(changePolicy policyFunc, resultVerb, siteUsage st
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 		bar := a.startProgressBar(command.Name())
 		options := client.PolicyOptions{
-			Replicas: *replicaCount,
-			Sites:    pbconv.ConvertStrings[exnode.Site](*sites),
-			OnProgress: func(doneBytes, totalBytes int64) {
-				bar.Update(terminal.Progress{Bytes: doneBytes, TotalBytes: totalBytes})
-			},
+			Replicas:   *replicaCount,
+			Sites:      pbconv.ConvertStrings[exnode.Site](*sites),
+			OnProgress: func(progress client.PolicyProgress) { bar.Update(terminal.Progress(progress)) },
 		}
 		if flags.Changed("if-version") {
 			options.IfVersion = (*exnode.Version)(ifVersion)
