@@ -159,6 +159,12 @@ func (t *transaction) selectTreeBatch(root Entry, cursor string) (treeBatch, err
 
 func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
 	root, err := t.RequireEntry(string(request.GetPath()))
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		// An interrupted upload can hold space at a path that has no entry yet.
+		if droppedCount, err := t.abandonUploads(request); err != nil || droppedCount > 0 {
+			return &pb.RemoveResponse{}, err
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +181,7 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 		}
 	}
 	if !batch.more {
-		err = t.abandonUploads(root)
+		_, err = t.abandonUploads(request)
 	}
 	return &pb.RemoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, err
 }

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/suvela/depotfs/exnode"
+import (
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/pb"
+)
 
 // supersedeUploads marks the uploads that a completed one has done the work of: their root is at
 // or below its own, and every file that they left pending has been saved since they began. They
@@ -24,16 +27,18 @@ func (t *transaction) supersedeUploads(completed Upload) error {
 	})
 }
 
-// abandonUploads handles the uploads at or below an entry that the caller has removed. Removing a
-// tree also returns the space of the interrupted ones.
-func (t *transaction) abandonUploads(removed Entry) error {
-	return t.visitUploadsWithin(removed.Path, func(upload Upload) error {
-		if upload.Interrupted && removed.IsDirectory() && t.mayModify(upload.Owner) {
+// abandonUploads handles the uploads at or below a path that the caller removes. A recursive
+// removal also drops the interrupted ones, which returns their space.
+func (t *transaction) abandonUploads(request *pb.RemoveRequest) (droppedCount int, err error) {
+	err = t.visitUploadsWithin(string(request.GetPath()), func(upload Upload) error {
+		if upload.Interrupted && request.GetRecursive() && t.mayModify(upload.Owner) {
+			droppedCount++
 			return t.dropUpload(upload)
 		}
 		t.markSuperseded(upload)
 		return nil
 	})
+	return droppedCount, err
 }
 
 func (t *transaction) visitUploadsWithin(root string, visit func(Upload) error) error {

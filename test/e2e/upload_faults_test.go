@@ -71,6 +71,9 @@ func TestInterruptedPutResumesOnlyMatchingExtents(t *testing.T) {
 	}
 	data := harness.GenerateBytes("resumed", 9<<20)
 	interrupt(data)
+	cluster.MustRun("rm", "-r", "/file") // discards the interrupted upload
+	cluster.Run("rm", "-r", "/file").RequireExitCode(3)
+	interrupt(data)
 	cluster.Run("stat", "/file").RequireExitCode(3)
 	require.Less(t, runPut(cluster.User, source, "/file").TransferredBytes, int64(len(data)))
 	requireRemoteContent(t, cluster.User, "/file", data)
