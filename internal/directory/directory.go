@@ -59,6 +59,9 @@ type record struct {
 	heardAt        time.Duration // in Directory.runningTime
 	grantedAt      time.Time     // of the latest lease known
 	renewalFailing bool
+	heartbeatAt    time.Duration // in Directory.runningTime
+	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
+	isHeartbeatLate bool
 }
 
 // Directory is one manager's list of depots. It is safe for concurrent use.
@@ -191,6 +194,8 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	}
 	record.Depot, record.Status, record.heardAt = beat.depot, beat.status, d.runningTime
 	record.heartbeatCount++
+	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
+	record.heartbeatAt = d.runningTime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
@@ -201,11 +206,11 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 }
 
 // recordDisconnect marks a depot offline, unless a later heartbeat has arrived
-// on another connection.
+// on another connection, or this one was so late that a live depot would have closed it too.
 func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.records[id].heartbeatCount == heartbeatNumber {
+	if record := d.records[id]; record.heartbeatCount == heartbeatNumber && !record.isHeartbeatLate {
 		d.markOffline(id, "the heartbeat connection closed")
 	}
 }

@@ -90,6 +90,24 @@ func TestOnlyTheLatestConnectionClosingMarksADepotOffline(t *testing.T) {
 	})
 }
 
+func TestHeartbeatAbandonedDuringAPartitionDoesNotMarkADepotOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, request := newService(), newRequest()
+		go service.Directory.Run(t.Context())
+		request.ClusterDigest = sendHeartbeat(t, service, request).GetCluster().GetDigest()
+		time.Sleep(heartbeatTimeout)
+
+		// When the partition heals, the request and the end of its connection arrive together.
+		ctx, disconnect := context.WithCancel(t.Context())
+		disconnect()
+		_, _ = service.Heartbeat(ctx, request)
+		require.True(t, service.Directory.Get(testID).Online)
+
+		time.Sleep(5 * time.Second)
+		require.True(t, service.Directory.Get(testID).IsOffline())
+	})
+}
+
 func TestStartTimeChangesOnlyWithTheIncarnation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, request, startedAt := newService(), newRequest(), time.Now()
