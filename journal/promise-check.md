@@ -1,0 +1,126 @@
+# Independent promise check
+
+The checker is a model that wrote none of the code under test. It listed the promises, drove the real binary through the
+command line with Python scripts of its own (not in this repository), and compared the record with each promise.
+
+No run returned wrong bytes, a stale version, or lost an acknowledged file within the promises. Three kinds of false success
+were found and fixed. [What remains](#not-fixed) is listed below.
+
+## Promises and method
+
+| Promise | Check |
+|---|---|
+| Saved means k verified sites with T left | `stat` after every `put`; `verify` after transfers that lost two sites, and after a client paused for longer than L |
+| A download is exact, or names the missing extents | Every byte compared; with k or more sites down, `missing_extents` compared with the set computed from `stat` |
+| Fewer than k failed sites per W lose nothing | `verify` one W after each fault, and a download of every file at the end |
+| Changes are linearizable; trim keeps k | A model of each path's possible contents and least version; 12 racing `--if-version` puts; trim with 3 of 5 replicas corrupt, or 2 of 4 paused |
+| Uploads are refused, not under-replicated | Full pools, 12 uploads racing for room for 6, quotas, too few depot or manager sites; no file may be visible |
+| Trees, reruns, resumption | Names with control or non-UTF-8 bytes, 255-byte names, 60 levels, symlink loops, times before 1970; killed `put` and `get`; damaged partial files; edits that keep size and mtime |
+| Flags, JSON fields, exit codes | The file commands on missing paths, with wrong usage, and without a quorum |
+| Clear errors | Unreadable sources, full destinations, malformed files, 37 variants of a topology file, five kinds of damage to each role's data directory |
+| Ownership, quotas, revocation | 15 forbidden commands by another user; quota through a file, a tree, a stream and `import` |
+| Deployment | The guide, on separate machines |
+
+The gateway, mount, dashboard, packages, `manager recover` and `catalog restore` were not driven independently.
+
+The load runs failed k - 1 whole sites per repair window for two minutes: kill, pause, wipe, roll back or corrupt. The shapes
+were 3 sites with k = 2; 6 sites with L = 6 s; 6 sites with L = 72 h; 9 sites with k = 4; and 7 sites with depots of 2 to 200 MB
+and leases of 8 s to 1 h. They ran 18,056 commands before the fixes, and 12,801 after all but 5, 7 and 13. The only failed commands
+were 54 `augment`s to three sites while two were up. In 10 cases `stat` showed too few verified replicas just after a success.
+Nine coincide with a kill or rollback of those sites, and one is finding 6.
+
+Other runs lost 8 of 11 sites two at a time, voters first; repaired a pool that was filled until it refused uploads; ran one
+manager alone for more than two leases; restarted the whole cluster; and used leases of 2 s and of 100 years.
+
+## Findings
+
+| # | Finding | Fix |
+|---|---|---|
+| 1 | **False success.** A repeated `put` skipped a file whose replicas were all corrupt or deleted on disk, because depots answered from their index | It has the first 8 GiB that it skips re-read; `--verify-all` covers the rest |
+| 2 | **False success.** After SIGINT or SIGTERM of a `put`, `get --follow` exited 0 with 7 of 100 files. Likewise after a failed `put` or `put -` | An incomplete upload stays interrupted |
+| 3 | **False success.** `put /proc/version` saved an empty file | Bytes past the reported size are an error |
+| 4 | A killed `put -` failed every follower of its tree, even after a successful repeat | A completed upload supersedes it |
+| 5 | `cat --timeout 4s` took 86 s to fail on 30,000 extents with paused depots | 5 s. A first fix left 50 s |
+| 6 | For up to 9 s after a partition healed, `put` succeeded while `stat` called a replica unreachable: the heartbeat was stuck in its old connection | A fresh lease proves reachability |
+| 7 | With that fixed, the old connection's close still took the depot offline for up to 0.8 s | The close of a late heartbeat is ignored. Covered by a unit test; not repeated on separate machines |
+| 8 | After a power cut, a manager swept from an old catalog copy and reported 19,127 false lapses in its log and metric | It reports only replicas that a linearizable read still lists |
+| 9 | With one of three managers just killed, `put` exited 7 and left the file visible | Exit 4, and no file |
+| 10 | On a lost file, `trim` exited 0 and `augment` timed out with exit 1 | Both exit 5 |
+| 11 | "Catalog unavailable" named the refused connection of a retired manager | A manager's own reason takes precedence |
+| 12 | A manager with a damaged data directory exited with only a storage error | The message names the remedy |
+| 13 | An interrupted upload's space could not be freed | `rm -r` drops it |
+| 14 | Depots of 10 kB admitted a 20 kB file and then refused its only extent | Extents shrink to 1 KiB |
+| 15 | `drain` accepted neither a depot's address nor its node name, and did not say what it accepts | It accepts the address, and says so |
+
+### Not fixed
+
+- Allocations in flight when a `put` gets SIGKILL keep their space until their leases end. A 280 MB file on three 300 MB depots
+  therefore could not resume at once (exit 4).
+- No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
+- After a majority of voters restarts, the catalog waits for every voter or for `manager recover`. The restart rule requires this.
+- The setuid, setgid and sticky bits are not restored.
+- With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The cause was not
+  investigated; the files stayed at k or more.
+
+## Review of the fault run
+
+| Weakness | Now |
+|---|---|
+| A damaging fault at any depot excused any number of missing sites for a whole W | Each missing site needs a damaged site of its own |
+| A depot that was damaged once excused every later replica of an older file | Only replicas that can have existed during the fault |
+| A corrupt replica on an undamaged depot passed | A violation |
+| The final downloads could fail, within the 10% allowed for all requests | Each must succeed |
+| Any conflict counted as served | It needs an overlapping change |
+| A `put` could repeat a version | The version must grow |
+
+Three allowances remain. A depot that does not answer within 500 ms counts toward "saved". A partition longer than L excuses
+lapses even at a site with a manager; the 215 s partition below covers that case. A successful `augment` is checked against the policy
+and not against the replica count, which the checker's load and `TestAugmentTrimAndDrain` check.
+
+## Separate machines
+
+Seven 2-core virtual machines were one site each, with two 4-core clients; L = 3 min, T = 1 min, W = 2 min. A power cut dropped
+unsynced writes under the node and data directories, but did not reboot the kernel, so a depot's path for a new boot ID did not run.
+
+| Run | Result |
+|---|---|
+| The deployment guide: `init`, five managers, seven depots, two users | Worked as written, apart from finding 15 |
+| `/usr/share` and a 1 GiB file (43,023 files), with `get --follow` | Saved in 23 s, delivered in 47 s. Contents, types, link targets and times were equal, and contents again after all the faults |
+| Under load: stop and revoke one depot, drain another, replace the first manager | No command failed. The drain took 5 s |
+| 330 s of load with five power cuts of all servers and one of the leader, four partitions (two one-way), and clocks stepped by 100 h each way across a power cut | `test/fault -config` passed on both clients. The checker's load had 3,327 acknowledged uploads and lost none. Findings 6, 8 and 11 |
+| A site with a manager cut off for 215 s; the leader's disk at 10 operations a second for 195 s | The site still held 38,808 allocations. No `put` or `get` failed |
+| A power cut of all servers, then 196 s with two voters down and no quorum, then two one-way partitions | Nothing was lost. Finding 7 |
+
+At the end, `verify` found all 98,771 extents of 50,103 files at k, and `status` counted no lapsed lease.
+
+## Public failure reports and their tests
+
+Two themes had no test; those marked * were added.
+
+| Theme | Tests |
+|---|---|
+| Racing augment and trim delete the last copy | `TestRacingLeadersAndPolicyChangesKeepKCopies`, `TestRacingAugmentsAndTrimsSurviveManagerRestarts` |
+| Two leaders delete different halves | `TestTwoRemovalsOfOppositeHalvesLeaveOneHalf` |
+| A late delete hits a new copy | `TestDelayedFreeSparesANewCopyOnTheSameDepot` |
+| A target's errors are charged to the sources | `TestFailingTargetsCostNoSource`, `TestTargetFailureIsNeverChargedToSource` |
+| Two copies at one site count twice | `TestTwoReplicasAtOneSiteAreCopiedBeforeTheyAreTrimmed` |
+| A commit's reply is lost | `TestLostCommitReplyLeavesAWholeFile`, `TestRetriedCommitTakesEffectOnce` |
+| A partial scan passes as complete | `TestPartialSweepExtendsNoReportedLease`, `TestDamagedSnapshotChangesNothing` |
+| Metadata is restored and disks are not | `TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations` |
+| A stalled leader expires leases | `TestLeaderPausedBeyondALeaseCausesNoLapseOrDelete`*, `TestLeaderWithStalledDiskResigns` |
+| Stalled depots starve renewal | `TestStalledDepotsDelayNoOther` |
+| Leases fall due together | `TestSimultaneousLeasesSpreadOut` |
+| A clock is far ahead | `TestLeaseTimeAcrossRestart`, and the fault run's clock steps |
+| A lease overflows or resets at restart | `TestExtremeLeasesAreCappedAndKeptAcrossRestart` |
+| Repair exhausts a full pool | `TestRepairInAFullPoolIsBoundedAndEndsWhenTheSiteReturns` |
+| A returning node is not counted again | `TestShortOutageCausesNoCopy` |
+| A broken copy becomes a source | `TestInterruptedCopyIsNotListed`, `TestCorruptReplicaIsNeverCopied`, `TestTrimRereadsTheSurvivors` |
+| One slow depot blocks clients | `TestSlowDepotIsReplaced`, `TestDepotThatFailsMidTransferIsReplaced` |
+| A full disk cannot free | `TestFullDiskStillReadsRefreshesRestartsAndFrees` |
+| Cost per extent grows with the file | `TestCostOfOneExtentDoesNotGrowWithTheFile`* |
+| A source changes during upload | `TestSourceThatChangesDuringPutIsNotSaved`, `TestInterruptedPutResumesOnlyMatchingExtents` |
+| A download mixes two versions | `TestResumeNeverMixesContents` |
+| Empty and boundary sizes | `testPutBoundarySizes`, `testSizes` |
+| S3 checksum trailers are stored as content | `testChecksums`, `testAWSCLI` |
+| Multipart ETags disagree | `testMultipart`, `testRclone` |
+| Listing skips or repeats keys | `TestListMatchesASortedList`, `testListing` |
