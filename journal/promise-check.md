@@ -40,7 +40,7 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 | 2 | **False success.** After SIGINT or SIGTERM of a `put`, `get --follow` exited 0 with 7 of 100 files. Likewise after a failed `put` or `put -` | An incomplete upload stays interrupted |
 | 3 | **False success.** `put /proc/version` saved an empty file | Bytes past the reported size are an error |
 | 4 | A killed `put -` failed every follower of its tree, even after a successful repeat | A completed upload supersedes it |
-| 5 | `cat --timeout 4s` took 86 s to fail on 30,000 extents with paused depots | 5 s. A first fix left 50 s |
+| 5 | `cat --timeout 4s` took 86 s to fail on 30,000 extents with paused depots | 10 s, against 7 s for `get`. A first fix left 50 s |
 | 6 | For up to 9 s after a partition healed, `put` succeeded while `stat` called a replica unreachable: the heartbeat was stuck in its old connection | A fresh lease proves reachability |
 | 7 | With that fixed, the old connection's close still took the depot offline for up to 0.8 s | The close of a late heartbeat is ignored. Covered by a unit test; not repeated on separate machines |
 | 8 | After a power cut, a manager swept from an old catalog copy and reported 19,127 false lapses in its log and metric | It reports only replicas that a linearizable read still lists |
