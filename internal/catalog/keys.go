@@ -31,6 +31,7 @@ const (
 	tableResult       = 'r' // period, caller, request ID -> CommandResult
 	tableUnsettled    = 's' // content, offset
 	tableUpload       = 'u' // upload -> UploadRecord
+	tableLastMove     = 'v' // directory -> revision
 	tableExpiry       = 'x' // time, content
 )
 

@@ -115,7 +115,7 @@ func (t *transaction) deleteEntry(entry Entry) error {
 		}
 		t.discardContent(content)
 	}
-	t.delete(encodeEntryKey(entry.SortKey()))
+	t.unlinkEntry(entry)
 	return nil
 }
 
@@ -221,6 +221,7 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 	if err != nil {
 		return nil, err
 	}
+	t.recordMove(batch.entries)
 	for _, entry := range batch.entries {
 		// A tree merges into an existing one, so that an interrupted move can be
 		// repeated, but only a file that is moved by itself replaces another.
@@ -235,7 +236,7 @@ func (t *transaction) moveEntry(entry Entry, destination string, overwrite bool)
 	if err := ValidatePath(destination); err != nil {
 		return err
 	}
-	t.delete(encodeEntryKey(entry.SortKey()))
+	t.unlinkEntry(entry)
 	entry.Path = destination
 	existing, err := t.getReplacedEntry(entry)
 	if err != nil {

@@ -38,7 +38,7 @@ func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.Mainten
 
 // listTree yields root and every entry below it.
 func (c *catalog) listTree(ctx context.Context, root string, includeExtents bool) iter.Seq2[exnode.ExNode, error] {
-	entries := c.List(ctx, root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: includeExtents, Prefetch: true})
+	entries := c.List(ctx, root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: includeExtents, Prefetch: true, FailOnMove: true})
 	return func(yield func(exnode.ExNode, error) bool) {
 		entries(func(entry listing.Entry, err error) bool { return yield(c.newExNode(ctx, entry), err) })
 	}

@@ -2,10 +2,14 @@
 package listing
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/pb"
@@ -33,6 +37,8 @@ type Options struct {
 	PageSize int
 	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
 	Prefetch bool
+	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
+	FailOnMove bool
 }
 
 const firstPrefetchPageSize = 1024
@@ -68,12 +74,14 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		readPage := r.prepareEntryPage(ctx, request, false)
+		var firstRevision, lastMoveRevision uint64
 		for isFirstPage := true; readPage != nil; isFirstPage = false {
 			page, err := readPage()
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
+			firstRevision, lastMoveRevision = cmp.Or(firstRevision, page.GetRevision()), page.GetLastMoveRevision()
 			readPage = nil
 			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
 				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
@@ -82,6 +90,9 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 			if !page.yieldEntries(yield, isFirstPage && (options.IncludeRoot || !isDirectory)) {
 				return
 			}
+		}
+		if options.FailOnMove && lastMoveRevision > firstRevision {
+			yield(Entry{}, connect.NewError(connect.CodeAborted, fmt.Errorf("entries of %q were moved while it was being listed, so the result may be incomplete", path)))
 		}
 	}
 }

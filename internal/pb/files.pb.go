@@ -328,14 +328,15 @@ func (x *ListRequest) GetSkipLeaseWait() bool {
 }
 
 type ListResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Root           *File                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"` // the entry at path, which has no children unless it is a directory
-	Files          []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	Depots         []*Depot               `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
-	NextStartAfter []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page
-	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Root             *File                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"` // the entry at path, which has no children unless it is a directory
+	Files            []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Depots           []*Depot               `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
+	NextStartAfter   []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page
+	Revision         uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastMoveRevision uint64                 `protobuf:"varint,6,opt,name=last_move_revision,json=lastMoveRevision,proto3" json:"last_move_revision,omitempty"` // of any entry from below path
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
@@ -399,6 +400,13 @@ func (x *ListResponse) GetNextStartAfter() []byte {
 func (x *ListResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *ListResponse) GetLastMoveRevision() uint64 {
+	if x != nil {
+		return x.LastMoveRevision
 	}
 	return 0
 }
@@ -1345,13 +1353,14 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12&\n" +
-	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\"\xcd\x01\n" +
+	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\"\xfb\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x03 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\x89\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12,\n" +
+	"\x12last_move_revision\x18\x06 \x01(\x04R\x10lastMoveRevision\"\x89\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +

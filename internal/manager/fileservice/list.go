@@ -46,7 +46,11 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListResponse{Revision: uint64(page.view.Revision())}
+	lastMove, err := page.view.GetLastMove(root.Path)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListResponse{Revision: uint64(page.view.Revision()), LastMoveRevision: uint64(lastMove)}
 	if response.Root, err = page.addEntry(root, request.GetIncludeExtents()); err != nil {
 		return nil, err
 	}
