@@ -31,7 +31,7 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 	return f
 }
 
-func (f *fixture) startReconciler() (stop func()) { return f.RunInBackground(f.reconciler.Run) }
+func (f *fixture) startReconciler() { f.RunInBackground(f.reconciler.Run) }
 
 func (f *fixture) readMetric(name string) int {
 	families, err := f.registry.Gather()
