@@ -27,7 +27,7 @@ Each change was built on its own, and run for 3 minutes with seeds 2 and 3. The 
 | Drop one site's sweeps for 15 s in every 30, and report success | no lease lapses (638, 514); leases are not overstated (12,899, 16,443); back at k within W (144, 3); listed replicas are never freed |
 | Skip the block hash comparison in the reader | downloads are exact (30, 39) |
 
-`TestEachCheckDetectsItsViolationAlone` does the same for all eleven checks, on small constructed histories.
+`TestEachCheckDetectsItsViolationAlone` does the same for every check, on small constructed histories.
 
 ## Wrong guesses
 
