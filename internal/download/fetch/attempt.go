@@ -92,7 +92,9 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 // review decides whether a running attempt needs a hedge, and cancels it if it is redundant.
 func (a *attempt) review(baseline baseline, now time.Time) {
 	scores := a.job.scores
-	a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks)
+	if a.pace != paceStalled { // only a block ends a stall
+		a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks, a.expectedBlocks)
+	}
 	if a.pace == paceSlow && !a.hasHedgeToken {
 		a.hasHedgeToken = scores.slowHedges.TryAcquire(1)
 	}

@@ -12,6 +12,11 @@ const (
 	initialStallTimeout = 600 * time.Millisecond
 	minStallTimeout     = 250 * time.Millisecond
 	maxStallTimeout     = 5 * time.Second
+	// A bulk request fills the link, so it meets retransmission timeouts, and
+	// cancelling it discards a full window. It is given longer before a hedge.
+	minBulkBlocks       = 16
+	bulkStallRoundTrips = 15
+	maxBulkStallFloor   = 1200 * time.Millisecond
 	// initialStreamRate, in bytes per second, is assumed until a large request completes.
 	initialStreamRate = 8e6
 	// slowRateRatio is how many times slower than its peers a request may run before it is hedged.
@@ -64,8 +69,12 @@ const (
 )
 
 // classifyPace counts a short block as a full one, since each may cost the depot a seek.
-func (b baseline) classifyPace(age, silence time.Duration, blockCount int) pace {
-	switch stallTimeout := b.getStallTimeout(); {
+func (b baseline) classifyPace(age, silence time.Duration, blockCount, expectedBlocks int) pace {
+	stallTimeout := b.getStallTimeout()
+	if expectedBlocks >= minBulkBlocks {
+		stallTimeout = max(stallTimeout, min(bulkStallRoundTrips*b.latency, maxBulkStallFloor))
+	}
+	switch {
 	case silence >= stallTimeout:
 		return paceStalled
 	case age >= stallTimeout+slowRateRatio*estimateTransferTime(int64(blockCount)*exnode.BlockSize, b.streamRate):
