@@ -203,7 +203,7 @@ func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error 
 	}
 	_, hasChildren, err := Collect(t.ScanChildren(root, ""), 0)
 	if hasChildren {
-		return reject(connect.CodeFailedPrecondition, "directory %q is not empty", root.Path)
+		return reject(connect.CodeFailedPrecondition, "directory %q is not empty, and the removal is not recursive", root.Path)
 	}
 	return err
 }

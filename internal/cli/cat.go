@@ -34,7 +34,6 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 		return err
 	})
 	command.Flags().Var(&offset, "offset", "first byte to write")
-	command.Flags().Var(&length, "length", "number of bytes to write")
-	command.Flags().Lookup("length").DefValue = "to the end"
+	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")
 	return command
 }

@@ -30,6 +30,7 @@ func TestUsageErrors(t *testing.T) {
 		"pt":                           `did you mean`,
 		"cluster restart":              `unknown command "restart"`,
 		"rm":                           "accepts 1 arg",
+		"get /file -":                  "depotfs cat",
 		"ls --unknown":                 "unknown flag",
 		"ls --timeout soon":            "invalid duration",
 		"ls --timeout 0s":              "must be positive",
@@ -54,6 +55,7 @@ func TestEveryCommandHasHelp(t *testing.T) {
 		require.Equal(t, exitSuccess, exitCode)
 		require.Contains(t, stdout, pending[0].CommandPath())
 		require.NotEmpty(t, pending[0].Short)
+		require.NotRegexp(t, `\(default.*\(default|\(default 0`, stdout)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/localcluster"
@@ -62,19 +61,6 @@ const (
 	repairWindowHelp    = "time within which a lost replica is replaced"
 	defaultReplicasHelp = "default number of replicas, each at a distinct site"
 )
-
-// rejectZeroFlags fails if one of the named flags was set to zero, which would silently select its default.
-func rejectZeroFlags(flags *pflag.FlagSet, names ...string) error {
-	for _, name := range names {
-		switch flag := flags.Lookup(name); flag.Value.String() {
-		case "0", units.Size(0).String(), units.Duration(0).String():
-			if flag.Changed {
-				return newUsageError("--%s must be positive", name)
-			}
-		}
-	}
-	return nil
-}
 
 func (c *clusterCommands) startCluster(ctx context.Context, options localcluster.Options) error {
 	if err := options.Validate(); err != nil {

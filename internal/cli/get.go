@@ -34,6 +34,9 @@ depth. "**" spans directories, and a match on a directory covers its contents.`,
 			if len(arguments) > 0 && arguments[len(arguments)-1] == "" {
 				return newUsageError("LOCAL must not be empty")
 			}
+			if len(arguments) > 0 && arguments[len(arguments)-1] == "-" {
+				return newUsageError(`LOCAL must not be "-"; "depotfs cat" writes a file to standard output`)
+			}
 			if exNodePath != "" {
 				return cobra.ExactArgs(1)(command, arguments)
 			}

@@ -122,6 +122,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newLoginCommand(),
 	)
 	root.AddCommand(a.newVersionCommand())
+	hideZeroDefaults(root)
 	return root
 }
 

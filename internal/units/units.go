@@ -71,7 +71,14 @@ func parseDuration(text string) (time.Duration, bool) {
 	return time.Duration(days) + rest, isValid
 }
 
-func (d Duration) String() string { return time.Duration(d).String() }
+// String returns the exact duration without trailing zero units, such as 72h or 1m30s.
+func (d Duration) String() string {
+	text := strings.Replace(time.Duration(d).String(), "m0s", "m", 1)
+	if hours, ok := strings.CutSuffix(text, "h0m"); ok {
+		return hours + "h"
+	}
+	return text
+}
 
 // Type names the value in help text.
 func (*Duration) Type() string { return "duration" }

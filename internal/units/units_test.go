@@ -31,6 +31,14 @@ func TestDuration(t *testing.T) {
 	}
 }
 
+func TestDurationIsPrintedAsTyped(t *testing.T) {
+	var duration units.Duration
+	for _, text := range []string{"0s", "10ms", "30s", "20m", "1m0.5s", "72h", "1h10m", "1h0m10s"} {
+		require.NoError(t, duration.Set(text))
+		require.Equal(t, text, duration.String())
+	}
+}
+
 func FuzzDuration(f *testing.F) {
 	f.Add("1.5d3h")
 	f.Add("106751d23h47m16s")

@@ -70,6 +70,7 @@ func TestAugmentTrimAndDrain(t *testing.T) {
 	f.runReport(4, "augment", "/run", "--replicas", "6")
 	f.runReport(6, "trim", "/run", "--replicas", "2")
 	f.runReport(3, "trim", "/absent")
+	f.runReport(3, "trim", "/run", "--site", "site-5")
 
 	f.runReport(0, "trim", "/run/file", "--site", "site-05", "--if-version", version)
 	f.requireReplicas(4, "site-05", false)

@@ -20,6 +20,9 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 		return nil, err
 	}
 	defer view.Close()
+	if err := checkTrimmedSites(view.Depots().List(), request.GetChange()); err != nil {
+		return nil, err
+	}
 	command := &pb.ChangePolicyCommand{Request: request}
 	freeBytes, err := s.describeSites(view, command)
 	if err != nil {
@@ -40,6 +43,19 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 	// A failed plan is proposed too: only the catalog knows whether this is the retry of a change that succeeded.
 	result, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ChangePolicy{ChangePolicy: command}})
 	return result.GetChangePolicy(), err
+}
+
+// checkTrimmedSites rejects a trim of a site without depots, so that a misspelled name is not reported as a success.
+func checkTrimmedSites(depots []catalog.Depot, change *pb.PolicyChange) error {
+	if !change.GetTrim() {
+		return nil
+	}
+	for _, site := range change.GetSites() {
+		if !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return string(depot.Site) == site }) {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("site %q has no depot", site))
+		}
+	}
+	return nil
 }
 
 // describeSites fills in the online sites of command, and returns the free bytes that can take new replicas.

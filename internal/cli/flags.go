@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/suvela/depotfs/internal/units"
+)
+
+// isZeroValue reports whether text is the printed form of a zero count, size or duration.
+func isZeroValue(text string) bool {
+	return text == "0" || text == units.Size(0).String() || text == units.Duration(0).String()
+}
+
+// rejectZeroFlags fails if one of the named flags was set to zero, which would silently select its default.
+func rejectZeroFlags(flags *pflag.FlagSet, names ...string) error {
+	for _, name := range names {
+		if flag := flags.Lookup(name); flag.Changed && isZeroValue(flag.Value.String()) {
+			return newUsageError("--%s must be positive", name)
+		}
+	}
+	return nil
+}
+
+// hideZeroDefaults omits zero sizes and durations from the help of command and its
+// subcommands, as pflag does for its own types.
+func hideZeroDefaults(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if isZeroValue(flag.DefValue) {
+			flag.DefValue = "0"
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		hideZeroDefaults(subcommand)
+	}
+}
