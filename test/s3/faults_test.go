@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,22 +20,30 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
+// putWithoutLastByte sends an incomplete body, calls afterSend, and returns the status of the response.
+func (c bucketClient) putWithoutLastByte(size int, afterSend func(*net.TCPConn) error) int {
+	request := c.newSignedRequest("PUT", "key", generateContent(size), payloadHashHeader, "UNSIGNED-PAYLOAD")
+	var message bytes.Buffer
+	require.NoError(c.t, request.Write(&message))
+	connection, err := net.Dial("tcp", request.URL.Host)
+	require.NoError(c.t, err)
+	defer connection.Close()
+	require.NoError(c.t, connection.SetDeadline(time.Now().Add(harness.Timeout)))
+	_, err = connection.Write(message.Bytes()[:message.Len()-1])
+	require.NoError(c.t, err)
+	require.NoError(c.t, afterSend(connection.(*net.TCPConn)))
+	received, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(c.t, err)
+	defer received.Body.Close()
+	return received.StatusCode
+}
+
 func testTruncatedBody(t *testing.T, f fixture) {
 	for _, size := range []int{100, 9 << 20} {
-		request := f.plain.newSignedRequest("PUT", "key", generateContent(size), payloadHashHeader, "UNSIGNED-PAYLOAD")
-		var message bytes.Buffer
-		require.NoError(t, request.Write(&message))
-		connection, err := net.Dial("tcp", request.URL.Host)
-		require.NoError(t, err)
-		_, err = connection.Write(message.Bytes()[:message.Len()-1])
-		require.NoError(t, err)
-		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
-		received, err := http.ReadResponse(bufio.NewReader(connection), request)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, received.StatusCode, 400)
-		require.NoError(t, received.Body.Close())
-		require.NoError(t, connection.Close())
+		require.Equal(t, http.StatusBadRequest, f.plain.putWithoutLastByte(size, (*net.TCPConn).CloseWrite))
 	}
+	stalled := newBucketClient(t, f.cli.StartGateway("--timeout", "5s"), f.plain.bucket)
+	require.Equal(t, http.StatusBadRequest, stalled.putWithoutLastByte(100, func(*net.TCPConn) error { return nil }))
 	f.plain.requireKeys("")
 }
 
