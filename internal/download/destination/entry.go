@@ -41,7 +41,10 @@ func (t *Tree) openEntry(name string) (entry, error) {
 	if err := t.validateName(name); err != nil {
 		return entry{}, err
 	}
-	parent, err := t.root.OpenFile(path.Dir(name), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
+	parent, err := openSubdirectory(t.rootDirectory, path.Dir(name))
+	if err != nil {
+		parent, err = t.root.OpenFile(path.Dir(name), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
+	}
 	return entry{parent: parent, name: path.Base(name)}, err
 }
 

@@ -2,12 +2,26 @@ package destination
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
 )
+
+// openSubdirectory opens a directory below root, following no symlink, in one
+// system call, where os.Root makes two per path component. It needs Linux 5.6.
+func openSubdirectory(root *os.File, name string) (*os.File, error) {
+	descriptor, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{
+		Flags:   unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC,
+		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), filepath.Join(root.Name(), name)), nil
+}
 
 // createComplete writes an unnamed file and then links it. That takes the
 // directory's lock once instead of twice, and allocates the inode outside it.

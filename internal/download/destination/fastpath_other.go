@@ -9,6 +9,8 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
+func openSubdirectory(*os.File, string) (*os.File, error) { return nil, errors.ErrUnsupported }
+
 func (entry) createComplete([]byte, exnode.Attributes) error { return errors.ErrUnsupported }
 
 func benefitsFromMapping(*os.File) bool { return false }

@@ -27,7 +27,8 @@ const (
 // it, and missing parents are created. It is safe for concurrent use, except
 // for two writes to one name.
 type Tree struct {
-	root *os.Root
+	root          *os.Root
+	rootDirectory *os.File // root does not expose its own descriptor
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -58,7 +59,11 @@ func OpenTree(localPath string) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Tree{root: root, directories: map[string]*directory{RootName: {exists: true, isNew: isNew}}}, nil
+	rootDirectory, err := root.Open(RootName)
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &Tree{root: root, rootDirectory: rootDirectory, directories: map[string]*directory{RootName: {exists: true, isNew: isNew}}}, nil
 }
 
 // DeclareDirectory records the attributes that Finish gives a directory, and
@@ -121,6 +126,7 @@ func (t *Tree) createDirectories(name string) error {
 // time, and because a read-only directory accepts no files.
 func (t *Tree) Finish() error {
 	defer t.root.Close()
+	defer t.rootDirectory.Close()
 	rootState := t.directories[RootName]
 	delete(t.directories, RootName)
 	var errs []error
