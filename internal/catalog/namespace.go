@@ -138,16 +138,19 @@ func (t *transaction) selectTreeBatch(root Entry, cursor string) (treeBatch, err
 	if err != nil {
 		return treeBatch{}, err
 	}
+	// The cursor's ancestors come innermost first, so each check continues where the last one ended.
+	uncheckedKey := encodeEntryKey(cursor)
 	for index, entry := range entries {
 		if err := t.checkOwner(entry); err != nil {
 			return treeBatch{}, err
 		}
 		if entry.IsDirectory() && strings.HasPrefix(cursor, entry.SortKey()) {
 			// An entry may have been created behind the cursor. If so, start over.
-			_, found, err := getFirstRow(&t.reader, getTreeRange(entry).from(encodeEntryKey(cursor)), decodeEntry)
-			if found || err != nil {
+			unchecked := getTreeRange(entry).from(uncheckedKey)
+			if _, found, err := getFirstRow(&t.reader, unchecked, decodeEntry); found || err != nil {
 				return treeBatch{entries: entries[:index], more: true}, err
 			}
+			uncheckedKey = unchecked.end
 		}
 	}
 	batch := treeBatch{entries: entries, more: more}
