@@ -60,5 +60,7 @@ The variants ran one after another, not alternately, and the host drifted: pacin
 above the first. So the CPU columns are the better evidence for each single change. GOGC=400 is within that drift and would multiply
 the memory of large transfers, so it was not adopted.
 
+The large-file figures on tmpfs in `docs/gateway.md` were measured before these three changes.
+
 Still open: small gets trail SeaweedFS by 9 to 14% at equal CPU cost, and one of three large puts to disk ran at 198 MB/s instead of
 about 600. We have not found the cause of either.
