@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -132,6 +133,7 @@ func TestLaggingMemberCatchesUpFromSnapshot(t *testing.T) {
 
 		lagging.startProcess()
 		lagging.requireCommands(commands...)
+		synctest.Wait() // the spool file is removed after the restored state becomes readable
 		spoolFiles, err := os.ReadDir(lagging.config.getSpoolDirectory())
 		require.NoError(t, err)
 		require.Empty(t, spoolFiles)
