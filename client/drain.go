@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -45,9 +46,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, depotOrSite string, onPro
 				onProgress(replicaCount)
 			}
 		}
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, drainPollInterval) != nil {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // classifyResult converts the result of one item of a depot call to a replica state.
@@ -84,12 +85,10 @@ func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
 			items[index] = depotclient.LoadItem{Key: pending.stored.Key.ReadKey(), Length: pending.extent.Length, Digest: pending.extent.Digest}
 			items[index].FirstBlock, items[index].BlockCount = selectBlocks(exnode.CountBlocks(pending.extent.Length))
 		}
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		stallTimer := time.AfterFunc(timeout, func() { cancel(depotclient.ErrStalled) })
-		defer stallTimer.Stop()
+		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, timeout, depotclient.ErrStalled)
+		defer stop()
 		results, err := a.config.Depots.LoadInBackground(ctx, depot, items, func(int, int64, []byte) error {
-			stallTimer.Reset(timeout)
+			reportProgress()
 			return nil
 		})
 		for index, result := range results {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // maxTickIntervals is the most tick intervals that one tick adds. It keeps the
@@ -35,10 +36,8 @@ func (c *Catalog) RunClock(ctx context.Context) {
 // proposeTicks ticks until a tick cannot be committed, and returns false if ctx has ended.
 func (c *Catalog) proposeTicks(ctx context.Context, current Time, previous time.Time, interval time.Duration) bool {
 	for {
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, interval) != nil {
 			return false
-		case <-time.After(interval):
 		}
 		now := time.Now()
 		current, previous = current.Add(min(now.Sub(previous), maxTickIntervals*interval)), now

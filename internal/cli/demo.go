@@ -20,6 +20,7 @@ import (
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -97,9 +98,7 @@ func (d *demo) deliverRun(ctx context.Context) error {
 	}
 
 	d.printStep("Waiting for two lease periods, while the managers renew every lease.")
-	select {
-	case <-time.After(2 * demoLease):
-	case <-ctx.Done():
+	if wait.Sleep(ctx, 2*demoLease) != nil {
 		return ctx.Err()
 	}
 	if err := d.runCommands(ctx, reader, []string{"status"}); err != nil {

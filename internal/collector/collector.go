@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // passInterval is the pause between passes. It batches the removals of a busy cluster.
@@ -49,12 +50,7 @@ func (c *Collector) Run(ctx context.Context) {
 }
 
 func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(context.Context, *catalog.View) error) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(passInterval):
-		}
+	for wait.Sleep(ctx, passInterval) == nil {
 		if !c.catalog.IsLeader() {
 			continue
 		}

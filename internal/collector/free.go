@@ -8,6 +8,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -85,10 +86,8 @@ func (s *freeScheduler) freeAllocations(ctx context.Context, number catalog.Depo
 		if err == nil || time.Since(start) > depot.MaxLease {
 			return true
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return false
-		case <-time.After(delay):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/consensus/peerstream"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -52,10 +53,7 @@ func (l *eventLoop) startSnapshotTransfer(peer *peer) {
 		if err := l.node.sendSnapshot(ctx, address, term); err != nil {
 			l.config.Logger.Warn("snapshot transfer failed", "manager", name, "error", err)
 			status = raft.SnapshotFailure
-			select {
-			case <-time.After(snapshotRetryDelay):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, snapshotRetryDelay)
 		}
 		return l.node.postEvent(func(loop *eventLoop) {
 			peer.isReceivingSnapshot = false

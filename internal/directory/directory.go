@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -187,10 +188,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
 	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
-		select {
-		case d.arrivals <- struct{}{}:
-		default:
-		}
+		wait.Notify(d.arrivals)
 	}
 	record.Depot, record.Status, record.heardAt = beat.depot, beat.status, d.runningTime
 	record.heartbeatCount++

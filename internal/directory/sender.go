@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -147,10 +148,7 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 			if retryDelay == minRetryDelay && ctx.Err() == nil {
 				s.Logger.Warn("heartbeat failed", "manager", manager, "error", err)
 			}
-			select {
-			case <-time.After(retryDelay/2 + rand.N(retryDelay/2)):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // Backup describes a backup file.
@@ -44,19 +44,16 @@ func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (ba
 	if err != nil {
 		return backup, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(c.Timeout, func() {
-		cancel(connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", leader.Address, c.Timeout)))
-	})
-	defer stallTimer.Stop()
+	stallErr := connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", leader.Address, c.Timeout))
+	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, c.Timeout, stallErr)
+	defer stop()
 	stream, err := c.newService(leader.Address).BackUpCatalog(ctx, &pb.BackUpCatalogRequest{})
 	if err != nil {
 		return backup, cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		stallTimer.Reset(c.Timeout)
+		reportProgress()
 		count, err := destination.Write(stream.Msg().GetData())
 		if err != nil {
 			return backup, err

@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -61,10 +62,8 @@ func (k Keeper) Run(ctx context.Context) {
 				})
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, settings.GetTickInterval()) != nil {
 			return
-		case <-time.After(settings.GetTickInterval()):
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // depotSurvey is the difference between the catalog and one depot.
@@ -72,17 +72,15 @@ func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
 
 // listAllocations returns a depot's complete contents, or none.
 func (k Keeper) listAllocations(ctx context.Context, depot exnode.Depot) (items map[exnode.AllocationID]depotclient.InventoryItem, freeBytes int64, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(depotTimeout, func() { cancel(depotclient.ErrStalled) })
-	defer stallTimer.Stop()
+	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, depotTimeout, depotclient.ErrStalled)
+	defer stop()
 	status, err := k.Depots.GetStatus(ctx, depot)
 	if err != nil {
 		return nil, 0, err
 	}
 	items = map[exnode.AllocationID]depotclient.InventoryItem{}
 	for cursor := uint32(0); ; {
-		stallTimer.Reset(depotTimeout)
+		reportProgress()
 		page, nextCursor, err := k.Depots.ListAllocations(ctx, depot, cursor)
 		if err != nil {
 			return nil, 0, err

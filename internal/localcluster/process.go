@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -249,10 +250,8 @@ func pollUntil(ctx context.Context, timeout time.Duration, check func(context.Co
 		if isDone, err := check(ctx); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return ctx.Err()
-		case <-time.After(pollInterval):
 		}
 	}
 }

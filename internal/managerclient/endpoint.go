@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -63,14 +65,9 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 
 // waitUntilNotReady returns when a readiness probe fails or ctx ends.
 func (e *endpoint) waitUntilNotReady(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
+	for wait.Sleep(ctx, probeInterval) == nil {
+		if !e.isReady() {
 			return
-		case <-time.After(probeInterval):
-			if !e.isReady() {
-				return
-			}
 		}
 	}
 }

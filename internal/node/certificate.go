@@ -7,6 +7,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const certificateCheckInterval = time.Hour
@@ -19,10 +20,8 @@ func (n *runningNode) keepCertificateValid(ctx context.Context) {
 				n.logger.Warn("certificate renewal failed", "expiry", n.dialer.Credentials.Certificate().Leaf.NotAfter, "error", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, certificateCheckInterval) != nil {
 			return
-		case <-time.After(certificateCheckInterval):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -51,10 +52,8 @@ func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
 	var loggedAt time.Time
 	for {
 		err := Send(ctx, s.client, s.url, idleTimeout, s.writeEnvelopes)
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, reconnectDelay) != nil {
 			return
-		case <-time.After(reconnectDelay):
 		}
 		if time.Since(loggedAt) > failureLogPeriod {
 			loggedAt = time.Now()

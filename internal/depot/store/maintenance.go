@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -18,13 +20,6 @@ const (
 	retryInterval = 10 * time.Second
 	idsPerLogLine = 1000
 )
-
-func notify(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
 
 // waitForWake waits until ctx ends, the timeout passes or wake, which may be nil, is notified.
 func waitForWake(ctx context.Context, wake chan struct{}, timeout time.Duration) {
@@ -44,7 +39,7 @@ func (s *Store) runMaintenance(ctx context.Context) {
 			s.config.Logger.Error("cannot reclaim space", "error", err)
 			timeout = retryInterval
 		}
-		notify(s.wakeCompaction)
+		wait.Notify(s.wakeCompaction)
 		waitForWake(ctx, nil, minPassInterval)
 		waitForWake(ctx, s.wakeMaintenance, min(timeout, time.Duration(nextExpiry-s.clock.now())))
 	}

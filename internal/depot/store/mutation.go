@@ -5,6 +5,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // Every change to the index is made here, with mutex held, together with its
@@ -67,7 +68,7 @@ func (s *Store) putLocked(position slot, added entry) {
 	s.recordCount++
 	if added.deadline < s.nextExpiry {
 		s.nextExpiry = added.deadline
-		notify(s.wakeMaintenance)
+		wait.Notify(s.wakeMaintenance)
 	}
 }
 
@@ -110,7 +111,7 @@ func (s *Store) releaseSpaceLocked(released *entry) {
 	if released.kind == inOwnFile {
 		s.garbage = append(s.garbage, s.directory.getDataPath(released))
 	}
-	notify(s.wakeMaintenance)
+	wait.Notify(s.wakeMaintenance)
 }
 
 func (s *Store) addUsageLocked(value *entry, sign int64) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // segmentWriter appends small allocations to one segment, many to a write.
@@ -52,6 +53,6 @@ func (w *segmentWriter) close() {
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
 	if w.store.segments.release(w.number, w.size, w.isSynced) {
-		notify(w.store.wakeMaintenance)
+		wait.Notify(w.store.wakeMaintenance)
 	}
 }

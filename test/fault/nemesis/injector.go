@@ -13,6 +13,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/wait"
 	"github.com/suvela/depotfs/test/fault/history"
 )
 
@@ -71,36 +72,36 @@ func (i Injector) runStep(ctx context.Context, step Step) error {
 	cluster, nodes := i.Cluster, step.Nodes
 	switch step.Kind {
 	case Kill:
-		return errors.Join(cluster.Kill(nodes...), sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
+		return errors.Join(cluster.Kill(nodes...), wait.Sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
 	case Pause:
 		return i.pauseNodes(ctx, nodes, step.Duration)
 	case Slow:
 		var err error
 		for end := time.Now().Add(step.Duration); err == nil && time.Now().Before(end); {
-			err = errors.Join(i.pauseNodes(ctx, nodes, slowPauseTime), sleep(ctx, slowRunTime))
+			err = errors.Join(i.pauseNodes(ctx, nodes, slowPauseTime), wait.Sleep(ctx, slowRunTime))
 		}
 		return err
 	case Wipe:
-		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
+		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), wait.Sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
 	case RollBack:
 		return errors.Join(
-			cluster.Kill(nodes...), applyToDisks(nodes, saveCopy), cluster.Start(ctx, nodes...), sleep(ctx, step.Duration),
+			cluster.Kill(nodes...), applyToDisks(nodes, saveCopy), cluster.Start(ctx, nodes...), wait.Sleep(ctx, step.Duration),
 			cluster.Kill(nodes...), applyToDisks(nodes, restoreCopy), cluster.Start(ctx, nodes...))
 	case Corrupt:
-		return errors.Join(applyToDisks(nodes, corruptReplicas), sleep(ctx, step.Duration))
+		return errors.Join(applyToDisks(nodes, corruptReplicas), wait.Sleep(ctx, step.Duration))
 	case Fill:
-		return errors.Join(applyToDisks(nodes, fillDisk), sleep(ctx, step.Duration), applyToDisks(nodes, removeFiller))
+		return errors.Join(applyToDisks(nodes, fillDisk), wait.Sleep(ctx, step.Duration), applyToDisks(nodes, removeFiller))
 	case StepClockBack:
-		return errors.Join(i.setClocks(nodes, -clockStep), sleep(ctx, step.Duration), i.setClocks(nodes, 0))
+		return errors.Join(i.setClocks(nodes, -clockStep), wait.Sleep(ctx, step.Duration), i.setClocks(nodes, 0))
 	case StepClockForward:
-		return errors.Join(i.setClocks(nodes, clockStep), sleep(ctx, step.Duration), i.setClocks(nodes, 0))
+		return errors.Join(i.setClocks(nodes, clockStep), wait.Sleep(ctx, step.Duration), i.setClocks(nodes, 0))
 	default:
-		return errors.Join(addFirewallRules(step), sleep(ctx, step.Duration), removeFirewallRules(step))
+		return errors.Join(addFirewallRules(step), wait.Sleep(ctx, step.Duration), removeFirewallRules(step))
 	}
 }
 
 func (i Injector) pauseNodes(ctx context.Context, nodes []localcluster.Node, duration time.Duration) error {
-	return errors.Join(i.Cluster.Pause(nodes...), sleep(ctx, duration), i.Cluster.Resume(nodes...))
+	return errors.Join(i.Cluster.Pause(nodes...), wait.Sleep(ctx, duration), i.Cluster.Resume(nodes...))
 }
 
 func (i Injector) setClocks(nodes []localcluster.Node, offset time.Duration) error {
@@ -114,13 +115,4 @@ func (i Injector) setClocks(nodes []localcluster.Node, offset time.Duration) err
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
