@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 const membershipFileVersion = 1
@@ -108,10 +109,5 @@ func saveMembership(path string, membership *pb.RaftMembership) error {
 	if err := renameio.WriteFile(path, data, 0o600); err != nil {
 		return fmt.Errorf("write membership file %s: %w", path, err)
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return platform.SyncDirectory(filepath.Dir(path))
 }

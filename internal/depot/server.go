@@ -74,12 +74,10 @@ func (s *Server) registerRoutes() {
 	handleForMembers := func(pattern string, handler http.Handler) {
 		s.mux.Handle(pattern, transport.RequireRole(handler, identity.AllRoles...))
 	}
-	handleForMembers(pbconnect.NewDepotServiceHandler(controlService{s},
-		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithCompression("gzip", nil, nil)))
+	handleForMembers(pbconnect.NewDepotServiceHandler(controlService{s}, transport.NewHandlerOptions(wire.MaxMessageSize)))
 	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
-	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s},
-		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithCompression("gzip", nil, nil))
+	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
 	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))
 	// A read key alone is enough to read.
 	s.mux.Handle("POST "+wire.LoadPath, newHandler(s.serveLoad))

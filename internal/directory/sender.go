@@ -137,7 +137,7 @@ func (s *senderSession) setManagers(ctx context.Context, managers []string) {
 // sendHeartbeats needs no timer while it succeeds: the manager paces it by holding each request.
 func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	client := pbconnect.NewDirectoryServiceClient(s.client, "https://"+manager,
-		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+		connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
 	var clusterDigest []byte
 	retryDelay := minRetryDelay
 	for ctx.Err() == nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/gateway/sigv4"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 const (
@@ -74,20 +75,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		ReadHeaderTimeout: s.config.Timeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-	defer server.Close()
-	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(s.listener) }()
-	select {
-	case err := <-failure:
-		return err
-	case <-ctx.Done():
-	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if err := server.Shutdown(shutdownCtx); err != nil {
-		s.config.Logger.Warn("aborting the requests in progress", "error", err)
-	}
-	return nil
+	return transport.ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.Serve(s.listener) })
 }
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {

@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 const (
@@ -43,7 +44,7 @@ type Reply struct {
 }
 
 func (c Client) newService(address string) pbconnect.GroupServiceClient {
-	return pbconnect.NewGroupServiceClient(c.HTTP, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
+	return pbconnect.NewGroupServiceClient(c.HTTP, "https://"+address, transport.WithoutCompression())
 }
 
 // SurveyManagers asks every manager that it can discover for its own view.

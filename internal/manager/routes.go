@@ -34,7 +34,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 			mountForAnyone(pattern, transport.RequireRole(handler, roles...))
 		}
 	}
-	small, batched := newHandlerOptions(maxRequestBytes), newHandlerOptions(maxBatchRequestBytes)
+	small, batched := transport.NewHandlerOptions(maxRequestBytes), transport.NewHandlerOptions(maxBatchRequestBytes)
 
 	mountForUsers := mountFor(identity.RoleUser, identity.RoleAdmin)
 	mountForUsers(pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched))
@@ -62,10 +62,6 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForAnyone("GET /readyz", http.HandlerFunc(m.serveReadiness))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux
-}
-
-func newHandlerOptions(maxBytes int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil))
 }
 
 // trackRequests lets Run wait for the handlers before it closes the catalog,

@@ -65,8 +65,7 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 //
 //	files := managerclient.NewService(client, pbconnect.NewFileServiceClient)
 func NewService[S any](client *Client, newClient func(connect.HTTPClient, string, ...connect.ClientOption) S) S {
-	// Keys and digests do not compress.
-	return newClient(client, "https://"+identity.RoleManager.ServerName(), connect.WithAcceptCompression("gzip", nil, nil))
+	return newClient(client, "https://"+identity.RoleManager.ServerName(), transport.WithoutCompression())
 }
 
 // NewRequestID returns the random ID that makes a mutation take effect once.

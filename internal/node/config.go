@@ -16,9 +16,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/depot/platform"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/jsonfile"
+	"github.com/suvela/depotfs/internal/platform"
 	"github.com/suvela/depotfs/internal/units"
 )
 

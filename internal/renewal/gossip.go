@@ -7,13 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/renewal/lease"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 const (
@@ -101,7 +100,7 @@ func (g *Gossip) finishPoll(peer string, cursor *pb.LeaseCursor) {
 func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb.LeaseCursor) *pb.LeaseCursor {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	client := pbconnect.NewLeaseServiceClient(g.config.Client, "https://"+peer.Address, connect.WithAcceptCompression("gzip", nil, nil))
+	client := pbconnect.NewLeaseServiceClient(g.config.Client, "https://"+peer.Address, transport.WithoutCompression())
 	for more := true; more; {
 		sentAt := time.Now()
 		response, err := client.PollLeases(ctx, &pb.PollLeasesRequest{Cursor: cursor})

@@ -51,17 +51,24 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	listener = netutil.LimitListener(listener, cmp.Or(s.MaxConnections, DefaultMaxConnections))
 
+	return ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(bulkListener{listener}, "", "") })
+}
+
+// ServeUntilDone calls serve, which must run server. When ctx ends, it gives requests
+// in progress gracePeriod to finish, and then closes their connections.
+func ServeUntilDone(ctx context.Context, server *http.Server, gracePeriod time.Duration, serve func() error) error {
+	defer server.Close()
 	served := make(chan error, 1)
-	go func() { served <- server.ServeTLS(bulkListener{listener}, "", "") }()
+	go func() { served <- serve() }()
 	select {
 	case err := <-served:
 		return err
 	case <-ctx.Done():
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gracePeriod)
 	defer cancel()
-	if server.Shutdown(shutdownCtx) != nil {
-		return server.Close()
+	if err := server.Shutdown(shutdownCtx); err != nil && server.ErrorLog != nil {
+		server.ErrorLog.Printf("aborting the requests in progress: %v", err)
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (c addressedClient) Do(request *http.Request) (*http.Response, error) {
 
 func newProcedure[Request, Response any](c *Client, depot exnode.Depot, procedure string) *connect.Client[Request, Response] {
 	return connect.NewClient[Request, Response](addressedClient{c.control, depot.ID}, "https://"+depot.Address+procedure,
-		connect.WithReadMaxBytes(wire.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
+		connect.WithReadMaxBytes(wire.MaxMessageSize), transport.WithoutCompression())
 }
 
 func callUnary[Response, Request any](ctx context.Context, c *Client, depot exnode.Depot, procedure string, request *Request) (*Response, error) {

@@ -24,7 +24,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/suvela/depotfs/internal/depot/platform"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 var fileNames = [2]string{"journal.0", "journal.1"}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/clock"
-	"github.com/suvela/depotfs/internal/depot/platform"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 // leaseTime is the time since the store was created, downtime included.

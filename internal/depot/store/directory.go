@@ -11,8 +11,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/platform"
 	"github.com/suvela/depotfs/internal/jsonfile"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 const (

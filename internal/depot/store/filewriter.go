@@ -3,7 +3,7 @@ package store
 import (
 	"os"
 
-	"github.com/suvela/depotfs/internal/depot/platform"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 // writebackSize is the unit in which the kernel is told to write a file out while it is still growing.

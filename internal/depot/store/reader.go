@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/depot/platform"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 // Reader opens allocations one after another, and keeps a segment open between

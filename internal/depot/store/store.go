@@ -24,7 +24,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/journal"
-	"github.com/suvela/depotfs/internal/depot/platform"
+	"github.com/suvela/depotfs/internal/platform"
 )
 
 const (
