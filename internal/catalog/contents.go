@@ -57,11 +57,6 @@ func (r *reader) RequireContent(id exnode.ContentID) (Content, error) {
 	return content, err
 }
 
-// ScanContents iterates over the saved and pending contents whose ID is above after.
-func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
-	return scanRows(r, withPrefix(newKey(tableContent)).after(newKey(tableContent).withContent(after)), decodeContent)
-}
-
 // GetOwnerUsage returns the total size of a user's saved and pending files, before replication.
 func (r *reader) GetOwnerUsage(owner string) (int64, error) {
 	usage, _, err := getRow(r, newKey(tableUsage).withString(owner), decodeInt64Value)

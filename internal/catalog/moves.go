@@ -10,10 +10,8 @@ func encodeLastMoveKey(directory string) key { return newKey(tableLastMove).with
 
 // GetLastMove returns the revision that last moved a descendant of directory, or zero.
 func (r *reader) GetLastMove(directory string) (Revision, error) {
-	revision, _, err := getRow(r, encodeLastMoveKey(directory), func(_, value []byte) (Revision, error) {
-		return Revision(decodeInt64(value)), nil
-	})
-	return revision, err
+	revision, _, err := getRow(r, encodeLastMoveKey(directory), decodeInt64Value)
+	return Revision(revision), err
 }
 
 // recordMove must precede the move, which deletes the records of the directories that it takes along.

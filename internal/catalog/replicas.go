@@ -45,7 +45,7 @@ func (r *reader) GetLiveExtent(id ExtentID) (content Content, extent Extent, fou
 
 // GetLapsedLeaseCount returns how many listed replicas have ever been lost to an expired lease.
 func (r *reader) GetLapsedLeaseCount() (int64, error) {
-	count, _, err := getRow(r, newKey(tableLapsedLeases), func(_, value []byte) (int64, error) { return decodeInt64(value), nil })
+	count, _, err := getRow(r, newKey(tableLapsedLeases), decodeInt64Value)
 	return count, err
 }
 

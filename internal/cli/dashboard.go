@@ -8,7 +8,6 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/dashboard"
-	"github.com/suvela/depotfs/internal/units"
 )
 
 // dashboardTimeout replaces the default --timeout, so that a page reports an outage promptly. Pages retry by themselves.
@@ -25,12 +24,8 @@ Open the printed URL in a browser. It contains a secret that is new on each run.
 --timeout defaults to ` + dashboardTimeout.String() + ` for this command.`,
 		Example: `  depotfs dashboard
   ssh -t -L 7180:127.0.0.1:7180 HOST depotfs dashboard --listen 127.0.0.1:7180`,
-		Args: cobra.NoArgs,
-		PreRun: func(command *cobra.Command, _ []string) {
-			if !command.Flags().Changed("timeout") {
-				a.timeout = units.Duration(dashboardTimeout)
-			}
-		},
+		Args:   cobra.NoArgs,
+		PreRun: a.newDefaultTimeoutHook(dashboardTimeout),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
 			server, err := dashboard.Listen(listenAddress)
 			if err != nil {

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -32,5 +35,23 @@ func hideZeroDefaults(command *cobra.Command) {
 	})
 	for _, subcommand := range command.Commands() {
 		hideZeroDefaults(subcommand)
+	}
+}
+
+// requireFlags marks flags that command has defined as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(fmt.Sprintf("command %s: %v", command.Name(), err))
+		}
+	}
+}
+
+// newDefaultTimeoutHook returns a PreRun hook that gives one command its own default for --timeout.
+func (a *app) newDefaultTimeoutHook(timeout time.Duration) func(*cobra.Command, []string) {
+	return func(command *cobra.Command, _ []string) {
+		if !command.Flags().Changed("timeout") {
+			a.timeout = units.Duration(timeout)
+		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/suvela/depotfs/internal/gateway"
 	"github.com/suvela/depotfs/internal/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/gateway/sigv4"
-	"github.com/suvela/depotfs/internal/units"
 )
 
 const (
@@ -45,12 +44,8 @@ gateway. Plain HTTP is served only on a loopback address. --timeout defaults to 
 		Example: `  export ` + accessKeyVariable + `=me ` + secretKeyVariable + `=$(openssl rand -hex 20)
   depotfs gateway --listen 127.0.0.1:9000
   depotfs gateway --listen :9443 --tls-cert host.crt --tls-key host.key`,
-		Args: cobra.NoArgs,
-		PreRun: func(command *cobra.Command, _ []string) {
-			if !command.Flags().Changed("timeout") {
-				a.timeout = units.Duration(defaultGatewayTimeout)
-			}
-		},
+		Args:   cobra.NoArgs,
+		PreRun: a.newDefaultTimeoutHook(defaultGatewayTimeout),
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.address, "listen", "127.0.0.1:9000", "listen on this `host:port`")

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -53,13 +52,4 @@ configuration for its first admin. Then start the manager with "depotfs manager 
 			"Created a cluster and wrote %s. Start its manager with: depotfs manager run --dir %q", options.AdminConfigPath, manager.directory)
 	}
 	return command
-}
-
-// requireFlags marks flags that command has defined as required.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(fmt.Sprintf("command %s: %v", command.Name(), err))
-		}
-	}
 }

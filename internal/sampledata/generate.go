@@ -81,6 +81,13 @@ func NewContent(seed string, size int64) io.Reader {
 	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(seed))), size)
 }
 
+// GenerateBytes returns the bytes of [NewContent] in memory.
+func GenerateBytes(seed string, size int) []byte {
+	data := make([]byte, size)
+	_, _ = io.ReadFull(NewContent(seed, int64(size)), data) // it has exactly size bytes
+	return data
+}
+
 func writeFile(path string, content io.Reader) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err

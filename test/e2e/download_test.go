@@ -78,7 +78,7 @@ func (f downloadFixture) testFileSystem(t *testing.T) {
 }
 
 func (f downloadFixture) testFollow(t *testing.T) {
-	user, output, data := f.cluster.ForTest(t), t.TempDir(), harness.GenerateBytes("follow", 12<<20)
+	user, output, data := f.cluster.ForTest(t), t.TempDir(), sampledata.GenerateBytes("follow", 12<<20)
 	follower := user.Command("get", "--follow", "/live", output).Start()
 	reader, writer := io.Pipe()
 	defer writer.Close()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -33,14 +34,14 @@ const markerFileSize = 1000
 
 // putMarkerFile saves a file of one extent whose content derives from its path, and returns its version.
 func putMarkerFile(c *harness.Cluster, path string, flags ...string) uint64 {
-	content := bytes.NewReader(harness.GenerateBytes(path, markerFileSize))
+	content := bytes.NewReader(sampledata.GenerateBytes(path, markerFileSize))
 	result := c.Command(append([]string{"put", "--json", "-", path}, flags...)...).WithStdin(content).Run().RequireExitCode(0)
 	return harness.DecodeLastLine[struct{ Version uint64 }](result).Version
 }
 
 func requireMarkerFile(t *testing.T, c *harness.Cluster, path string) {
 	t.Helper()
-	require.Equal(t, string(harness.GenerateBytes(path, markerFileSize)), c.MustRun("cat", path).Stdout)
+	require.Equal(t, string(sampledata.GenerateBytes(path, markerFileSize)), c.MustRun("cat", path).Stdout)
 }
 
 func TestManagersRestartTogetherWithEmptyAndOldDisks(t *testing.T) {

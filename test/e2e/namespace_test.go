@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -36,7 +37,7 @@ func testMoveAndRemoveTree(t *testing.T, cluster *harness.Cluster) {
 	other := cluster.AdminAt(cluster.Sites()[1]).ForTest(t)
 	other.Run("ls", "/old").RequireExitCode(3)
 	require.Equal(t, client.Usage{Files: fileCount, Directories: 7, Bytes: 10 * fileCount}, harness.DecodeLastLine[client.Usage](other.MustRun("du", "--json", "/archive/new")))
-	require.Equal(t, string(harness.GenerateBytes("8", 10)), other.MustRun("cat", "/archive/new/1/8").Stdout)
+	require.Equal(t, string(sampledata.GenerateBytes("8", 10)), other.MustRun("cat", "/archive/new/1/8").Stdout)
 
 	other.Run("rm", "/archive").RequireExitCode(1)
 	other.MustRun("rm", "-r", "/archive")

@@ -23,6 +23,7 @@ import (
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/upload"
 	"github.com/suvela/depotfs/internal/upload/session"
 	"github.com/suvela/depotfs/test/harness"
@@ -69,7 +70,7 @@ func TestInterruptedPutResumesOnlyMatchingExtents(t *testing.T) {
 		require.NoError(t, os.WriteFile(source, data, 0o644))
 		require.ErrorIs(t, putIntercepted(t, cluster, source, func(func() error) error { return errInjectedOutage }), errInjectedOutage)
 	}
-	data := harness.GenerateBytes("resumed", 9<<20)
+	data := sampledata.GenerateBytes("resumed", 9<<20)
 	interrupt(data)
 	cluster.MustRun("rm", "-r", "/file") // discards the interrupted upload
 	cluster.Run("rm", "-r", "/file").RequireExitCode(3)
@@ -83,7 +84,7 @@ func TestInterruptedPutResumesOnlyMatchingExtents(t *testing.T) {
 		"truncate":  func(data []byte) []byte { return data[:1<<20] },
 		"append":    func(data []byte) []byte { return append(data, 1) },
 	} {
-		data = harness.GenerateBytes(name, 5<<20)
+		data = sampledata.GenerateBytes(name, 5<<20)
 		interrupt(data)
 		data = change(data)
 		require.NoError(t, os.WriteFile(source, data, 0o644))
@@ -133,7 +134,7 @@ func TestStreamOutlivesLeasesAndReplacesLostReplicas(t *testing.T) {
 	t.Parallel()
 	const lease = 6 * time.Second
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 5, DepotsPerSite: 1, MaxLease: lease})
-	c, data := cluster.NewClient("site-01"), harness.GenerateBytes("stream", 10<<20)
+	c, data := cluster.NewClient("site-01"), sampledata.GenerateBytes("stream", 10<<20)
 	input, output := io.Pipe()
 	var registeredBytes atomic.Int64
 	var group errgroup.Group

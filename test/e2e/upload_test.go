@@ -155,7 +155,7 @@ func testConcurrentStreams(t *testing.T, _ harness.User, c *client.Client) {
 	var group errgroup.Group
 	for index := range results {
 		group.Go(func() (err error) {
-			input := bytes.NewReader(harness.GenerateBytes(fmt.Sprint(index), index))
+			input := bytes.NewReader(sampledata.GenerateBytes(fmt.Sprint(index), index))
 			results[index], err = c.PutStream(t.Context(), input, fmt.Sprint("/streams/", index/writesPerPath), client.PutStreamOptions{})
 			return err
 		})
@@ -166,7 +166,7 @@ func testConcurrentStreams(t *testing.T, _ harness.User, c *client.Client) {
 	require.NoError(t, err)
 	for writes := range slices.Chunk(results, writesPerPath) {
 		index := int(slices.MaxFunc(writes, func(a, b client.PutResult) int { return int(a.Version) - int(b.Version) }).Bytes)
-		harness.RequireFileContent(t, fmt.Sprint(destination, "/", index/writesPerPath), harness.GenerateBytes(fmt.Sprint(index), index))
+		harness.RequireFileContent(t, fmt.Sprint(destination, "/", index/writesPerPath), sampledata.GenerateBytes(fmt.Sprint(index), index))
 	}
 }
 
@@ -186,7 +186,7 @@ func testAbortedStream(t *testing.T, _ harness.User, c *client.Client) {
 }
 
 func testCopyAndConcatenate(t *testing.T, user harness.User, c *client.Client) {
-	data := harness.GenerateBytes("part", 5<<20)
+	data := sampledata.GenerateBytes("part", 5<<20)
 	_, err := c.PutStream(t.Context(), bytes.NewReader(data), "/parts/1", client.PutStreamOptions{SizeHint: 1 << 20})
 	require.NoError(t, err)
 	first, err := c.Stat(t.Context(), "/parts/1")

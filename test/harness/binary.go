@@ -40,9 +40,6 @@ func Main(m *testing.M) int {
 	return m.Run()
 }
 
-// BinaryPath returns the path of the binary that Main built.
-func BinaryPath() string { return binaryPath }
-
 // Command is one invocation of the binary. Its exec.Cmd may be adjusted before Start.
 type Command struct {
 	*exec.Cmd

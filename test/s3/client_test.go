@@ -23,6 +23,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -178,7 +179,9 @@ func unescapeKey(t *testing.T, escaped string) string {
 	return key
 }
 
-func generateContent(size int) string { return string(harness.GenerateBytes(fmt.Sprint(size), size)) }
+func generateContent(size int) string {
+	return string(sampledata.GenerateBytes(fmt.Sprint(size), size))
+}
 
 func computeETag(content string) string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(content))) }
 

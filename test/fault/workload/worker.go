@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -177,7 +176,5 @@ func (w *worker) chooseUnusedSize() int64 {
 }
 
 func generateContent(path string, size int64) []byte {
-	content := make([]byte, size)
-	_, _ = io.ReadFull(sampledata.NewContent(fmt.Sprint(path, "/", size), size), content) // it has exactly size bytes
-	return content
+	return sampledata.GenerateBytes(fmt.Sprint(path, "/", size), int(size))
 }
