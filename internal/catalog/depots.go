@@ -80,50 +80,6 @@ func (t *DepotTable) EncodeReferenced(extents []*pb.Extent) []*pb.Depot {
 	return messages
 }
 
-// DepotUsage summarises one depot's range of the depot index.
-type DepotUsage struct {
-	Replicas  int64
-	Bytes     int64
-	LastAdded Revision // the latest Replica.Added of any replica ever listed there
-}
-
-func (u DepotUsage) encode() []byte {
-	return appendInt64(appendInt64(appendInt64(nil, u.Replicas), u.Bytes), int64(u.LastAdded))
-}
-
-func decodeDepotUsage(_, value []byte) (DepotUsage, error) {
-	return DepotUsage{Replicas: decodeInt64(value), Bytes: decodeInt64(value[8:]), LastAdded: Revision(decodeInt64(value[16:]))}, nil
-}
-
-// GetDepotUsage returns what the catalog lists on a depot. It does no I/O.
-func (s *state) GetDepotUsage(number DepotNumber) DepotUsage {
-	if number < 1 || int(number) > len(s.depotUsage) {
-		return DepotUsage{}
-	}
-	return s.depotUsage[number-1]
-}
-
-// IndexRow is one replica in the depot index.
-type IndexRow struct {
-	ExtentID
-	Key exnode.ManageKey
-}
-
-func encodeIndexKey(depot DepotNumber, row IndexRow) key {
-	return newKey(tableDepotIndex).withDepot(depot).withExtent(row.ExtentID).withBytes(row.Key[:])
-}
-
-// ScanDepotIndex iterates over the replicas listed on a depot, in order of
-// extent, starting after the given row. The zero row starts at the first. It
-// includes replicas of pending contents and of removed ones not yet collected.
-func (r *reader) ScanDepotIndex(depot DepotNumber, after IndexRow) Scan[IndexRow] {
-	keys := withPrefix(newKey(tableDepotIndex).withDepot(depot)).after(encodeIndexKey(depot, after))
-	return scanRows(r, keys, func(suffix, _ []byte) (IndexRow, error) {
-		row := suffix[depotNumberSize:]
-		return IndexRow{ExtentID: decodeExtentID(row), Key: exnode.ManageKey(row[extentIDSize:])}, nil
-	})
-}
-
 func (r *reader) loadDepots() error {
 	for record, err := range scanRows(r, withPrefix(newKey(tableDepot)), decodeMessage[pb.DepotRecord]) {
 		if err != nil {
@@ -179,30 +135,4 @@ func (t *transaction) writeDepot(depot Depot) {
 	}
 	t.depots.rows[depot.Number-1] = depot
 	t.setMessage(newKey(tableDepot).withDepot(depot.Number), depot.EncodeRecord())
-}
-
-// countReplica adds a replica to its depot's usage if sign is 1, or subtracts it if sign is -1.
-func (t *transaction) countReplica(replica Replica, length, sign int64) {
-	usage, changed := t.changedDepotUsage[replica.Depot]
-	if !changed {
-		usage = t.GetDepotUsage(replica.Depot)
-	}
-	usage.Replicas += sign
-	usage.Bytes += sign * length
-	usage.LastAdded = max(usage.LastAdded, replica.Added)
-	t.changedDepotUsage[replica.Depot] = usage
-	t.counters.Allocations += sign
-}
-
-func (t *transaction) flushDepotUsage() {
-	if len(t.changedDepotUsage) == 0 {
-		return
-	}
-	usages := make([]DepotUsage, len(t.depots.rows))
-	copy(usages, t.depotUsage)
-	for number, usage := range t.changedDepotUsage {
-		usages[number-1] = usage
-		t.set(newKey(tableDepotUsage).withDepot(number), usage.encode())
-	}
-	t.depotUsage = usages
 }

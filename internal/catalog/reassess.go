@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"github.com/suvela/depotfs/internal/pb"
+)
+
+// setReassessOffset records that the extents from next on have not been compared with their new policy.
+func (t *transaction) setReassessOffset(next ExtentID) {
+	t.set(newKey(tableReassess).withContent(next.Content), appendInt64(nil, next.Offset))
+}
+
+func (r *reader) scanReassessOffsets() Scan[ExtentID] {
+	return scanRows(r, withPrefix(newKey(tableReassess)), func(suffix, value []byte) (ExtentID, error) {
+		return ExtentID{Content: decodeContentID(suffix), Offset: decodeInt64(value)}, nil
+	})
+}
+
+// NeedsReassessment reports whether the unsettled set lags behind a policy
+// change. Each ReassessExtentsCommand advances it by one batch.
+func (r *reader) NeedsReassessment() (bool, error) {
+	_, found, err := Collect(r.scanReassessOffsets(), 0)
+	return found, err
+}
+
+func (t *transaction) reassessExtents(command *pb.ReassessExtentsCommand) error {
+	for _, reference := range command.GetExtents() {
+		id := decodeExtentReference(reference)
+		content, extent, found, err := t.GetLiveExtent(id)
+		switch {
+		case err != nil:
+			return err
+		case found && !content.IsPending():
+			t.updateUnsettled(&content, extent)
+		default:
+			t.delete(newKey(tableUnsettled).withExtent(id))
+		}
+	}
+	return t.reassessBatch()
+}
+
+func (t *transaction) reassessBatch() error {
+	budget := policyBatchSize
+	for next, err := range t.scanReassessOffsets() {
+		if err != nil || budget <= 0 {
+			return err
+		}
+		extentCount, err := t.reassessContent(next, budget)
+		if err != nil {
+			return err
+		}
+		budget -= 1 + extentCount
+	}
+	return nil
+}
+
+// reassessContent updates the unsettled set for up to limit extents, starting at next.
+func (t *transaction) reassessContent(next ExtentID, limit int) (extentCount int, err error) {
+	t.delete(newKey(tableReassess).withContent(next.Content))
+	content, found, err := t.GetContent(next.Content)
+	if !found {
+		return 0, err
+	}
+	extents, more, err := Collect(t.ScanExtents(next.Content, next.Offset), limit)
+	for _, extent := range extents {
+		t.updateUnsettled(&content, extent)
+		next.Offset = extent.End()
+	}
+	if more {
+		t.setReassessOffset(next)
+	}
+	return len(extents), err
+}
