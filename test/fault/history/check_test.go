@@ -74,3 +74,30 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 		require.Equal(t, []string{name}, listFailedChecks(h))
 	}
 }
+
+func TestCorruptReplicaFailsUnlessItsDepotWasDamagedSinceItsCreation(t *testing.T) {
+	const notRepaired, notIntact = "extents are back at k within W", "listed replicas are never freed"
+	h := newValidHistory()
+	h.Observations[0].Occasion, h.Observations[0].Extents[0].Replicas[0].Answer = AfterRepair, Corrupt
+	require.Equal(t, []string{notRepaired, notIntact}, listFailedChecks(h))
+
+	h.Faults = []Fault{{Interval: Interval{1, 3}, DamagedAddresses: []string{"x"}}}
+	require.Equal(t, []string{notRepaired}, listFailedChecks(h))
+
+	// The same fault does not explain a replica that was created on that depot an hour later.
+	before, after := newValidHistory().Observations[0], newValidHistory().Observations[0]
+	before.Occasion, before.Interval = Periodic, Interval{time.Hour, time.Hour}
+	after.Occasion, after.Interval = Periodic, Interval{2 * time.Hour, 2 * time.Hour}
+	replica := &after.Extents[0].Replicas[0]
+	replica.Allocation, replica.Answer = exnode.AllocationID{'z'}, Corrupt
+	h.Observations = []Observation{before, after}
+	require.Equal(t, []string{notIntact}, listFailedChecks(h))
+}
+
+func TestPutMustRaiseTheVersion(t *testing.T) {
+	h := newValidHistory()
+	h.Operations = append(h.Operations, Operation{
+		Interval: Interval{7, 8}, Kind: Put, Path: "/a", Outcome: Succeeded, State: FileState{Size: 10, TargetReplicas: 2}, Version: 5,
+	})
+	require.Equal(t, []string{"versions never go back"}, listFailedChecks(h))
+}
