@@ -30,7 +30,7 @@ func (c *Client) Verify(ctx context.Context, remotePath string, onProgress func(
 }
 
 // Refresh renews every lease of a file or tree now, which managers also do
-// unasked. It reports like [Client.Verify], but no replica is re-read.
+// automatically. It reports like [Client.Verify], but no replica is re-read.
 func (c *Client) Refresh(ctx context.Context, remotePath string, onProgress func(CheckResult)) (CheckResult, error) {
 	return checkFiles(ctx, c.maintenance.RefreshFiles, remotePath, onProgress)
 }

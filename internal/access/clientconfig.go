@@ -56,7 +56,7 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 	return membership.Credentials, errors.Join(renameio.WriteFile(config.CredentialsFile, membership.Bundle, 0o600), stored.Save(path))
 }
 
-// IsUpdateDue reports whether config, which was read from path, should be renewed unasked. A short manager
+// IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager
 // list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
 func IsUpdateDue(config client.Config, path string) bool {
 	const updateInterval, minManagerCount = 24 * time.Hour, 3

@@ -23,11 +23,11 @@ const (
 // Skipping the command would make its copy of the catalog diverge.
 var errUnknownOperation = errors.New("the command has an operation that this release does not know")
 
-// execute runs a command. An error other than a storage failure rejects it.
-func (t *transaction) execute(command *pb.Command) (*pb.CommandResult, error) {
+// executeCommand runs a command. An error other than a storage failure rejects it.
+func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
 	switch operation := command.GetOperation().(type) {
 	case *pb.Command_Configure:
-		return &pb.CommandResult{}, t.configure(operation.Configure)
+		return &pb.CommandResult{}, t.applySettings(operation.Configure)
 	case *pb.Command_RegisterDepots:
 		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
 	case *pb.Command_AdvanceTime:
@@ -113,7 +113,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return result, s.commitTransaction(t)
 	}
 
-	result, err = t.execute(command)
+	result, err = t.executeCommand(command)
 	if errors.Is(err, errStorage) || errors.Is(err, errUnknownOperation) {
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func (t *transaction) getResult(command *pb.Command) (*pb.CommandResult, bool, e
 // expireResults deletes the results that became too old when the time advanced from previous.
 func (t *transaction) expireResults(previous Time) {
 	if t.time/resultPeriod > previous/resultPeriod {
-		t.deleteRange(withPrefix(newKey(tableResult)).before(encodePeriodKey(t.time - resultPeriod)))
+		t.deleteRange(withPrefix(newKey(tableResult)).endBefore(encodePeriodKey(t.time - resultPeriod)))
 	}
 }
 

@@ -141,12 +141,12 @@ func (t *transaction) publishContent(content *Content, entry Entry, existing *En
 // setRetention starts a saved content's retention anew. The caller must call writeContent afterwards.
 func (t *transaction) setRetention(content *Content, retention time.Duration) {
 	if content.ExpiresAt != 0 {
-		t.delete(encodeExpiryKey(*content))
+		t.deleteRow(encodeExpiryKey(*content))
 	}
 	content.Policy.Retention, content.ExpiresAt = retention, 0
 	if retention > 0 {
 		// Catalog time lags by up to one tick, which must not shorten the retention.
 		content.ExpiresAt = t.time.Add(t.settings.GetTickInterval()).Add(retention)
-		t.set(encodeExpiryKey(*content), nil)
+		t.setRow(encodeExpiryKey(*content), nil)
 	}
 }

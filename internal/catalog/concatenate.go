@@ -71,7 +71,7 @@ func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Conten
 	if err != nil {
 		return Content{}, err
 	}
-	t.delete(encodeEntryKey(entry.Path))
+	t.deleteRow(encodeEntryKey(entry.Path))
 	t.deleteContent(content)
 	return content, nil
 }

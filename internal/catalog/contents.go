@@ -69,7 +69,7 @@ func (t *transaction) flushOwnerUsage() error {
 		if err != nil {
 			return err
 		}
-		t.set(newKey(tableUsage).withString(owner), appendInt64(nil, usage+delta))
+		t.setRow(newKey(tableUsage).withString(owner), appendInt64(nil, usage+delta))
 	}
 	return nil
 }
@@ -97,16 +97,16 @@ func (t *transaction) writeContent(content *Content) {
 
 // deleteContent deletes a content's record and leaves its extents to the caller.
 func (t *transaction) deleteContent(content Content) {
-	t.delete(newKey(tableContent).withContent(content.ID))
+	t.deleteRow(newKey(tableContent).withContent(content.ID))
 	t.usageDeltas[content.Owner] -= content.Size
 	if content.IsPending() {
-		t.delete(encodePendingKey(content.Upload, content.Path))
+		t.deleteRow(encodePendingKey(content.Upload, content.Path))
 		return
 	}
 	t.counters.Files--
 	t.counters.Bytes -= content.Size
 	if content.ExpiresAt != 0 {
-		t.delete(encodeExpiryKey(content))
+		t.deleteRow(encodeExpiryKey(content))
 	}
 }
 
@@ -115,7 +115,7 @@ func (t *transaction) deleteContent(content Content) {
 func (t *transaction) discardContent(content Content) {
 	t.deleteContent(content)
 	if content.ExtentCount > 0 {
-		t.set(newKey(tableGarbage).withContent(content.ID), appendInt64(nil, 0))
+		t.setRow(newKey(tableGarbage).withContent(content.ID), appendInt64(nil, 0))
 	}
 }
 

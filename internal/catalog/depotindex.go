@@ -18,7 +18,7 @@ func encodeIndexKey(depot DepotNumber, row IndexRow) key {
 // extent, starting after the given row. The zero row starts at the first. It
 // includes replicas of pending contents and of removed ones not yet collected.
 func (r *reader) ScanDepotIndex(depot DepotNumber, after IndexRow) Scan[IndexRow] {
-	keys := withPrefix(newKey(tableDepotIndex).withDepot(depot)).after(encodeIndexKey(depot, after))
+	keys := withPrefix(newKey(tableDepotIndex).withDepot(depot)).startAfter(encodeIndexKey(depot, after))
 	return scanRows(r, keys, func(suffix, _ []byte) (IndexRow, error) {
 		row := suffix[depotNumberSize:]
 		return IndexRow{ExtentID: decodeExtentID(row), Key: exnode.ManageKey(row[extentIDSize:])}, nil
@@ -69,7 +69,7 @@ func (t *transaction) flushDepotUsage() {
 	copy(usages, t.depotUsage)
 	for number, usage := range t.changedDepotUsage {
 		usages[number-1] = usage
-		t.set(newKey(tableDepotUsage).withDepot(number), usage.encode())
+		t.setRow(newKey(tableDepotUsage).withDepot(number), usage.encode())
 	}
 	t.depotUsage = usages
 }

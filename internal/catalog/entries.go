@@ -95,20 +95,20 @@ func getTreeRange(root Entry) keyRange {
 	if root.IsDirectory() {
 		return keys
 	}
-	return keys.before(encodeEntryKey(root.Path + "\x00"))
+	return keys.endBefore(encodeEntryKey(root.Path + "\x00"))
 }
 
 // ScanTree iterates over root and its descendants in order of sort key,
 // starting after the given one, which may be empty. It never yields "/".
 func (r *reader) ScanTree(root Entry, after string) Scan[Entry] {
-	return scanRows(r, getTreeRange(root).after(encodeEntryKey(after)), decodeEntry)
+	return scanRows(r, getTreeRange(root).startAfter(encodeEntryKey(after)), decodeEntry)
 }
 
 // ScanChildren is like ScanTree, but yields only the direct children of
 // parent. It skips each subdirectory's descendants with one seek.
 func (r *reader) ScanChildren(parent Entry, after string) Scan[Entry] {
 	prefix := parent.SortKey()
-	keys := getTreeRange(parent).after(encodeEntryKey(max(after, prefix)))
+	keys := getTreeRange(parent).startAfter(encodeEntryKey(max(after, prefix)))
 	return func(yield func(Entry, error) bool) {
 		err := r.withIterator(keys, func(iterator *pebble.Iterator) error {
 			for valid := iterator.First(); valid; {

@@ -6,5 +6,5 @@ import (
 
 // ScanContents iterates over the saved and pending contents whose ID is above after.
 func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
-	return scanRows(r, withPrefix(newKey(tableContent)).after(newKey(tableContent).withContent(after)), decodeContent)
+	return scanRows(r, withPrefix(newKey(tableContent)).startAfter(newKey(tableContent).withContent(after)), decodeContent)
 }

@@ -95,13 +95,13 @@ func (r *reader) GetExtent(id ExtentID) (Extent, bool, error) {
 // ScanExtents iterates in order over the extents of a content that start at or after offset.
 func (r *reader) ScanExtents(content exnode.ContentID, offset int64) Scan[Extent] {
 	start := newKey(tableExtent).withExtent(ExtentID{content, offset})
-	return scanRows(r, withPrefix(newKey(tableExtent).withContent(content)).from(start), decodeExtent)
+	return scanRows(r, withPrefix(newKey(tableExtent).withContent(content)).startAt(start), decodeExtent)
 }
 
 // GetExtentBefore returns the last extent of a content that starts before offset.
 func (r *reader) GetExtentBefore(content exnode.ContentID, offset int64) (Extent, bool, error) {
 	end := newKey(tableExtent).withExtent(ExtentID{content, offset})
-	return getFirstRow(r, withPrefix(newKey(tableExtent).withContent(content)).before(end).inReverse(), decodeExtent)
+	return getFirstRow(r, withPrefix(newKey(tableExtent).withContent(content)).endBefore(end).inReverse(), decodeExtent)
 }
 
 // writeReplicas gives a stored extent a new replica list, which must not share
@@ -124,7 +124,7 @@ func (t *transaction) writeReplicas(content *Content, extent Extent, replicas []
 			t.indexReplica(extent, replicas[index])
 		}
 	}
-	t.set(newKey(tableExtent).withExtent(extent.ExtentID), updated.encode())
+	t.setRow(newKey(tableExtent).withExtent(extent.ExtentID), updated.encode())
 	content.Version = t.revision
 	if !content.IsPending() {
 		t.updateUnsettled(content, updated)
@@ -136,7 +136,7 @@ func (t *transaction) insertExtent(content *Content, extent Extent) {
 	for _, replica := range extent.Replicas {
 		t.indexReplica(extent, replica)
 	}
-	t.set(newKey(tableExtent).withExtent(extent.ExtentID), extent.encode())
+	t.setRow(newKey(tableExtent).withExtent(extent.ExtentID), extent.encode())
 	t.counters.Extents++
 	t.usageDeltas[content.Owner] += extent.Length
 	content.Size += extent.Length
@@ -149,17 +149,17 @@ func (t *transaction) deleteExtent(extent Extent) {
 	for _, replica := range extent.Replicas {
 		t.unindexReplica(extent, replica)
 	}
-	t.delete(newKey(tableExtent).withExtent(extent.ExtentID))
-	t.delete(newKey(tableUnsettled).withExtent(extent.ExtentID))
+	t.deleteRow(newKey(tableExtent).withExtent(extent.ExtentID))
+	t.deleteRow(newKey(tableUnsettled).withExtent(extent.ExtentID))
 	t.counters.Extents--
 }
 
 func (t *transaction) indexReplica(extent Extent, replica Replica) {
-	t.set(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
+	t.setRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
 	t.countReplica(replica, extent.Length, 1)
 }
 
 func (t *transaction) unindexReplica(extent Extent, replica Replica) {
-	t.delete(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}))
+	t.deleteRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}))
 	t.countReplica(replica, extent.Length, -1)
 }

@@ -39,7 +39,7 @@ func (r *reader) ListDepotsWithFrees() ([]DepotNumber, error) {
 	}
 	var depots []DepotNumber
 	for next := DepotNumber(0); ; {
-		keys := withPrefix(newKey(tableFreeQueue)).from(encodeFreeBatchKey(next, 0))
+		keys := withPrefix(newKey(tableFreeQueue)).startAt(encodeFreeBatchKey(next, 0))
 		depot, found, err := getFirstRow(r, keys, func(suffix, _ []byte) (DepotNumber, error) { return decodeDepotNumber(suffix), nil })
 		if !found {
 			return depots, err
@@ -55,12 +55,12 @@ func (t *transaction) enqueueFree(replica Replica) {
 
 func (t *transaction) flushFrees() {
 	for depot, manageKeys := range t.frees {
-		t.set(encodeFreeBatchKey(depot, t.revision), manageKeys)
+		t.setRow(encodeFreeBatchKey(depot, t.revision), manageKeys)
 	}
 }
 
 func (t *transaction) dequeueFrees(command *pb.DequeueFreesCommand) {
 	for _, batch := range command.GetBatches() {
-		t.delete(encodeFreeBatchKey(DepotNumber(batch.GetDepotNumber()), Revision(batch.GetRevision())))
+		t.deleteRow(encodeFreeBatchKey(DepotNumber(batch.GetDepotNumber()), Revision(batch.GetRevision())))
 	}
 }

@@ -16,7 +16,7 @@ func (r *reader) ScanGarbage() Scan[exnode.ContentID] {
 
 // ScanExpired iterates over the saved contents whose retention has ended.
 func (r *reader) ScanExpired() Scan[exnode.ContentID] {
-	keys := withPrefix(newKey(tableExpiry)).before(encodeExpiryKey(Content{ExpiresAt: r.time + 1}))
+	keys := withPrefix(newKey(tableExpiry)).endBefore(encodeExpiryKey(Content{ExpiresAt: r.time + 1}))
 	return scanRows(r, keys, func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix[8:]), nil })
 }
 
@@ -52,9 +52,9 @@ func (t *transaction) collectContent(id exnode.ContentID, limit int) (extentCoun
 		offset = extent.End()
 	}
 	if more {
-		t.set(garbageKey, appendInt64(nil, offset)) // so that the next batch does not scan these tombstones
+		t.setRow(garbageKey, appendInt64(nil, offset)) // so that the next batch does not scan these tombstones
 	} else {
-		t.delete(garbageKey)
+		t.deleteRow(garbageKey)
 	}
 	return len(extents), more, nil
 }
@@ -66,7 +66,7 @@ func (t *transaction) expireFiles(command *pb.ExpireFilesCommand) error {
 			return err
 		}
 		if content.ExpiresAt != 0 && content.ExpiresAt <= t.time {
-			t.delete(encodeEntryKey(content.Path))
+			t.deleteRow(encodeEntryKey(content.Path))
 			t.discardContent(content)
 		}
 	}

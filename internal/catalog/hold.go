@@ -19,6 +19,6 @@ func (r *reader) IsHeld() (bool, error) {
 
 func (t *transaction) releaseHold(request *pb.ReleaseHoldRequest) {
 	if consensus.GetEpochStart(request.GetRevision()) == consensus.GetEpochStart(uint64(t.revision)) {
-		t.set(newKey(tableHold), appendInt64(nil, int64(request.GetRevision())))
+		t.setRow(newKey(tableHold), appendInt64(nil, int64(request.GetRevision())))
 	}
 }

@@ -92,19 +92,21 @@ func withPrefix(prefix key) keyRange {
 	return keyRange{start: prefix, end: end}
 }
 
-// from excludes the keys below start.
-func (r keyRange) from(start key) keyRange {
+// startAt excludes the keys below start.
+func (r keyRange) startAt(start key) keyRange {
 	if bytes.Compare(start, r.start) > 0 {
 		r.start = start
 	}
 	return r
 }
 
-// after excludes the keys up to and including previous.
-func (r keyRange) after(previous key) keyRange { return r.from(append(bytes.Clone(previous), 0)) }
+// startAfter excludes the keys up to and including previous.
+func (r keyRange) startAfter(previous key) keyRange {
+	return r.startAt(append(bytes.Clone(previous), 0))
+}
 
-// before excludes the keys from end on.
-func (r keyRange) before(end key) keyRange {
+// endBefore excludes the keys from end on.
+func (r keyRange) endBefore(end key) keyRange {
 	if bytes.Compare(end, r.end) < 0 {
 		r.end = end
 	}

@@ -20,15 +20,15 @@ func (t *transaction) recordMove(entries []Entry) {
 	for _, entry := range entries {
 		for directory := path.Dir(entry.Path); !isRecorded[directory]; directory = path.Dir(directory) {
 			isRecorded[directory] = true
-			t.set(encodeLastMoveKey(directory), appendInt64(nil, int64(t.revision)))
+			t.setRow(encodeLastMoveKey(directory), appendInt64(nil, int64(t.revision)))
 		}
 	}
 }
 
 // unlinkEntry removes a name from the namespace, and leaves its content alone.
 func (t *transaction) unlinkEntry(entry Entry) {
-	t.delete(encodeEntryKey(entry.SortKey()))
+	t.deleteRow(encodeEntryKey(entry.SortKey()))
 	if entry.IsDirectory() {
-		t.delete(encodeLastMoveKey(entry.Path))
+		t.deleteRow(encodeLastMoveKey(entry.Path))
 	}
 }

@@ -132,7 +132,7 @@ type treeBatch struct {
 func (t *transaction) selectTreeBatch(root Entry, cursor string) (treeBatch, error) {
 	keys := getTreeRange(root).inReverse()
 	if cursor != "" {
-		keys = keys.before(encodeEntryKey(cursor))
+		keys = keys.endBefore(encodeEntryKey(cursor))
 	}
 	entries, more, err := Collect(scanRows(&t.reader, keys, decodeEntry), BatchLimit)
 	if err != nil {
@@ -146,7 +146,7 @@ func (t *transaction) selectTreeBatch(root Entry, cursor string) (treeBatch, err
 		}
 		if entry.IsDirectory() && strings.HasPrefix(cursor, entry.SortKey()) {
 			// An entry may have been created behind the cursor. If so, start over.
-			unchecked := getTreeRange(entry).from(uncheckedKey)
+			unchecked := getTreeRange(entry).startAt(uncheckedKey)
 			if _, found, err := getFirstRow(&t.reader, unchecked, decodeEntry); found || err != nil {
 				return treeBatch{entries: entries[:index], more: true}, err
 			}

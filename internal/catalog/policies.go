@@ -22,7 +22,7 @@ type File struct {
 // ScanFiles iterates in path order over the regular files at or below root, starting at firstPath.
 func (r *reader) ScanFiles(root Entry, firstPath string) Scan[File] {
 	return func(yield func(File, error) bool) {
-		for entry, err := range scanRows(r, getTreeRange(root).from(encodeEntryKey(firstPath)), decodeEntry) {
+		for entry, err := range scanRows(r, getTreeRange(root).startAt(encodeEntryKey(firstPath)), decodeEntry) {
 			if err == nil && !entry.IsFile() {
 				continue
 			}

@@ -43,7 +43,7 @@ func (r *reader) ScanRevokedNames() Scan[string] {
 func (t *transaction) writePrincipal(principal *pb.Principal) {
 	t.setMessage(encodePrincipalKey(principal.GetName()), principal)
 	if principal.GetRevoked() {
-		t.set(newKey(tableRevoked).withString(principal.GetName()), nil)
+		t.setRow(newKey(tableRevoked).withString(principal.GetName()), nil)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 // setReassessOffset records that the extents from next on have not been compared with their new policy.
 func (t *transaction) setReassessOffset(next ExtentID) {
-	t.set(newKey(tableReassess).withContent(next.Content), appendInt64(nil, next.Offset))
+	t.setRow(newKey(tableReassess).withContent(next.Content), appendInt64(nil, next.Offset))
 }
 
 func (r *reader) scanReassessOffsets() Scan[ExtentID] {
@@ -32,7 +32,7 @@ func (t *transaction) reassessExtents(command *pb.ReassessExtentsCommand) error 
 		case found && !content.IsPending():
 			t.updateUnsettled(&content, extent)
 		default:
-			t.delete(newKey(tableUnsettled).withExtent(id))
+			t.deleteRow(newKey(tableUnsettled).withExtent(id))
 		}
 	}
 	return t.reassessBatch()
@@ -55,7 +55,7 @@ func (t *transaction) reassessBatch() error {
 
 // reassessContent updates the unsettled set for up to limit extents, starting at next.
 func (t *transaction) reassessContent(next ExtentID, limit int) (extentCount int, err error) {
-	t.delete(newKey(tableReassess).withContent(next.Content))
+	t.deleteRow(newKey(tableReassess).withContent(next.Content))
 	content, found, err := t.GetContent(next.Content)
 	if !found {
 		return 0, err

@@ -33,7 +33,7 @@ func (t *transaction) deleteRegistrations(epoch uint64) error {
 		return nil
 	}
 	for _, suffix := range suffixes {
-		t.delete(newKey(tableRegistration).withString(suffix))
+		t.deleteRow(newKey(tableRegistration).withString(suffix))
 	}
 	return err
 }
@@ -114,7 +114,7 @@ func (t *transaction) mergeReplicas(change *registration, extent Extent, confirm
 }
 
 func (t *transaction) writeRegistration(content *Content, change registration) {
-	t.set(change.recordKey, change.record)
+	t.setRow(change.recordKey, change.record)
 	if change.listed == nil {
 		t.insertExtent(content, change.updated)
 	} else {

@@ -111,7 +111,7 @@ func (t *transaction) markReplicas(command *pb.MarkReplicasCommand) error {
 			return err
 		}
 	}
-	t.set(newKey(tableLapsedLeases), appendInt64(nil, lapseCount))
+	t.setRow(newKey(tableLapsedLeases), appendInt64(nil, lapseCount))
 	return nil
 }
 

@@ -104,13 +104,13 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 	case !content.IsPending():
 		result.Version, s.leastLease = uint64(s.revision), min(s.leastLease, health.leastLease)
 		if !isNew {
-			s.delete(encodePendingKey(s.upload.ID, content.Path))
+			s.deleteRow(encodePendingKey(s.upload.ID, content.Path))
 		}
 	case isNew && (err != nil || len(extents) == 0):
 		s.discardContent(content)
 	default:
 		s.writeContent(&content)
-		s.set(encodePendingKey(s.upload.ID, content.Path), appendInt64(nil, int64(content.ID)))
+		s.setRow(encodePendingKey(s.upload.ID, content.Path), appendInt64(nil, int64(content.ID)))
 		for _, extent := range extents {
 			s.recordChange(Change{Kind: ExtentRegistered, Path: content.Path, Extent: extent.ExtentID})
 		}

@@ -120,7 +120,7 @@ func (r *reader) loadState() error {
 	return r.loadDepots()
 }
 
-func (t *transaction) configure(message *pb.Settings) error {
+func (t *transaction) applySettings(message *pb.Settings) error {
 	settings := decodeSettings(message)
 	if settings.DefaultReplicas < 1 || settings.MinLease <= 0 || settings.RepairWindow <= 0 {
 		return reject(connect.CodeInvalidArgument, "settings %+v must all be positive", settings)

@@ -107,7 +107,7 @@ func (t *transaction) expireTokens(previous Time) error {
 			return err
 		}
 		if expired != nil {
-			t.delete(expired)
+			t.deleteRow(expired)
 		}
 	}
 	return nil

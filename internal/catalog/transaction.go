@@ -72,7 +72,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 // close discards the writes of t, unless it was committed.
 func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
 
-func (t *transaction) set(rowKey key, value []byte) {
+func (t *transaction) setRow(rowKey key, value []byte) {
 	t.addToKeySets(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
 }
@@ -80,10 +80,10 @@ func (t *transaction) set(rowKey key, value []byte) {
 func (t *transaction) setMessage(rowKey key, message proto.Message) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	t.writeErr = cmp.Or(t.writeErr, err)
-	t.set(rowKey, value)
+	t.setRow(rowKey, value)
 }
 
-func (t *transaction) delete(rowKey key) {
+func (t *transaction) deleteRow(rowKey key) {
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 }
 

@@ -28,20 +28,22 @@ func IsSettled(extent Extent, policy exnode.Policy, depots *DepotTable) bool {
 // IsSettled, starting after the given one. The zero ID starts at the first.
 // An extent of a removed content stays in the set until it is collected.
 func (r *reader) ScanUnsettled(after ExtentID) Scan[ExtentID] {
-	keys := withPrefix(newKey(tableUnsettled)).after(newKey(tableUnsettled).withExtent(after))
+	keys := withPrefix(newKey(tableUnsettled)).startAfter(newKey(tableUnsettled).withExtent(after))
 	return scanRows(r, keys, func(suffix, _ []byte) (ExtentID, error) { return decodeExtentID(suffix), nil })
 }
 
 // updateUnsettled adds an extent to the unsettled set or removes it, as IsSettled decides.
 func (t *transaction) updateUnsettled(content *Content, extent Extent) {
 	if IsSettled(extent, content.Policy, t.depots) {
-		t.delete(newKey(tableUnsettled).withExtent(extent.ExtentID))
+		t.deleteRow(newKey(tableUnsettled).withExtent(extent.ExtentID))
 	} else {
 		t.markUnsettled(extent.ExtentID)
 	}
 }
 
-func (t *transaction) markUnsettled(id ExtentID) { t.set(newKey(tableUnsettled).withExtent(id), nil) }
+func (t *transaction) markUnsettled(id ExtentID) {
+	t.setRow(newKey(tableUnsettled).withExtent(id), nil)
+}
 
 func (t *transaction) markDepotUnsettled(depot DepotNumber) error {
 	for row, err := range t.ScanDepotIndex(depot, IndexRow{}) {

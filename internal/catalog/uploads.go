@@ -123,7 +123,7 @@ func (r *reader) decodePendingRow(_, value []byte) (Content, error) {
 // ScanPending iterates over the pending contents of an upload in order of
 // path, starting after the given path, which may be empty.
 func (r *reader) ScanPending(upload UploadID, after string) Scan[Content] {
-	return scanRows(r, withPrefix(encodePendingKey(upload, "")).after(encodePendingKey(upload, after)), r.decodePendingRow)
+	return scanRows(r, withPrefix(encodePendingKey(upload, "")).startAfter(encodePendingKey(upload, after)), r.decodePendingRow)
 }
 
 func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool, error) {
@@ -264,7 +264,7 @@ func (t *transaction) dropUpload(upload Upload) error {
 	if err := t.discardPendingFiles(upload); err != nil {
 		return err
 	}
-	t.delete(encodeUploadKey(upload.ID))
+	t.deleteRow(encodeUploadKey(upload.ID))
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
 	return t.deleteRegistrations(upload.Epoch)
 }

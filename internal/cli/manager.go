@@ -73,7 +73,7 @@ func (a *app) newManagerListCommand() *cobra.Command {
 			replies := a.newGroupClient(connection).SurveyManagers(ctx)
 			best := groupclient.FindMostAdvanced(replies)
 			if best == nil {
-				return groupclient.ExplainSilence(replies)
+				return groupclient.NewNoReplyError(replies)
 			}
 			if err := a.printManagers(best.GetMembers(), replies); err != nil {
 				return err
@@ -170,7 +170,7 @@ func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.R
 func (a *app) newManagerRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild the group from this stopped manager after a majority is lost for good",
+		Short: "Rebuild the group from this stopped manager after a majority is permanently lost",
 		Long: `Make this stopped manager the only voter. Run it on the survivor with the highest
 log index in "depotfs manager list".
 

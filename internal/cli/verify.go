@@ -27,7 +27,7 @@ func (a *app) newRefreshCommand() *cobra.Command {
 	return a.newCheckCommand((*client.Client).Refresh, "Refreshed", &cobra.Command{
 		Use:     "refresh REMOTE",
 		Short:   "Renew every lease of a file or tree now",
-		Long:    "Renew every lease of a file or tree now. Managers also do this unasked.\n\n" + checkExitHelp,
+		Long:    "Renew every lease of a file or tree now. Managers also do this automatically.\n\n" + checkExitHelp,
 		Example: "  depotfs refresh /    # before stopping every manager",
 	})
 }

@@ -91,7 +91,7 @@ func (s *Server) verifyAllocations(ids []exnode.AllocationID, transfer *transfer
 	for index, id := range ids {
 		content, err := reader.Open(id)
 		if err == nil {
-			err = content.Verify(transfer.advance)
+			err = content.Verify(transfer.recordBytes)
 		}
 		if err := transfer.ctx.Err(); err != nil {
 			return nil, err

@@ -129,7 +129,7 @@ func (c *copySource) Read(buffer []byte) (int, error) {
 	if c.err != nil {
 		clear(buffer)
 	}
-	return len(buffer), c.transfer.advance(len(buffer))
+	return len(buffer), c.transfer.recordBytes(len(buffer))
 }
 
 func (c *copySource) readFull(buffer []byte) error {

@@ -27,7 +27,7 @@ func (h *storeHop) openNextHop(bodySize int64) {
 	}
 }
 
-func (h *storeHop) forward(data []byte) {
+func (h *storeHop) forwardBytes(data []byte) {
 	if h.next == nil || len(data) == 0 {
 		return
 	}

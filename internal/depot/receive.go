@@ -79,9 +79,9 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
 		var count int
 		count, err = h.exchange.Read(buffer[total:])
-		total, err = total+count, cmp.Or(err, h.transfer.advance(count))
+		total, err = total+count, cmp.Or(err, h.transfer.recordBytes(count))
 	}
-	h.forward(buffer[:total])
+	h.forwardBytes(buffer[:total])
 	h.transfer.setActivity(depotclient.ActivityDisk)
 	return total, err
 }

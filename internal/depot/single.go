@@ -111,5 +111,5 @@ func (uncheckedSource) ReadDigest() (exnode.Digest, error) { return exnode.Diges
 type progressWriter struct{ transfer *transfer }
 
 func (w progressWriter) Write(data []byte) (int, error) {
-	return len(data), w.transfer.advance(len(data))
+	return len(data), w.transfer.recordBytes(len(data))
 }

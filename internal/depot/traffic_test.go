@@ -32,7 +32,7 @@ func TestBackgroundYieldsButIsNotStarved(t *testing.T) {
 			var running sync.WaitGroup
 			for transfer, interval := range map[*transfer]time.Duration{user: test.userInterval, background: backgroundInterval} {
 				running.Go(func() {
-					for transfer.advance(chunk.Size) == nil {
+					for transfer.recordBytes(chunk.Size) == nil {
 						time.Sleep(interval)
 					}
 				})

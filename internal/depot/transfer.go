@@ -43,9 +43,9 @@ func (t *transfer) end() {
 
 func (t *transfer) setActivity(activity depotclient.Activity) { t.activity.Store(int32(activity)) }
 
-// advance records bytes that were moved, and blocks while the transfer must
+// recordBytes records bytes that were moved, and blocks while the transfer must
 // yield. It returns an error if the request has ended.
-func (t *transfer) advance(byteCount int) error {
+func (t *transfer) recordBytes(byteCount int) error {
 	t.processedBytes.Add(int64(byteCount))
 	t.byteCounter.Add(float64(byteCount))
 	if !t.isBackground {

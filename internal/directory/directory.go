@@ -74,7 +74,7 @@ type Directory struct {
 	mutex   sync.RWMutex
 	records map[exnode.DepotID]*record
 	// runningTime counts ticks instead of reading a clock, so that a manager
-	// that was paused or starved does not blame the depots for the silence.
+	// that was paused or starved does not mark the depots offline.
 	runningTime time.Duration
 }
 

@@ -108,7 +108,7 @@ func (c Client) WaitForLeader(ctx context.Context) (Reply, error) {
 		}
 		var err error = ErrNoLeader
 		if FindMostAdvanced(replies) == nil {
-			err = ExplainSilence(replies)
+			err = NewNoReplyError(replies)
 		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(start) > c.Timeout {
 			return Reply{}, err
@@ -117,9 +117,9 @@ func (c Client) WaitForLeader(ctx context.Context) (Reply, error) {
 	return Reply{}, ctx.Err()
 }
 
-// ExplainSilence returns the error for a survey that no manager answered. A
+// NewNoReplyError returns the error for a survey that no manager answered. A
 // refusal of the caller's credentials says more than a connection failure.
-func ExplainSilence(replies []Reply) error {
+func NewNoReplyError(replies []Reply) error {
 	cause := errors.New("no manager address is configured")
 	for _, reply := range replies {
 		if code := connect.CodeOf(reply.Err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {

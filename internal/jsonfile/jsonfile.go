@@ -21,13 +21,13 @@ func Read(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := decode(data, value); err != nil {
+	if err := decodeStrictly(data, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-func decode(data []byte, value any) error {
+func decodeStrictly(data []byte, value any) error {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return err

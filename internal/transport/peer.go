@@ -53,7 +53,7 @@ func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	_ = connect.NewErrorWriter().Write(writer, request, err) // a failed write means that the caller is gone
 }
 
-func authenticate(handler http.Handler, revocations *identity.Revocations) http.Handler {
+func authenticateRequests(handler http.Handler, revocations *identity.Revocations) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if chains := request.TLS.VerifiedChains; len(chains) > 0 {
 			peer, err := identity.FromCertificate(chains[0][0])

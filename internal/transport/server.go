@@ -41,7 +41,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		return s.Credentials.Certificate(), nil
 	}
 	server := &http.Server{
-		Handler:           authenticate(s.Handler, s.Revocations),
+		Handler:           authenticateRequests(s.Handler, s.Revocations),
 		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: handshakeTimeout,

@@ -101,7 +101,7 @@ func callWithProgress[Request, Response any](ctx context.Context, procedure *con
 	getProgress func(*Response) *pb.DepotProgress, options CallOptions,
 ) (last *Response, err error) {
 	watchdog := newWatchdog(options.StallTimeout)
-	ctx, cancel := watchdog.watch(ctx)
+	ctx, cancel := watchdog.watchContext(ctx)
 	defer cancel(nil)
 	stream, err := procedure.CallServerStream(ctx, connect.NewRequest(request))
 	if err != nil {

@@ -102,7 +102,7 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 	if err != nil && ctx.Err() != nil {
 		return call.results, context.Cause(ctx)
 	}
-	call.finish(err)
+	call.failMissingResults(err)
 	return call.results, nil
 }
 
@@ -210,8 +210,8 @@ func (c *storeCall) failHop(hop int, err error) {
 	}
 }
 
-// finish assigns the blame for missing results once the response has ended with streamErr.
-func (c *storeCall) finish(streamErr error) {
+// failMissingResults attributes missing results to a hop once the response has ended with streamErr.
+func (c *storeCall) failMissingResults(streamErr error) {
 	if streamErr != nil {
 		c.failHop(0, newUnreachableError(c.request.Chain[0], streamErr))
 	}

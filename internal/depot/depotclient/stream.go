@@ -48,7 +48,7 @@ var errAborted = errors.New("request aborted by its sender")
 // OpenStream connects to a depot and sends the head of a store request.
 func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream, error) {
 	watchdog := newWatchdog(request.Options.StallTimeout)
-	ctx, cancel := watchdog.watch(ctx)
+	ctx, cancel := watchdog.watchContext(ctx)
 	conn, err := c.stores.acquire(ctx, request.Depot.Address)
 	if err != nil {
 		cancel(err)

@@ -39,8 +39,8 @@ func newWatchdog(stallTimeout time.Duration) *watchdog {
 	return &watchdog{timeout: max(cmp.Or(stallTimeout, DefaultStallTimeout), minStallTimeout)}
 }
 
-// watch returns a context that is cancelled, with ErrStalled as its cause, when the depot stalls.
-func (w *watchdog) watch(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+// watchContext returns a context that is cancelled, with ErrStalled as its cause, when the depot stalls.
+func (w *watchdog) watchContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		ticker := time.NewTicker(wire.ProgressInterval)
@@ -50,7 +50,7 @@ func (w *watchdog) watch(ctx context.Context) (context.Context, context.CancelCa
 			case <-ctx.Done():
 				return
 			case <-ticker.C:
-				if err := w.advance(wire.ProgressInterval); err != nil {
+				if err := w.advanceTime(wire.ProgressInterval); err != nil {
 					cancel(err)
 				}
 			}
@@ -75,9 +75,9 @@ func (w *watchdog) recordMessage(progress *pb.DepotProgress) {
 	}
 }
 
-// advance adds elapsed time and returns an error if the depot has stalled. A
+// advanceTime adds elapsed time and returns an error if the depot has stalled. A
 // depot that waits for the next one has not: it runs a watchdog of its own.
-func (w *watchdog) advance(elapsed time.Duration) error {
+func (w *watchdog) advanceTime(elapsed time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.sinceReport += elapsed

@@ -34,7 +34,7 @@ func TestWatchdogDistinguishesSlownessFromStall(t *testing.T) {
 			if test.activity != pb.DepotActivity_DEPOT_ACTIVITY_UNSPECIFIED {
 				watchdog.recordMessage(&pb.DepotProgress{Activity: test.activity, ProcessedBytes: reportCount * test.bytesPerReport})
 			}
-			if err := watchdog.advance(wire.ProgressInterval); err != nil {
+			if err := watchdog.advanceTime(wire.ProgressInterval); err != nil {
 				require.ErrorIs(t, err, ErrStalled)
 				break
 			}

@@ -123,7 +123,7 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 
 	s := b.store
 	journalErr := s.addEntries(len(b.items), func() {
-		now := s.clock.now()
+		now := s.clock.getTime()
 		end := s.computeDeadline(now, lease)
 		deadline = s.clock.toTime(end)
 		for _, item := range b.items {
@@ -162,7 +162,7 @@ func (b *Batch) syncData() {
 func (s *Store) reserveSpace(item *batchItem) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch _, existing := s.findLocked(item.id, s.clock.now()); {
+	switch _, existing := s.findLocked(item.id, s.clock.getTime()); {
 	case existing != nil && existing.length != item.length:
 		return depoterr.ErrConflict
 	case existing != nil && !s.claimed[item.id]:

@@ -18,7 +18,7 @@ func startLeaseClock(now leaseTime) leaseClock {
 	return leaseClock{origin: time.Now().Add(-time.Duration(now))}
 }
 
-func (c leaseClock) now() leaseTime { return leaseTime(time.Since(c.origin)) }
+func (c leaseClock) getTime() leaseTime { return leaseTime(time.Since(c.origin)) }
 
 func (c leaseClock) toTime(t leaseTime) time.Time { return c.origin.Add(time.Duration(t)) }
 
@@ -40,9 +40,9 @@ type clockStamp struct {
 	machine machineTime
 }
 
-// extrapolate returns the lease time at a later reading. It trusts the wall
+// extrapolateTime returns the lease time at a later reading. It trusts the wall
 // clock only across a reboot, and never goes backwards.
-func (s clockStamp) extrapolate(now machineTime) leaseTime {
+func (s clockStamp) extrapolateTime(now machineTime) leaseTime {
 	elapsed := time.Duration(now.wallNanos - s.machine.wallNanos)
 	if now.boot == s.machine.boot && now.boot != (platform.BootID{}) {
 		elapsed = now.uptime - s.machine.uptime

@@ -49,7 +49,7 @@ func (s *Store) syncJournal() error {
 // that were dropped. The caller holds journalMutex.
 func (s *Store) writeJournal(forceSnapshot bool) (err error) {
 	s.mutex.Lock()
-	stamp := clockStamp{lease: s.clock.now(), machine: s.readMachineTime()}
+	stamp := clockStamp{lease: s.clock.getTime(), machine: s.readMachineTime()}
 	frame, recordCount := appendClockRecord(s.unwritten, stamp), s.recordCount
 	s.unwritten = nil
 	var snapshot [][]byte

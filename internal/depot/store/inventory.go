@@ -8,7 +8,7 @@ import "github.com/suvela/depotfs/exnode"
 func (s *Store) List(cursor uint32, limit int, visit func(id exnode.AllocationID, digest exnode.Digest, length int64)) uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.clock.now()
+	now := s.clock.getTime()
 	entries := s.index.entries[min(int(cursor), len(s.index.entries)):]
 	for _, listed := range entries[:min(limit, len(entries))] {
 		if listed.kind != notStored && listed.deadline > now {
@@ -25,7 +25,7 @@ func (s *Store) List(cursor uint32, limit int, visit func(id exnode.AllocationID
 func (s *Store) RefreshAll() error {
 	var extended []slot
 	s.mutex.Lock()
-	now := s.clock.now()
+	now := s.clock.getTime()
 	deadline := s.computeDeadline(now, 0)
 	for position, listed := range s.index.all() {
 		if listed.deadline > now && listed.deadline < deadline {

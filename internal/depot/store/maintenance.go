@@ -41,14 +41,14 @@ func (s *Store) runMaintenance(ctx context.Context) {
 		}
 		wait.Notify(s.wakeCompaction)
 		waitForWake(ctx, nil, minPassInterval)
-		waitForWake(ctx, s.wakeMaintenance, min(timeout, time.Duration(nextExpiry-s.clock.now())))
+		waitForWake(ctx, s.wakeMaintenance, min(timeout, time.Duration(nextExpiry-s.clock.getTime())))
 	}
 }
 
 // expireLeases removes the allocations whose lease has ended, and returns when the next may end.
 func (s *Store) expireLeases() leaseTime {
 	s.mutex.Lock()
-	if now := s.clock.now(); s.nextExpiry <= now {
+	if now := s.clock.getTime(); s.nextExpiry <= now {
 		var expired []slot
 		s.nextExpiry = math.MaxInt64
 		for position, value := range s.index.all() {

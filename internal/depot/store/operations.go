@@ -27,7 +27,7 @@ type AllocateItem struct {
 func (s *Store) Allocate(items []AllocateItem, lease time.Duration) []Allocation {
 	allocations := make([]Allocation, len(items))
 	err := s.addEntries(len(items), func() {
-		now := s.clock.now()
+		now := s.clock.getTime()
 		deadline := s.computeDeadline(now, lease)
 		for index, item := range items {
 			allocations[index].Err = s.mergeLocked(entry{id: item.ID, length: uint32(item.Length), deadline: deadline}, now)
@@ -48,7 +48,7 @@ func (s *Store) Allocate(items []AllocateItem, lease time.Duration) []Allocation
 func (s *Store) Refresh(ids []exnode.AllocationID, lease time.Duration, onException func(index int, err error)) (time.Time, error) {
 	extended := make([]slot, 0, len(ids))
 	s.mutex.Lock()
-	now := s.clock.now()
+	now := s.clock.getTime()
 	deadline := s.computeDeadline(now, lease)
 	for index, id := range ids {
 		position, found := s.findLocked(id, now)
@@ -74,7 +74,7 @@ func (s *Store) Probe(ids []exnode.AllocationID) ([]Allocation, error) {
 func (s *Store) Describe(ids []exnode.AllocationID) []Allocation {
 	allocations := make([]Allocation, len(ids))
 	s.mutex.Lock()
-	now := s.clock.now()
+	now := s.clock.getTime()
 	for index, id := range ids {
 		_, found := s.findLocked(id, now)
 		if found != nil {
@@ -90,7 +90,7 @@ func (s *Store) Describe(ids []exnode.AllocationID) []Allocation {
 func (s *Store) Free(ids []exnode.AllocationID) error {
 	removed := make([]slot, 0, len(ids))
 	s.mutex.Lock()
-	now := s.clock.now()
+	now := s.clock.getTime()
 	for _, id := range ids {
 		if position, found := s.findLocked(id, now); found != nil {
 			removed = append(removed, position)

@@ -70,7 +70,7 @@ func (s *Store) Locate(id exnode.AllocationID) (path string, offset int64, err e
 func (s *Store) getStoredEntry(id exnode.AllocationID) (entry, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, found := s.findLocked(id, s.clock.now())
+	_, found := s.findLocked(id, s.clock.getTime())
 	if err := checkStored(found); err != nil {
 		return entry{}, err
 	}

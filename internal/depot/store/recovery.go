@@ -37,7 +37,7 @@ func (s *Store) replayJournal() error {
 	replay := replayer{index: newIndex(), slotLimit: maxAllocations, stamp: clockStamp{machine: s.readMachineTime()}}
 	// Even a journal that is discarded is replayed, so that the next generation supersedes it.
 	damagedCount, err := s.journal.Replay(replay.applyFrame)
-	s.clock = startLeaseClock(replay.stamp.extrapolate(s.readMachineTime()))
+	s.clock = startLeaseClock(replay.stamp.extrapolateTime(s.readMachineTime()))
 	if !s.directory.isInitialised() {
 		return nil
 	} else if err != nil {

@@ -123,8 +123,8 @@ func (p *checkPage) visitExtent(file *catalog.File, extent catalog.Extent) bool 
 	return true
 }
 
-// summarise applies the health rule to what the depots said about p.extents.
-func (p *checkPage) summarise(observed []exnode.Extent) *pb.CheckFilesResponse {
+// buildResponse applies the health rule to what the depots said about p.extents.
+func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesResponse {
 	response := p.response
 	for index, extent := range observed {
 		file, health := p.files[index], exnode.AssessHealth(extent.Replicas, 0)
@@ -165,7 +165,7 @@ func (s *Service) observePage(ctx context.Context, page *checkPage, observe obse
 			return nil, err
 		}
 		if len(changed) == 0 {
-			return page.summarise(observed), ctx.Err()
+			return page.buildResponse(observed), ctx.Err()
 		}
 		for position, extent := range observe(ctx, page.depots, changed) {
 			observed[indexes[position]] = extent

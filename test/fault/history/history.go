@@ -79,7 +79,7 @@ type Operation struct {
 	MissingOffsets []int64 `json:",omitempty"`
 	// IsFinal marks a get made after the load ended and every fault was healed.
 	IsFinal bool `json:",omitempty"`
-	// IsPastPromise marks an operation made after all but k-1 sites were lost for good.
+	// IsPastPromise marks an operation made after all but k-1 sites were permanently lost.
 	IsPastPromise bool `json:",omitempty"`
 }
 
