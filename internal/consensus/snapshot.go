@@ -53,7 +53,7 @@ func (l *eventLoop) startSnapshotTransfer(peer *peer) {
 		if err := l.node.sendSnapshot(ctx, address, term); err != nil {
 			l.config.Logger.Warn("snapshot transfer failed", "manager", name, "error", err)
 			status = raft.SnapshotFailure
-			wait.Sleep(ctx, snapshotRetryDelay)
+			_ = wait.Sleep(ctx, snapshotRetryDelay) // the failure is reported either way
 		}
 		return l.node.postEvent(func(loop *eventLoop) {
 			peer.isReceivingSnapshot = false

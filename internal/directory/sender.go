@@ -148,7 +148,7 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 			if retryDelay == minRetryDelay && ctx.Err() == nil {
 				s.Logger.Warn("heartbeat failed", "manager", manager, "error", err)
 			}
-			wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2))
+			_ = wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) // the loop checks ctx
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}
