@@ -77,7 +77,7 @@ func (c PolicyChange) trimPolicy(policy exnode.Policy, usedSites, onlineSites []
 		target = min(target, len(exnode.SubtractSites(onlineSites, policy.ExcludedSites)))
 	}
 	if target < policy.MinReplicas {
-		return policy, reject(connect.CodeAborted, "the trim would leave replicas at %d sites, and the file's minimum is %d", target, policy.MinReplicas)
+		return policy, reject(connect.CodeAborted, "the trim would lower the replica count to %d, and the file's minimum is %d", target, policy.MinReplicas)
 	}
 	policy.TargetReplicas = min(policy.TargetReplicas, target)
 	policy.PinnedSites = policy.PinnedSites[:min(len(policy.PinnedSites), policy.TargetReplicas)]

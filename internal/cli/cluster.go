@@ -63,6 +63,7 @@ func (a *app) newClusterCommand() *cobra.Command {
 				if err := cluster.Down(); err != nil {
 					return err
 				}
+				c.printProgress("Leases are no longer renewed: files can be lost after two thirds of --max-lease, which is two days by default")
 				return c.printChange(cluster, "Stopped the cluster in %s", cluster.Directory())
 			}),
 		},

@@ -58,7 +58,7 @@ func (d Directory) lockDirectory() (*os.File, error) {
 	}
 	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, describeLock(runningByte)); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("another process is using the node directory %s: %w", d, err)
+		return nil, fmt.Errorf("another process is using the node directory %s; stop the node first (lock: %w)", d, err)
 	}
 	// The content is informational: a node must start even if its disk is full.
 	fmt.Fprintf(file, "%10d\n", os.Getpid())
