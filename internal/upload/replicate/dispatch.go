@@ -24,6 +24,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 	if err != nil {
 		return err
 	}
+	group.resetBlockedTime()
 	failureCount := 0
 	for _, extent := range t.extents {
 		failureCount = max(failureCount, extent.failureCount)
@@ -154,13 +155,12 @@ func (s *Scheduler) applyOutcome(t *transfer, extent *Extent, outcome *outcome) 
 	}
 	for _, replica := range extent.Replicas[previousCount:] {
 		extent.Sources = append(slices.Clip(extent.Sources), exnode.Replica{Depot: replica.Depot.Depot, ReadKey: replica.Key.ReadKey()})
-		extent.blockedSince = time.Time{}
+		extent.blockedTime = 0
 	}
 	if firstErr != nil {
 		extent.failureCount++
 		extent.lastErr = firstErr
-		// The time during which bytes were arriving does not count towards the timeout.
-		extent.blockedSince = cmp.Or(extent.blockedSince, t.startedAt).Add(t.progressedAt.Sub(t.startedAt))
+		extent.blockedTime += time.Since(t.progressedAt)
 	}
 }
 

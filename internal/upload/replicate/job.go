@@ -45,7 +45,9 @@ type Extent struct {
 	job          *Job
 	failureCount int
 	lastErr      error
-	blockedSince time.Time // zero while the extent makes progress
+	// blockedTime is the time since its last new replica for which the extent could not be placed,
+	// or was in a transfer that delivered nothing. Waiting for a free stream does not count.
+	blockedTime time.Duration
 }
 
 // Replica is an allocation that a depot has synced and that the catalog does not list yet.

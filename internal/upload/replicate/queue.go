@@ -25,9 +25,10 @@ const (
 
 // route is what extents must have in common to share a request.
 type route struct {
-	method method
-	source exnode.Depot // for methodCopy
-	sites  string       // those that already hold a replica, sorted and joined
+	method  method
+	source  exnode.Depot // for methodCopy
+	sites   string       // those that already hold a replica, sorted and joined
+	isRetry bool         // keeps the extent ahead of those that have never been sent
 }
 
 // chooseRoute spares the writer's uplink. A single missing replica is copied from another site;
@@ -48,7 +49,7 @@ func (s *Scheduler) chooseRoute(extent *Extent) route {
 	}
 	siteNames := pbconv.ConvertStrings[string](extent.Sites)
 	slices.Sort(siteNames)
-	chosen := route{method: methodCopy, sites: strings.Join(siteNames, "\x00")}
+	chosen := route{method: methodCopy, sites: strings.Join(siteNames, "\x00"), isRetry: extent.failureCount > 0}
 	switch missingCount := s.config.Policy.MinReplicas - len(extent.Sites); {
 	case extent.Data != nil && (missingCount > 1 || len(preferred) == 0):
 		chosen.method = methodStore
@@ -92,9 +93,20 @@ func (g *group) removeFirst(count int) []*Extent {
 	return batch
 }
 
+// resetBlockedTime is called when the group moves again. Its extents that have not failed were only
+// waiting behind the first.
+func (g *group) resetBlockedTime() {
+	for _, extent := range g.extents {
+		if extent.blockedTime == 0 || extent.failureCount > 0 {
+			return
+		}
+		extent.blockedTime = 0
+	}
+}
+
 // queue holds the extents that wait for a transfer. The zero value is empty.
 type queue struct {
-	groups  []*group // in order of dispatch: the extents with no replica yet come last
+	groups  []*group // in order of dispatch: new extents come last
 	byRoute map[route]*group
 }
 

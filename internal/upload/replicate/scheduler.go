@@ -191,7 +191,7 @@ func (s *Scheduler) advanceExtent(extent *Extent) {
 		}
 	case extent.Data == nil && len(extent.Sources) == 0:
 		s.failJob(job, &NoSourceError{Offset: extent.Offset, Length: extent.Length})
-	case !extent.blockedSince.IsZero() && time.Since(extent.blockedSince) > s.config.Timeout:
+	case extent.blockedTime > s.config.Timeout:
 		s.failJob(job, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v with replicas at %d of %d sites: %w",
 			s.config.Timeout, len(extent.Sites), s.config.Policy.MinReplicas, extent.lastErr)))
 	default:
@@ -232,7 +232,7 @@ func (s *Scheduler) retryBlockedExtents() {
 			if extent.job.FailFast {
 				s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, extent.lastErr))
 			}
-			extent.blockedSince = cmp.Or(extent.blockedSince, time.Now())
+			extent.blockedTime += tickInterval
 			s.advanceExtent(extent)
 		}
 	}

@@ -67,6 +67,19 @@ func TestSlownessAloneNeverFailsAJob(t *testing.T) {
 	}
 }
 
+func TestTimeInTheQueueDoesNotCountTowardsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, slow := newFakeDepots(3, 1), fault{slowness: testTimeout}
+		setFaultAt := func(delay time.Duration, value fault) { time.AfterFunc(delay, func() { depots.setFault(value, 0) }) }
+		depots.setFault(fault{isDown: true}, 0)
+		setFaultAt(time.Second, slow)
+		// The first transfers end during this outage, when the other extents have waited for longer than the timeout.
+		setFaultAt(testTimeout, fault{isDown: true})
+		setFaultAt(testTimeout+20*time.Second, fault{})
+		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob((minStreams+2)*MaxBatchExtents, 64))
+	})
+}
+
 func TestTooFewSitesIsRefusedAfterTheTimeout(t *testing.T) {
 	for _, broken := range []fault{{isDown: true}, paused, {itemErr: depotclient.ErrNoSpace}, {itemErr: depotclient.ErrIO}} {
 		synctest.Test(t, func(t *testing.T) {
