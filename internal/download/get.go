@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/download/fetch"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -62,10 +63,8 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 		countCtx, stopCounting := context.WithCancel(ctx)
 		defer stopCounting()
 		counter.Go(func() {
-			select {
-			case <-time.After(countDelay):
+			if wait.Sleep(countCtx, countDelay) == nil {
 				t.countTotals(e.catalog.listTree(countCtx, remotePath, false))
-			case <-countCtx.Done():
 			}
 		})
 

@@ -10,7 +10,7 @@ import (
 const (
 	// maxQueuedTasks bounds memory. The least urgent tasks are dropped, and a later scan finds them again.
 	maxQueuedTasks = 1 << 17
-	// maxDeferredTasks is how many tasks of one priority a pass tries in vain before it skips the rest.
+	// maxDeferredTasks is how many tasks of one priority a pass defers before it skips the rest.
 	maxDeferredTasks = 512
 )
 

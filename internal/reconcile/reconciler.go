@@ -25,6 +25,7 @@ import (
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // pollInterval is how often state that sends no notification is read: leadership, the directory and the pacer.
@@ -69,7 +70,7 @@ func New(config Config) *Reconciler {
 
 // Run reconciles whenever this manager leads, until ctx ends.
 func (r *Reconciler) Run(ctx context.Context) {
-	for sleep(ctx, pollInterval) {
+	for wait.Sleep(ctx, pollInterval) == nil {
 		if r.config.Catalog.IsLeader() {
 			r.runWhileLeader(ctx)
 		}
@@ -86,16 +87,9 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanUnsettled) })
 	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanAffected) })
 	workers.Go(func() { r.runReassessment(ctx) })
-	for r.config.Catalog.IsLeader() && ctx.Err() == nil {
-		sleep(ctx, pollInterval)
+	for r.config.Catalog.IsLeader() {
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
 	}
-}
-
-// sleep waits for duration, and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -84,9 +85,9 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 // or if the dispatcher has taken the work that the scan found.
 func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
 	finishedAt := time.Now()
-	for sleep(ctx, minScanInterval) && !d.haveConditionsChanged(last.conditions) {
+	for wait.Sleep(ctx, minScanInterval) == nil && !d.haveConditionsChanged(last.conditions) {
 		if time.Since(finishedAt) < restFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize) {
-			sleep(ctx, pollInterval)
+			_ = wait.Sleep(ctx, pollInterval) // the loop checks ctx
 			continue
 		}
 		select {
@@ -114,7 +115,7 @@ func (r *Reconciler) runReassessment(ctx context.Context) {
 		if isNeeded {
 			err = r.reassessExtents(ctx, nil)
 		}
-		if (!isNeeded || err != nil) && sleep(ctx, pollInterval) && err != nil {
+		if (!isNeeded || err != nil) && wait.Sleep(ctx, pollInterval) == nil && err != nil {
 			r.config.Logger.Warn("cannot apply a policy change to its extents", "error", err)
 		}
 	}

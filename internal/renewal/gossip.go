@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/renewal/lease"
 	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -75,10 +76,7 @@ func (g *Gossip) Run(ctx context.Context) {
 // requestPoll starts a round of polls early. The result fires when it is worth
 // checking the table again.
 func (g *Gossip) requestPoll() <-chan time.Time {
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
+	wait.Notify(g.wake)
 	return time.After(minRoundInterval / 2)
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/directory"
 	"github.com/suvela/depotfs/internal/renewal/lease"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // Refresher extends leases. [depotclient.Client] implements it.
@@ -115,10 +116,7 @@ func (r *Renewer) repeatPass(ctx context.Context, getInterval func(timing) time.
 			startedAt = time.Now()
 			pass()
 		}
-		select {
-		case <-time.After(min(delay, maxPollInterval)):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, min(delay, maxPollInterval)) // the loop checks ctx
 	}
 }
 

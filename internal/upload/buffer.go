@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const pageSize = exnode.BlockSize
@@ -114,10 +115,7 @@ func (q *bufferQuota) release(sharedBytes int64) {
 	q.shared.Release(sharedBytes)
 	q.sharedBytes -= sharedBytes
 	q.hasOwnBuffer = q.hasOwnBuffer && sharedBytes > 0
-	select {
-	case q.released <- struct{}{}:
-	default:
-	}
+	wait.Notify(q.released)
 }
 
 // close returns the quota of the buffers that were not released. No release may follow.

@@ -15,13 +15,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/sampledata"
 )
-
-func generateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	return data
-}
 
 func TestChooseExtentSize(t *testing.T) {
 	for _, test := range []struct{ fileSize, depotFreeBytes, expected int64 }{
@@ -40,7 +35,7 @@ func TestChooseExtentSize(t *testing.T) {
 func TestMissingRangesComplementTheRegisteredExtents(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		data := generateData(random.IntN(2000))
+		data := sampledata.GenerateBytes("", random.IntN(2000))
 		size, coverage := int64(len(data)), make([]byte, len(data))
 		cover := func(r byteRange) {
 			for offset := r.start; offset < r.end; offset++ {
@@ -75,7 +70,7 @@ func TestMissingRangesComplementTheRegisteredExtents(t *testing.T) {
 func TestBuffersHoldTheWholeStream(t *testing.T) {
 	for _, size := range []int{0, 1, pageSize - 1, pageSize, pageSize + 1, 3 * pageSize} {
 		for _, limit := range []int64{1000, pageSize, 2*pageSize + 7} {
-			data := generateData(size)
+			data := sampledata.GenerateBytes("", size)
 			input := iotest.HalfReader(bytes.NewReader(data))
 			var output bytes.Buffer
 			for isLast := false; !isLast; {

@@ -83,8 +83,3 @@ func (b baseline) classifyPace(age, silence time.Duration, blockCount, expectedB
 		return paceNormal
 	}
 }
-
-// computeBackoff doubles initial for each earlier attempt, up to limit.
-func computeBackoff(attemptCount int, initial, limit time.Duration) time.Duration {
-	return min(initial<<min(attemptCount, 16), limit)
-}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 	if now.Before(j.nextRetryAt) {
 		return
 	}
-	j.nextRetryAt = now.Add(computeBackoff(j.retryCount, minRetryInterval, maxRetryInterval))
+	j.nextRetryAt = now.Add(wait.ComputeBackoff(minRetryInterval, j.retryCount, maxRetryInterval))
 	j.retryCount++
 	lookups := make([]lookup, len(tasks))
 	for index, task := range tasks {

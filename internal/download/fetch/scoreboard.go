@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -207,7 +208,7 @@ func (s *scoreboard) recordSuccess(depot exnode.Depot, byteCount int64, duration
 func (s *scoreboard) recordFailure(depot exnode.Depot, now time.Time) {
 	s.withScore(depot, func(score *depotScore) {
 		if !now.Before(score.suspectUntil) {
-			score.suspectUntil = now.Add(computeBackoff(score.failureCount, minSuspicion, maxSuspicion))
+			score.suspectUntil = now.Add(wait.ComputeBackoff(minSuspicion, score.failureCount, maxSuspicion))
 			score.failureCount++
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -61,11 +62,6 @@ func NewFailureDetector(ctx context.Context, client DepotClient, maxBackoff time
 	}
 }
 
-// ComputeBackoff returns base doubled exponent times, up to limit.
-func ComputeBackoff(base time.Duration, exponent int, limit time.Duration) time.Duration {
-	return min(base<<min(exponent, 20), limit)
-}
-
 // RecordUnconfirmed takes a depot that did not answer a manager. This client may well reach it,
 // so it is avoided even after a successful probe, for as long as there are alternatives.
 func (d *FailureDetector) RecordUnconfirmed(depot exnode.Depot) {
@@ -114,7 +110,7 @@ func (d *FailureDetector) suspendLocked(depot exnode.Depot) (entry *suspect, was
 }
 
 func (d *FailureDetector) postponeProbeLocked(entry *suspect) {
-	entry.probeAt = time.Now().Add(ComputeBackoff(baseBackoff, entry.failureCount, d.maxBackoff))
+	entry.probeAt = time.Now().Add(wait.ComputeBackoff(baseBackoff, entry.failureCount, d.maxBackoff))
 	entry.failureCount++
 }
 

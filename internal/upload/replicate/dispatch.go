@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 var errSourcesUnreachable = errors.New("no depot that holds the data is reachable")
@@ -30,7 +31,7 @@ func (s *Scheduler) startTransfer(group *group) error {
 		failureCount = max(failureCount, extent.failureCount)
 	}
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
-	stallTimeout := ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
+	stallTimeout := wait.ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
 	t.stallTimeout, t.minReplacementAge = max(stallTimeout, s.stragglers.getQueueingTimeout()), 2*stallTimeout
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
 	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0

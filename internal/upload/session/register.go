@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/upload/replicate"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // registerBatch lists the replicas of a stored batch in the catalog, and commits the file if commit
@@ -47,7 +48,7 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 		}
 		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
-			job, err = &replicate.Job{}, sleep(f.ctx, replicate.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
+			job, err = &replicate.Job{}, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
 		}
 		if err != nil {
 			return saveReply{}, err

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/suvela/depotfs/internal/upload/replicate"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -97,8 +97,8 @@ func (c Cluster) RetryWhileRefused(ctx context.Context, onWait func(error), atte
 		case retryCount == 0 && onWait != nil:
 			onWait(err)
 		}
-		interval := replicate.ComputeBackoff(baseRetryInterval, retryCount, maxRetryInterval)
-		if err := sleep(ctx, min(interval, time.Until(deadline))); err != nil {
+		interval := wait.ComputeBackoff(baseRetryInterval, retryCount, maxRetryInterval)
+		if err := wait.Sleep(ctx, min(interval, time.Until(deadline))); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pbconv"
-	"github.com/suvela/depotfs/internal/upload/replicate"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -133,7 +133,7 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	}
 	// A dead depot is replaced after the first attempt. From the third on, the timeout doubles and
 	// only the manager's view of a depot counts, so a slow one is waited for in the end.
-	confirmTimeout := replicate.ComputeBackoff(s.scheduler.GetStallTimeout(), max(0, attempt-1), min(maxConfirmTimeout, s.cluster.Timeout/2))
+	confirmTimeout := wait.ComputeBackoff(s.scheduler.GetStallTimeout(), max(0, attempt-1), min(maxConfirmTimeout, s.cluster.Timeout/2))
 	if request.ConfirmTimeoutNanos = int64(confirmTimeout); attempt < 2 {
 		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/suvela/depotfs/internal/pbconv"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/upload/replicate"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // closeTimeout bounds CloseUpload. If that fails, the catalog ends the upload after its silence.
@@ -157,7 +158,7 @@ func (s *Session) GetSentBytes() int64 { return s.sentBytes.Load() }
 
 func (s *Session) sendHeartbeats(interval time.Duration) {
 	wasBlocked := false
-	for sleep(s.ctx, interval) == nil {
+	for wait.Sleep(s.ctx, interval) == nil {
 		blockedErr := s.scheduler.GetBlockedError()
 		if blockedErr != nil && !wasBlocked {
 			s.options.OnWait(blockedErr)
@@ -204,13 +205,4 @@ func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path s
 		request.Cursor = page.GetNextCursor()
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -5,13 +5,14 @@ package fetchtest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/sampledata"
 )
 
 // Behavior says how a depot answers. The zero value answers at once.
@@ -56,9 +57,7 @@ func NewNetwork(depotCount int) *Network {
 
 // GenerateData returns length pseudorandom bytes.
 func GenerateData(seed, length int) []byte {
-	data := make([]byte, length)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data) // never fails
-	return data
+	return sampledata.GenerateBytes(strconv.Itoa(seed), length)
 }
 
 // StoreExtent puts a replica of data on each of depots.
