@@ -22,9 +22,9 @@ type (
 	// GetResult counts the regular files that a download delivered.
 	GetResult = download.Result
 	// MissingExtent is a byte range of a file that no replica could supply.
-	MissingExtent = download.MissingExtent
+	MissingExtent = exnode.MissingExtent
 	// MissingExtentsError names the extents that a download could not read. It is returned as a pointer.
-	MissingExtentsError = download.MissingExtentsError
+	MissingExtentsError = exnode.MissingExtentsError
 )
 
 // Get downloads a file or tree. A directory's contents go into localPath. A

@@ -86,9 +86,9 @@ func TestGetNamesEveryMissingExtentAndDeliversOtherFiles(t *testing.T) {
 			f.FreeReplicas(extent.Replicas...)
 		}
 		result, err := f.getRun(Options{})
-		var missing *MissingExtentsError
+		var missing *exnode.MissingExtentsError
 		require.ErrorAs(t, err, &missing)
-		require.Equal(t, []MissingExtent{{"/run/a", 200, 100}, {"/run/a", 300, 100}, {"/run/a", 900, 100}, {"/run/b", 0, 1000}}, missing.Extents)
+		require.Equal(t, []exnode.MissingExtent{{Path: "/run/a", Offset: 200, Length: 100}, {Path: "/run/a", Offset: 300, Length: 100}, {Path: "/run/a", Offset: 900, Length: 100}, {Path: "/run/b", Offset: 0, Length: 1000}}, missing.Extents)
 		require.ErrorContains(t, err, `"/run/a" offset 200 length 200`)
 		require.EqualValues(t, 1, result.Files)
 		require.FileExists(t, f.localRoot+"/c")

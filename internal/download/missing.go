@@ -2,7 +2,6 @@ package download
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,51 +9,12 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// MissingExtent is a byte range of a file that no replica could supply.
-type MissingExtent struct {
-	Path   string `json:"path"`
-	Offset int64  `json:"offset"`
-	Length int64  `json:"length"`
-}
-
-// MissingExtentsError names the extents that a download could not read.
-type MissingExtentsError struct {
-	// Extents is sorted by path and offset.
-	Extents []MissingExtent
-	// Cause, if set, says what became of the replicas of the first extent.
-	Cause error
-}
-
-// Error has one line for each run of adjacent extents.
-func (e *MissingExtentsError) Error() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "missing extents: %d", len(e.Extents))
-	if e.Cause != nil {
-		fmt.Fprintf(&text, "; the first has %v", e.Cause)
-	}
-	for _, run := range mergeAdjacent(e.Extents) {
-		fmt.Fprintf(&text, "\n  %q offset %d length %d", run.Path, run.Offset, run.Length)
-	}
-	return text.String()
-}
-
-func mergeAdjacent(extents []MissingExtent) (runs []MissingExtent) {
-	for _, extent := range extents {
-		if last := len(runs) - 1; last >= 0 && runs[last].Path == extent.Path && runs[last].Offset+runs[last].Length == extent.Offset {
-			runs[last].Length += extent.Length
-		} else {
-			runs = append(runs, extent)
-		}
-	}
-	return runs
-}
-
 // missingSet maps each missing extent to the reason. An extent is read in
 // several ranges, and is named once however many of them fail.
-type missingSet map[MissingExtent]error
+type missingSet map[exnode.MissingExtent]error
 
-func newMissingExtent(path string, extent exnode.Extent) MissingExtent {
-	return MissingExtent{Path: path, Offset: extent.Offset, Length: extent.Length}
+func newMissingExtent(path string, extent exnode.Extent) exnode.MissingExtent {
+	return exnode.MissingExtent{Path: path, Offset: extent.Offset, Length: extent.Length}
 }
 
 // toError returns nil for an empty set.
@@ -62,8 +22,8 @@ func (s missingSet) toError() error {
 	if len(s) == 0 {
 		return nil
 	}
-	extents := slices.SortedFunc(maps.Keys(s), func(a, b MissingExtent) int {
+	extents := slices.SortedFunc(maps.Keys(s), func(a, b exnode.MissingExtent) int {
 		return cmp.Or(strings.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset))
 	})
-	return &MissingExtentsError{Extents: extents, Cause: s[extents[0]]}
+	return &exnode.MissingExtentsError{Extents: extents, Cause: s[extents[0]]}
 }

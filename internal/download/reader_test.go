@@ -112,15 +112,15 @@ func TestMissingExtentFailsOnlyTheReadsThatOverlapIt(t *testing.T) {
 		reader := f.openReader(file)
 		_, err := reader.ReadAt(t.Context(), make([]byte, 600), 0)
 		require.NoError(t, err)
-		var missing *MissingExtentsError
+		var missing *exnode.MissingExtentsError
 		_, err = reader.ReadAt(t.Context(), make([]byte, 601), 0)
 		require.ErrorAs(t, err, &missing)
-		require.Equal(t, []MissingExtent{{"/a", 600, 200}}, missing.Extents)
+		require.Equal(t, []exnode.MissingExtent{{Path: "/a", Offset: 600, Length: 200}}, missing.Extents)
 
 		var output bytes.Buffer
 		_, err = reader.WriteRange(t.Context(), &output, 10, math.MaxInt64)
 		require.ErrorAs(t, err, &missing)
-		require.Equal(t, []MissingExtent{{"/a", 600, 200}, {"/a", 399_800, 200}}, missing.Extents)
+		require.Equal(t, []exnode.MissingExtent{{Path: "/a", Offset: 600, Length: 200}, {Path: "/a", Offset: 399_800, Length: 200}}, missing.Extents)
 		require.Equal(t, data[10:600], output.Bytes())
 	})
 }
@@ -130,7 +130,7 @@ func TestReaderRecoversFromAnOutageAndNeverReadsAReplacement(t *testing.T) {
 		reader, buffer := f.openReader(f.saveFile("/a", getLargeData()[:1<<20], 1<<20)), make([]byte, 10)
 		f.SetBehavior(fetchtest.Behavior{IsUnreachable: true}, f.Depots...)
 		_, err := reader.ReadAt(t.Context(), buffer, 0)
-		require.ErrorAs(t, err, new(*MissingExtentsError))
+		require.ErrorAs(t, err, new(*exnode.MissingExtentsError))
 		f.SetBehavior(fetchtest.Behavior{}, f.Depots...)
 		_, err = reader.ReadAt(t.Context(), buffer, 0)
 		require.NoError(t, err)
@@ -147,7 +147,7 @@ func TestManyUnreachableExtentsCostOneTimeout(t *testing.T) {
 		reader, startedAt := f.openReader(f.saveFile("/a", getLargeData()[:64*extentCount], 64)), time.Now()
 		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots...)
 		_, err := reader.WriteRange(t.Context(), io.Discard, 0, math.MaxInt64)
-		var missing *MissingExtentsError
+		var missing *exnode.MissingExtentsError
 		require.ErrorAs(t, err, &missing)
 		require.Len(t, missing.Extents, extentCount)
 		require.Less(t, time.Since(startedAt), testTimeout+2*time.Second)

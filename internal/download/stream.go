@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/download/fetch"
 )
 
@@ -23,7 +24,7 @@ func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, lengt
 	}
 	ctx = fetch.StartOperation(ctx)
 	written, err := r.copyInOrder(ctx, output, offset, offset+length)
-	if known, ok := errors.AsType[*MissingExtentsError](err); ok {
+	if known, ok := errors.AsType[*exnode.MissingExtentsError](err); ok {
 		err = r.findLaterMissing(ctx, known, offset+length)
 	}
 	return written, err
@@ -56,7 +57,7 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 
 // findLaterMissing extends known with the extents up to end whose first block
 // cannot be read. Any other error only ends the search early.
-func (r *Reader) findLaterMissing(ctx context.Context, known *MissingExtentsError, end int64) error {
+func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64) error {
 	missing := missingSet{}
 	var offset int64
 	for _, extent := range known.Extents {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/download"
 	"github.com/suvela/depotfs/internal/upload/replicate"
 	"github.com/suvela/depotfs/internal/upload/session"
 )
@@ -52,7 +51,7 @@ type operation struct {
 	errs           []error
 	errorCount     int
 	isRootRejected bool // the only file lost to another writer, so there is nothing to resume or wait for
-	missing        []download.MissingExtent
+	missing        []exnode.MissingExtent
 }
 
 // runOperation opens a session, lets saveFiles queue its files, and waits for them.
@@ -78,8 +77,8 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
 	}
 	if len(o.missing) > 0 {
-		slices.SortFunc(o.missing, func(a, b download.MissingExtent) int { return cmp.Compare(a.Path, b.Path) })
-		o.errs = append(o.errs, &download.MissingExtentsError{Extents: o.missing})
+		slices.SortFunc(o.missing, func(a, b exnode.MissingExtent) int { return cmp.Compare(a.Path, b.Path) })
+		o.errs = append(o.errs, &exnode.MissingExtentsError{Extents: o.missing})
 	}
 	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
 }
@@ -158,7 +157,7 @@ func (o *operation) recordFileError(path string, err error) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
 	if isMissing {
-		o.missing = append(o.missing, download.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
+		o.missing = append(o.missing, exnode.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
 	}
 	if path == o.root && isWriteConflict(err) {
 		o.isRootRejected = true
