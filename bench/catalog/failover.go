@@ -76,10 +76,10 @@ func reportLatencies(ctx context.Context, name string, clients []*client.Client,
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	requestCount := len(operations) * len(users.milliseconds["put"])
+	requestCount := len(operations) * users.CountRequests("put")
 	fmt.Printf("| %s | %.0f | %.0f | %.0f | %.0f | %.0f | %.0f |\n", name, float64(requestCount)/time.Since(start).Seconds(),
-		users.getPercentile(50, operations...), users.getPercentile(99, operations...),
-		users.getPercentile(100, "put"), users.getPercentile(100, "read"), users.getPercentile(100, "stat", "ls"))
+		users.GetPercentile(50, operations...), users.GetPercentile(99, operations...),
+		users.GetPercentile(100, "put"), users.GetPercentile(100, "read"), users.GetPercentile(100, "stat", "ls"))
 	return nil
 }
 

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/sampledata"
@@ -76,10 +77,13 @@ func (b *benchmark) timeStep(ctx context.Context, name string, step func() error
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	peakMiB, err := b.readPeakManagerMiB()
+	peakBytes, err := measure.ReadProcesses(b.cluster.Managers(), measure.ReadPeakMemory)
+	if err != nil {
+		return err
+	}
 	fmt.Printf("| %s | %.3f | %.1f | %.0f | %.0f | %d |\n", name, elapsed.Seconds(), float64(elapsed.Microseconds())/float64(b.count),
-		other.getPercentile(99, operations...), other.getPercentile(100, operations...), peakMiB)
-	return err
+		other.GetPercentile(99, operations...), other.GetPercentile(100, operations...), slices.Max(peakBytes)>>20)
+	return nil
 }
 
 // waitUntilFreed waits until the depots hold only what the other user has recently saved.
@@ -95,26 +99,4 @@ func (b *benchmark) waitUntilFreed(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// readPeakManagerMiB returns the largest resident set that any manager has had.
-func (b *benchmark) readPeakManagerMiB() (int, error) {
-	peakKiB := 0
-	for _, manager := range b.cluster.Managers() {
-		process, err := manager.Directory.InspectProcess()
-		if err != nil {
-			return 0, err
-		}
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.PID))
-		if err != nil {
-			return 0, err
-		}
-		var kib int
-		_, field, _ := strings.Cut(string(status), "VmHWM:")
-		if _, err := fmt.Sscan(field, &kib); err != nil {
-			return 0, fmt.Errorf("read VmHWM of %s: %w", manager.Name, err)
-		}
-		peakKiB = max(peakKiB, kib)
-	}
-	return peakKiB >> 10, nil
 }

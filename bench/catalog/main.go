@@ -11,23 +11,19 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"os/exec"
-	"os/signal"
-	"path/filepath"
 	"time"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/testbinary"
 )
 
 // benchmark is a running cluster and the parameters of one scenario.
 type benchmark struct {
 	cluster  *localcluster.Cluster
 	client   *client.Client
-	binary   string
 	scratch  string
 	count    int
 	topology *localcluster.Topology
@@ -58,35 +54,16 @@ func main() {
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
-	b := &benchmark{count: cmp.Or(*count, selected.defaultCount), topology: buildTopology(*wan)}
-	var err error
-	if *configPath != "" {
-		err = observeFailover(context.Background(), *configPath, b.count, *duration)
-	} else {
-		err = b.runScenario(selected, *nodes, *scratch)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "catalog:", err)
-		os.Exit(1)
-	}
-}
-
-func buildTopology(wan bool) *localcluster.Topology {
-	const managerCount = 5
-	topology := &localcluster.Topology{}
-	for index := range localcluster.DefaultSites {
-		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Manager: index < managerCount, Depots: make([]localcluster.Depot, localcluster.DefaultDepotsPerSite)}
-		if wan {
-			site.Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)})
+	b := &benchmark{count: cmp.Or(*count, selected.defaultCount), topology: testbed.NewTopology(localcluster.DefaultSites, localcluster.DefaultDepotsPerSite, *wan)}
+	testbed.Main("catalog", func(ctx context.Context) error {
+		if *configPath != "" {
+			return observeFailover(ctx, *configPath, b.count, *duration)
 		}
-		topology.Sites = append(topology.Sites, site)
-	}
-	return topology
+		return b.runScenario(ctx, selected, *nodes, *scratch)
+	})
 }
 
-func (b *benchmark) runScenario(selected scenario, nodesParent, scratchParent string) (err error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
+func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesParent, scratchParent string) (err error) {
 	if b.scratch, err = os.MkdirTemp(scratchParent, "depotfs-catalog-"); err != nil {
 		return err
 	}
@@ -96,10 +73,7 @@ func (b *benchmark) runScenario(selected scenario, nodesParent, scratchParent st
 		return err
 	}
 	defer os.RemoveAll(nodesDirectory)
-	if b.binary, err = testbinary.Build(nodesDirectory); err != nil {
-		return err
-	}
-	b.cluster, err = localcluster.Up(ctx, localcluster.Options{Directory: filepath.Join(nodesDirectory, "cluster"), Binary: b.binary, Topology: b.topology, StopWithCaller: true})
+	b.cluster, err = testbed.StartCluster(ctx, nodesDirectory, "", b.topology)
 	if err != nil {
 		return err
 	}
@@ -113,7 +87,7 @@ func (b *benchmark) runScenario(selected scenario, nodesParent, scratchParent st
 
 // newCommand prepares a depotfs command whose standard output is discarded.
 func (b *benchmark) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, b.binary, append([]string{"--json", "--config", b.cluster.ClientConfigPath(b.cluster.Sites()[1])}, arguments...)...)
+	command := exec.CommandContext(ctx, b.cluster.Binary(), append([]string{"--json", "--config", b.cluster.ClientConfigPath(b.cluster.Sites()[1])}, arguments...)...)
 	command.Stderr = os.Stderr
 	return command
 }

@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,35 +27,9 @@ var operations = []string{"put", "stat", "ls", "read"}
 // userRoot is unique, so that several machines can run users on one cluster.
 var userRoot = "/users/" + rand.Text() + "/"
 
-// latencies collects the duration of each request by operation. It is safe for concurrent use.
-type latencies struct {
-	mutex        sync.Mutex
-	milliseconds map[string][]float64
-}
-
-func (l *latencies) timeRequest(operation string, send func() error) error {
-	start := time.Now()
-	if err := send(); err != nil {
-		return fmt.Errorf("%s: %w", operation, err)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.milliseconds[operation] = append(l.milliseconds[operation], time.Since(start).Seconds()*1000)
-	return nil
-}
-
-// getPercentile returns a percentile in milliseconds over the given operations.
-func (l *latencies) getPercentile(percent float64, selected ...string) float64 {
-	var values []float64
-	for _, operation := range selected {
-		values = append(values, l.milliseconds[operation]...)
-	}
-	return measure.Percentile(values, percent)
-}
-
 // measureUsers runs one user on each client for as long as work runs. Any failed request is an error.
-func measureUsers(ctx context.Context, clients []*client.Client, work func() error) (*latencies, error) {
-	result := &latencies{milliseconds: map[string][]float64{}}
+func measureUsers(ctx context.Context, clients []*client.Client, work func() error) (*measure.Latencies, error) {
+	result := &measure.Latencies{}
 	var users errgroup.Group
 	var finished atomic.Bool
 	for index, c := range clients {
@@ -76,7 +48,7 @@ func measureUsers(ctx context.Context, clients []*client.Client, work func() err
 }
 
 // runUserRound overwrites a small file, and checks that each kind of read shows the new version.
-func runUserRound(ctx context.Context, c *client.Client, directory, name string, result *latencies) error {
+func runUserRound(ctx context.Context, c *client.Client, directory, name string, result *measure.Latencies) error {
 	data, remotePath := make([]byte, userFileSize), path.Join(directory, name)
 	rand.Read(data)
 	var saved client.PutResult
@@ -109,7 +81,7 @@ func runUserRound(ctx context.Context, c *client.Client, directory, name string,
 		},
 	}
 	for _, operation := range operations {
-		if err := result.timeRequest(operation, requests[operation]); err != nil {
+		if err := result.TimeRequest(operation, requests[operation]); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/units"
@@ -51,10 +51,7 @@ func main() {
 	flag.Int64Var(&o.putAt, "put-at", 0, "Unix time at which the uploads start (default: at once)")
 	flag.Int64Var(&o.getAt, "get-at", 0, "Unix time at which the downloads start (default: after the uploads)")
 	flag.Parse()
-	if err := o.runTransfers(context.Background()); err != nil {
-		fmt.Fprintln(os.Stderr, "clients:", err)
-		os.Exit(1)
-	}
+	testbed.Main("clients", o.runTransfers)
 }
 
 func (o options) runTransfers(ctx context.Context) error {
@@ -64,7 +61,7 @@ func (o options) runTransfers(ctx context.Context) error {
 	}
 	defer os.RemoveAll(directory)
 	source, remoteRoot := filepath.Join(directory, "source"), "/clients/"+rand.Text()
-	if err := writeRandomFile(source, int64(o.size)); err != nil {
+	if err := sampledata.Generate(directory, []sampledata.File{{Path: "source", Size: int64(o.size)}}, mathrand.Uint64()); err != nil {
 		return err
 	}
 	clients, err := o.newClients(ctx)
@@ -137,13 +134,4 @@ func (o options) timePhase(name string, startAt int64, transfer func(index int) 
 		Phase: name, MegabytesPerSecond: float64(o.count) * float64(o.size) / 1e6 / slowest,
 		SlowestToMedian: measure.Percentile(seconds, 50) / slowest, ClientSeconds: seconds,
 	})
-}
-
-func writeRandomFile(path string, size int64) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.CopyN(file, rand.Reader, size)
-	return errors.Join(err, file.Close())
 }

@@ -3,17 +3,15 @@ package main
 import (
 	"context"
 	"errors"
-	"net/netip"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/rangeread"
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/testbinary"
 )
 
 // depotCluster is a local cluster with the default settings. The first writer is at its first site.
@@ -28,25 +26,8 @@ func startCluster(ctx context.Context, o options, parentDirectory string) (*depo
 	if err != nil {
 		return nil, err
 	}
-	if o.binary == "" {
-		if o.binary, err = testbinary.Build(root); err != nil {
-			return nil, err
-		}
-	}
-	cluster, err := localcluster.Up(ctx, localcluster.Options{Directory: filepath.Join(root, "cluster"), Binary: o.binary, Topology: o.buildTopology(), StopWithCaller: true})
+	cluster, err := testbed.StartCluster(ctx, root, o.binary, testbed.NewTopology(o.siteCount, o.depotsPerSite, o.useWAN))
 	return &depotCluster{Cluster: cluster, options: o, root: root}, err
-}
-
-func (o options) buildTopology() *localcluster.Topology {
-	topology := &localcluster.Topology{}
-	for index := range o.siteCount {
-		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Depots: make([]localcluster.Depot, o.depotsPerSite)}
-		if o.useWAN {
-			site.Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + index)})
-		}
-		topology.Sites = append(topology.Sites, site)
-	}
-	return topology
 }
 
 func (c *depotCluster) Close() error { return errors.Join(c.Down(), os.RemoveAll(c.root)) }
@@ -73,7 +54,7 @@ func (c *depotCluster) getReaderSite(readerIndex int) exnode.Site {
 }
 
 func (c *depotCluster) buildCommand(site exnode.Site, arguments ...string) []string {
-	return append([]string{c.binary, "--config", c.ClientConfigPath(site)}, arguments...)
+	return append([]string{c.Binary(), "--config", c.ClientConfigPath(site)}, arguments...)
 }
 
 func (c *depotCluster) measureRangeReads(ctx context.Context, d delivery, figures *report) error {

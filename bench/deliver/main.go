@@ -11,11 +11,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/units"
@@ -75,13 +74,7 @@ func parseOptions() options {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runBenchmark(ctx, parseOptions())
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "deliver:", err)
-		os.Exit(1)
-	}
+	testbed.Main("deliver", func(ctx context.Context) error { return runBenchmark(ctx, parseOptions()) })
 }
 
 func runBenchmark(ctx context.Context, o options) (err error) {

@@ -7,18 +7,15 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"os"
-	"os/signal"
 	"path/filepath"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/testbinary"
 	"github.com/suvela/depotfs/internal/units"
 )
 
@@ -31,7 +28,7 @@ type benchmark struct {
 	measuresMount, usesSiteAddresses bool
 	size                             units.Size
 	runCount                         int
-	binary, directory, configPath    string
+	directory, configPath            string
 
 	cluster *localcluster.Cluster
 }
@@ -45,16 +42,10 @@ func main() {
 	flag.StringVar(&b.directory, "scratch", os.TempDir(), "directory for the cluster and the data")
 	flag.StringVar(&b.configPath, "config", "", "client configuration of an existing cluster, on which to repeat the range reads -runs times")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := b.run(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "read:", err)
-		os.Exit(1)
-	}
+	testbed.Main("read", b.runMeasurements)
 }
 
-func (b *benchmark) run(ctx context.Context) (err error) {
+func (b *benchmark) runMeasurements(ctx context.Context) (err error) {
 	if b.directory, err = os.MkdirTemp(b.directory, "depotfs-read-"); err != nil {
 		return err
 	}
@@ -62,12 +53,7 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 	if b.configPath != "" {
 		return b.measureExistingCluster(ctx)
 	}
-	if b.binary, err = testbinary.Build(b.directory); err != nil {
-		return err
-	}
-	b.cluster, err = localcluster.Up(ctx, localcluster.Options{
-		Directory: b.getPath("cluster"), Binary: b.binary, Topology: b.buildTopology(), StopWithCaller: true,
-	})
+	b.cluster, err = testbed.StartCluster(ctx, b.directory, "", testbed.NewTopology(siteCount, localcluster.DefaultDepotsPerSite, b.usesSiteAddresses))
 	if err != nil {
 		return err
 	}
@@ -79,17 +65,6 @@ func (b *benchmark) run(ctx context.Context) (err error) {
 		}
 	}
 	return errors.Join(err, b.cluster.Down())
-}
-
-func (b *benchmark) buildTopology() *localcluster.Topology {
-	sites := make([]localcluster.Site, siteCount)
-	for index := range sites {
-		sites[index] = localcluster.Site{Name: exnode.Site(fmt.Sprintf("site-%02d", index+1)), Depots: make([]localcluster.Depot, 2)}
-		if b.usesSiteAddresses {
-			sites[index].Address = netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)})
-		}
-	}
-	return &localcluster.Topology{Sites: sites}
 }
 
 func (b *benchmark) getPath(names ...string) string {

@@ -42,7 +42,7 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 }
 
 func (b *benchmark) buildCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(b.binary, append([]string{"--config", b.cluster.ClientConfigPath(b.getReaderSite())}, arguments...)...)
+	return exec.Command(b.cluster.Binary(), append([]string{"--config", b.cluster.ClientConfigPath(b.getReaderSite())}, arguments...)...)
 }
 
 func (b *benchmark) measureRate(command *exec.Cmd) (megabytesPerSecond float64, err error) {

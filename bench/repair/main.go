@@ -13,14 +13,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/testbinary"
 	"github.com/suvela/depotfs/internal/units"
@@ -54,18 +52,12 @@ func main() {
 	flag.StringVar(&o.directory, "directory", "", "internal")
 	flag.Parse()
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	var err error
-	if o.phase == "" {
-		err = o.runPhases()
-	} else {
-		err = o.runPhase(ctx)
-	}
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "repair:", err)
-		os.Exit(1)
-	}
+	testbed.Main("repair", func(ctx context.Context) error {
+		if o.phase == "" {
+			return o.runPhases()
+		}
+		return o.runPhase(ctx)
+	})
 }
 
 // runPhases runs this program twice, each time in a network of its own.
@@ -114,7 +106,7 @@ func (o options) runPhase(ctx context.Context) (err error) {
 func (o options) buildTopology() *localcluster.Topology {
 	topology := &localcluster.Topology{}
 	for index := range o.siteCount {
-		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Address: netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)})}
+		site := localcluster.Site{Name: localcluster.FormatSiteName(index), Address: testbed.GetSiteAddress(index)}
 		depotCount := 2 + index%3
 		if index >= o.siteCount-o.lostSiteCount {
 			depotCount = largeSiteDepots

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -77,9 +76,8 @@ func checkFile(ctx context.Context, c *client.Client, path string) error {
 	if _, err := file.WriteTo(&actual); err != nil {
 		return err
 	}
-	expected, err := io.ReadAll(sampledata.NewContent(path, fileSize))
-	if err == nil && !bytes.Equal(actual.Bytes(), expected) {
-		err = fmt.Errorf("%s has the wrong content", path)
+	if !bytes.Equal(actual.Bytes(), sampledata.GenerateBytes(path, fileSize)) {
+		return fmt.Errorf("%s has the wrong content", path)
 	}
-	return err
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // pauseGroupSize is the number of depots of which one is paused at any time.
@@ -33,7 +34,7 @@ func (s scenario) pauseDepots(ctx context.Context, cluster *localcluster.Cluster
 					return err
 				}
 				pauseCount.Add(1)
-				sleepFor(ctx, s.maxLease/8+rand.N(s.maxLease/8))
+				_ = wait.Sleep(ctx, s.maxLease/8+rand.N(s.maxLease/8))
 				if err := cluster.Resume(depot); err != nil {
 					return err
 				}
@@ -51,14 +52,14 @@ func (s scenario) killManagers(ctx context.Context, cluster *localcluster.Cluste
 	faultCtx, cancel := context.WithTimeout(ctx, s.duration)
 	defer cancel()
 	killCount := 0
-	for managers := cluster.Managers(); sleepFor(faultCtx, s.maxLease/2); {
+	for managers := cluster.Managers(); wait.Sleep(faultCtx, s.maxLease/2) == nil; {
 		rand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
 		targets := managers[:1+rand.N(2)]
 		if err := cluster.Kill(targets...); err != nil {
 			return err
 		}
 		killCount += len(targets)
-		sleepFor(faultCtx, s.maxLease/2)
+		_ = wait.Sleep(faultCtx, s.maxLease/2)
 		if err := cluster.Start(ctx, targets...); err != nil {
 			return err
 		}

@@ -20,11 +20,10 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/internal/testbinary"
 	"github.com/suvela/depotfs/internal/units"
@@ -69,13 +68,7 @@ func main() {
 	configPath := flags.String("config", "", "client configuration of an existing cluster to use")
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := s.runScenario(ctx, *binary, *configPath)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "scale:", err)
-		os.Exit(1)
-	}
+	testbed.Main("scale", func(ctx context.Context) error { return s.runScenario(ctx, *binary, *configPath) })
 }
 
 func (s scenario) runScenario(ctx context.Context, binary, configPath string) (err error) {
@@ -101,15 +94,13 @@ func (s scenario) runScenario(ctx context.Context, binary, configPath string) (e
 }
 
 func (s scenario) startCluster(ctx context.Context, binary, directory string) (cluster *localcluster.Cluster, err error) {
-	if binary == "" {
+	if binary == "" { // built here, so that the start-up time excludes it
 		if binary, err = testbinary.Build(directory); err != nil {
 			return nil, err
 		}
 	}
 	startedAt := time.Now()
-	cluster, err = localcluster.Up(ctx, localcluster.Options{
-		Directory: filepath.Join(directory, "cluster"), Binary: binary, Topology: s.buildTopology(), StopWithCaller: true,
-	})
+	cluster, err = testbed.StartCluster(ctx, directory, binary, s.buildTopology())
 	if err == nil {
 		log.Printf("%d depots at %d sites ready in %.1f s, in %s", s.depotCount, s.siteCount, time.Since(startedAt).Seconds(), directory)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -106,7 +107,7 @@ func (m *leaseMonitor) watchSample(ctx context.Context, sampled sample) float64 
 	maxLease := sampled.depot.MaxLease
 	leastLease := maxLease
 	deadlines := make([]time.Time, len(sampled.keys))
-	for delay := time.Duration(0); sleepFor(ctx, delay) && ctx.Err() == nil; {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = maxLease/16 + rand.N(maxLease/16)
 		sentAt := time.Now()
 		allocations, err := m.client.Probe(ctx, sampled.depot.Depot, sampled.keys)

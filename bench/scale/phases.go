@@ -74,13 +74,3 @@ func checkAllocations(ctx context.Context, admin *client.Client) error {
 	}
 	return nil
 }
-
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

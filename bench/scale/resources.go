@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // usage is the cumulative work of a cluster.
@@ -32,7 +33,7 @@ func reportCPU(ctx context.Context, cluster *localcluster.Cluster, duration time
 	if err != nil {
 		return err
 	}
-	sleepFor(ctx, duration)
+	_ = wait.Sleep(ctx, duration)
 	after, err := readUsage(ctx, cluster)
 	if err != nil {
 		return err
@@ -49,38 +50,17 @@ func reportMemory(cluster *localcluster.Cluster) error {
 	if cluster == nil {
 		return nil
 	}
-	depotBytes, depotErr := readProcesses(cluster.Depots(), func(process procfs.Proc) (uint64, error) {
+	depotBytes, depotErr := measure.ReadProcesses(cluster.Depots(), func(process procfs.Proc) (uint64, error) {
 		memory, err := process.ProcSMapsRollup()
 		return memory.PrivateClean + memory.PrivateDirty, err
 	})
-	managerBytes, managerErr := readProcesses(cluster.Managers(), func(process procfs.Proc) (uint64, error) {
-		status, err := process.NewStatus()
-		return status.VmHWM, err
-	})
+	managerBytes, managerErr := measure.ReadProcesses(cluster.Managers(), measure.ReadPeakMemory)
 	if err := errors.Join(depotErr, managerErr); err != nil {
 		return err
 	}
 	log.Printf("  private memory per depot: median %.1f MiB, maximum %.1f MiB; peak resident memory of a manager: %d MiB",
 		float64(measure.Percentile(depotBytes, 50))/(1<<20), float64(slices.Max(depotBytes))/(1<<20), slices.Max(managerBytes)>>20)
 	return nil
-}
-
-func readProcesses(nodes []localcluster.Node, readValue func(procfs.Proc) (uint64, error)) ([]uint64, error) {
-	pids, err := measure.ListPIDs(nodes...)
-	if err != nil {
-		return nil, err
-	}
-	values := make([]uint64, len(nodes))
-	for index, pid := range pids {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			return nil, err
-		}
-		if values[index], err = readValue(process); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
 }
 
 func sumCPUTime(nodes []localcluster.Node) (time.Duration, error) {

@@ -9,14 +9,13 @@ import (
 	"io/fs"
 	"log"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -40,8 +39,7 @@ var operations = []struct {
 
 // runUsers repeats the operations from several sites for duration, and reports their latencies.
 func runUsers(ctx context.Context, cluster *target, duration time.Duration) error {
-	var mutex sync.Mutex
-	latencies := make(map[string][]float64)
+	var latencies measure.Latencies
 	deadline := time.Now().Add(duration)
 	var group errgroup.Group
 	for index := range userCount {
@@ -52,15 +50,11 @@ func runUsers(ctx context.Context, cluster *target, duration time.Duration) erro
 		u := &user{client: userClient, root: "/users/" + cryptorand.Text()}
 		group.Go(func() error {
 			defer userClient.Close()
-			for time.Now().Before(deadline) && sleepFor(ctx, rand.N(2*userInterval)) {
+			for time.Now().Before(deadline) && wait.Sleep(ctx, rand.N(2*userInterval)) == nil {
 				for _, operation := range operations {
-					startedAt := time.Now()
-					if err := operation.execute(u, ctx); err != nil {
-						return fmt.Errorf("%s: %w", operation.name, err)
+					if err := latencies.TimeRequest(operation.name, func() error { return operation.execute(u, ctx) }); err != nil {
+						return err
 					}
-					mutex.Lock()
-					latencies[operation.name] = append(latencies[operation.name], time.Since(startedAt).Seconds()*1000)
-					mutex.Unlock()
 				}
 			}
 			return ctx.Err()
@@ -68,9 +62,9 @@ func runUsers(ctx context.Context, cluster *target, duration time.Duration) erro
 	}
 	err := group.Wait()
 	for _, operation := range operations {
-		if values := latencies[operation.name]; len(values) > 0 {
+		if name := operation.name; latencies.CountRequests(name) > 0 {
 			log.Printf("  %-4s %6d requests: median %.2f ms, p99 %.1f ms, maximum %.0f ms",
-				operation.name, len(values), measure.Percentile(values, 50), measure.Percentile(values, 99), slices.Max(values))
+				name, latencies.CountRequests(name), latencies.GetPercentile(50, name), latencies.GetPercentile(99, name), latencies.GetPercentile(100, name))
 		}
 	}
 	return err

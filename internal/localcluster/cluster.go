@@ -98,6 +98,9 @@ func (c *Cluster) saveManifest() error { return jsonfile.Write(c.joinPath(manife
 // Directory returns the absolute path of the cluster directory.
 func (c *Cluster) Directory() string { return c.options.Directory }
 
+// Binary returns the path of the executable that the nodes run.
+func (c *Cluster) Binary() string { return c.options.Binary }
+
 // Sites returns the names of the sites, in topology order.
 func (c *Cluster) Sites() []exnode.Site { return slices.Clone(c.manifest.Sites) }
 

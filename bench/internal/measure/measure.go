@@ -45,6 +45,31 @@ func SumCPUTime(pids []int) (time.Duration, error) {
 	return time.Duration(seconds * float64(time.Second)), nil
 }
 
+// ReadProcesses returns one value for the process of each running node.
+func ReadProcesses(nodes []localcluster.Node, readValue func(procfs.Proc) (uint64, error)) ([]uint64, error) {
+	pids, err := ListPIDs(nodes...)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]uint64, len(nodes))
+	for index, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return nil, err
+		}
+		if values[index], err = readValue(process); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// ReadPeakMemory returns the largest resident set that a process has had, in bytes.
+func ReadPeakMemory(process procfs.Proc) (uint64, error) {
+	status, err := process.NewStatus()
+	return status.VmHWM, err
+}
+
 // Percentile returns the nearest-rank percentile of values, which must not be empty.
 func Percentile[T cmp.Ordered](values []T, percent float64) T {
 	rank := int(math.Ceil(percent / 100 * float64(len(values))))
