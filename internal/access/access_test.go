@@ -50,19 +50,19 @@ func FuzzParseToken(f *testing.F) {
 
 func TestParseHost(t *testing.T) {
 	for address, expected := range map[string]string{"depot.example:7101": "depot.example", "127.0.0.1:1": "127.0.0.1", "[::1]:7101": "::1"} {
-		host, err := ParseHost(address)
+		host, err := identity.ParseHost(address)
 		require.NoError(t, err)
 		require.Equal(t, expected, host)
 	}
 	for _, address := range []string{"", "host", ":7101", "0.0.0.0:7101", "[::]:7101", "host:0", "host:65536", "host:https", "a/b:1"} {
-		_, err := ParseHost(address)
+		_, err := identity.ParseHost(address)
 		require.Error(t, err, address)
 	}
 }
 
 func TestRenewalIsDueAfterOneThirdOfValidity(t *testing.T) {
 	authority := identitytest.NewAuthority(t)
-	for remaining, expected := range map[time.Duration]bool{CertificateValidity/3*2 + time.Hour: false, CertificateValidity/3*2 - time.Hour: true} {
+	for remaining, expected := range map[time.Duration]bool{identity.CertificateValidity/3*2 + time.Hour: false, identity.CertificateValidity/3*2 - time.Hour: true} {
 		bundle, err := authority.IssueCredentials(identity.Identity{Role: identity.RoleDepot, Name: "depot", Site: "site"}, nil, remaining)
 		require.NoError(t, err)
 		credentials, err := identity.ParseCredentials(bundle)

@@ -4,10 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"net/netip"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/suvela/depotfs/internal/clock"
@@ -17,9 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
 )
-
-// CertificateValidity is the lifetime of a node's or user's certificate.
-const CertificateValidity = 365 * 24 * time.Hour
 
 // Membership is what a principal needs in order to connect to its cluster.
 type Membership struct {
@@ -67,7 +61,7 @@ func (c *Connection) RenewCertificate(ctx context.Context, address string) (Memb
 
 // IsRenewalDue reports whether a third of the certificate's lifetime has passed.
 func IsRenewalDue(credentials *identity.Credentials) bool {
-	return credentials.Certificate().Leaf.NotAfter.Sub(clock.Wall()) < CertificateValidity/3*2
+	return credentials.Certificate().Leaf.NotAfter.Sub(clock.Wall()) < identity.CertificateValidity/3*2
 }
 
 // EncodeRoles converts roles to their wire form.
@@ -78,18 +72,6 @@ func EncodeRoles(roles []identity.Role) []string {
 	}
 	return names
 }
-
-// ParseHost returns the host of a node's address, which must be one that other hosts can connect to.
-func ParseHost(address string) (string, error) {
-	host, port, err := net.SplitHostPort(address)
-	portNumber, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || portNumber == 0 || !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("invalid address %q: expected the HOST:PORT at which other sites reach the node", address)
-	}
-	return host, nil
-}
-
-var hostPattern = regexp.MustCompile(`^[A-Za-z0-9.:_-]{1,253}$`)
 
 func obtainCertificate(authority *x509.Certificate, address string, sendRequest func(*pb.CertificateRequest) (*pb.IssuedCertificate, error)) (Membership, error) {
 	key, err := identity.GenerateKey()

@@ -5,7 +5,6 @@ package access
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb"
 )
@@ -39,17 +39,11 @@ type Token struct {
 func (c *Connection) CreateToken(ctx context.Context, grant *pb.Grant, validity time.Duration) (Token, error) {
 	secret := make([]byte, secretSize)
 	rand.Read(secret)
-	response, err := c.Service.CreateToken(ctx, &pb.CreateTokenRequest{SecretHash: HashSecret(secret), Grant: grant, ValidityNanos: int64(validity)})
+	response, err := c.Service.CreateToken(ctx, &pb.CreateTokenRequest{SecretHash: identity.HashSecret(secret), Grant: grant, ValidityNanos: int64(validity)})
 	if err != nil {
 		return Token{}, err
 	}
 	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers()}, nil
-}
-
-// HashSecret returns the value under which the catalog records a token.
-func HashSecret(secret []byte) []byte {
-	hash := sha256.Sum256(secret)
-	return hash[:]
 }
 
 // Encode returns the token as one line of text, which contains its secret.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/jsonfile"
 	"github.com/suvela/depotfs/internal/platform"
@@ -63,7 +62,7 @@ type Config struct {
 
 // Validate checks the settings that a person chooses.
 func (c Config) Validate() error {
-	if _, err := access.ParseHost(c.Address); err != nil {
+	if _, err := identity.ParseHost(c.Address); err != nil {
 		return err
 	}
 	switch {

@@ -43,12 +43,12 @@ func (d Directory) Init(options InitOptions) error {
 	if err != nil {
 		return err
 	}
-	host, err := access.ParseHost(options.Config.Address)
+	host, err := identity.ParseHost(options.Config.Address)
 	if err != nil {
 		return err
 	}
 	self := identity.Identity{Role: identity.RoleManager, Name: options.Name, Site: options.Site}
-	bundle, err := authority.IssueCredentials(self, []string{host}, access.CertificateValidity)
+	bundle, err := authority.IssueCredentials(self, []string{host}, identity.CertificateValidity)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (d Directory) Init(options InitOptions) error {
 	}
 	admin := identity.Identity{Role: identity.RoleAdmin, Name: firstAdminName, Site: options.Site}
 	membership := access.Membership{Managers: []managerclient.Manager{{Address: options.Config.Address, Site: options.Site}}}
-	if membership.Bundle, err = authority.IssueCredentials(admin, nil, access.CertificateValidity); err != nil {
+	if membership.Bundle, err = authority.IssueCredentials(admin, nil, identity.CertificateValidity); err != nil {
 		return err
 	}
 	if err := d.runOffline(options.Config, func(config manager.Config) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/localcluster"
 	"github.com/suvela/depotfs/test/harness"
@@ -105,7 +104,7 @@ func reissueCertificates(t *testing.T, directory string) *identity.Authority {
 		} else {
 			stored, parseErr := identity.ParseCredentials(bundle)
 			require.NoError(t, parseErr)
-			bundle, err = authority.IssueCredentials(stored.Identity, nil, access.CertificateValidity)
+			bundle, err = authority.IssueCredentials(stored.Identity, nil, identity.CertificateValidity)
 		}
 		require.NoError(t, errors.Join(err, os.WriteFile(path, bundle, 0o600)))
 	}

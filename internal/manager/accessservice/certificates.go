@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
@@ -53,7 +52,7 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	}
 	defer view.Close()
 	// The state machine checks again. This check keeps callers without a token from writing to the log.
-	secretHash := access.HashSecret(request.GetSecret())
+	secretHash := identity.HashSecret(request.GetSecret())
 	if _, err := view.RequireToken(secretHash); err != nil {
 		return identity.Identity{}, err
 	}
@@ -88,7 +87,7 @@ func (s *Service) RenewCertificate(ctx context.Context, request *pb.CertificateR
 }
 
 func (s *Service) issueCertificate(subject identity.Identity, request certificateRequest) (*pb.IssuedCertificate, error) {
-	certificate, err := s.Authority.Issue(subject, request.publicKey, request.hosts, access.CertificateValidity)
+	certificate, err := s.Authority.Issue(subject, request.publicKey, request.hosts, identity.CertificateValidity)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -101,7 +100,7 @@ func decodeCertificateRequest(request *pb.CertificateRequest, isNode bool) (deco
 		return decoded, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("public_key: %w", err))
 	}
 	if isNode {
-		host, err := access.ParseHost(request.GetAddress())
+		host, err := identity.ParseHost(request.GetAddress())
 		if err != nil {
 			return decoded, connect.NewError(connect.CodeInvalidArgument, err)
 		}

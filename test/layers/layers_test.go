@@ -1,0 +1,89 @@
+// Package layers checks that imports point downward. docs/contributing.md describes the layers.
+package layers
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	modulePrefix = "github.com/suvela/depotfs/"
+	moduleRoot   = "../.."
+)
+
+// layer is a set of packages that may import each other and the layers in mayImport.
+type layer struct {
+	name string
+	// packages omit the prefix "internal/". An unlisted package belongs to its parent's layer.
+	packages  []string
+	mayImport []string
+}
+
+var layers = []layer{
+	{"base", []string{"exnode", "pb", "pbconv", "identity", "transport", "clock", "wait", "units", "jsonfile", "platform"}, nil},
+	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/depoterr"}, []string{"base"}},
+	{"depot", []string{"depot"}, []string{"base", "depot protocol"}},
+	{"policy", []string{"placement", "admission"}, []string{"base"}},
+	{"consensus", []string{"consensus"}, []string{"base"}},
+	{"catalog", []string{"catalog"}, []string{"base", "policy", "consensus"}},
+	{
+		"maintenance", []string{"directory", "renewal", "audit", "reconcile", "collector", "inventory", "groupclient"},
+		[]string{"base", "depot protocol", "policy", "consensus", "catalog"},
+	},
+	{"manager", []string{"manager"}, []string{"base", "depot protocol", "policy", "consensus", "catalog", "maintenance"}},
+	{"transfer", []string{"upload", "download", "listing", "managerclient", "errorkind"}, []string{"base", "depot protocol", "policy"}},
+	{"client", []string{"client", "access"}, []string{"base", "depot protocol", "transfer"}},
+	{"front end", []string{"gateway", "mount", "dashboard", "terminal"}, []string{"base", "client"}},
+	{
+		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "testbinary"},
+		[]string{"base", "depot", "consensus", "catalog", "maintenance", "manager", "transfer", "client", "front end"},
+	},
+}
+
+func findLayer(t *testing.T, directory string) layer {
+	for name := strings.TrimPrefix(directory, "internal/"); name != "."; name = path.Dir(name) {
+		for _, candidate := range layers {
+			if slices.Contains(candidate.packages, name) {
+				return candidate
+			}
+		}
+	}
+	t.Fatalf("package %s is in no layer; add it to layers", directory)
+	return layer{}
+}
+
+func checkImports(t *testing.T, filePath string) {
+	file, err := parser.ParseFile(token.NewFileSet(), path.Join(moduleRoot, filePath), nil, parser.ImportsOnly)
+	require.NoError(t, err)
+	importer := findLayer(t, path.Dir(filePath))
+	for _, spec := range file.Imports {
+		if directory, isLocal := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), modulePrefix); isLocal {
+			assert.False(t, isTestHelper(directory), "%s imports the test helper %s", filePath, directory)
+			imported := findLayer(t, directory).name
+			assert.True(t, imported == importer.name || slices.Contains(importer.mayImport, imported),
+				"%s (layer %q) must not import %s (layer %q)", filePath, importer.name, directory, imported)
+		}
+	}
+}
+
+func isTestHelper(directory string) bool { return strings.HasSuffix(directory, "test") }
+
+func TestImportsPointDownward(t *testing.T) {
+	for _, root := range []string{"client", "cmd", "exnode", "internal"} {
+		require.NoError(t, fs.WalkDir(os.DirFS(moduleRoot), root, func(filePath string, _ fs.DirEntry, err error) error {
+			if path.Ext(filePath) == ".go" && !strings.HasSuffix(filePath, "_test.go") && !isTestHelper(path.Dir(filePath)) {
+				checkImports(t, filePath)
+			}
+			return err
+		}))
+	}
+}
