@@ -48,7 +48,7 @@ func TestLastManagerRenewsEverythingWithoutQuorum(t *testing.T) {
 			manager.stop()
 		}
 		time.Sleep(5 * testMaxLease)
-		requireLeaseMargin(t, testMaxLease/3, s.depots...)
+		requireLeaseMargin(t, testMaxLease/2, s.depots...)
 	})
 }
 
@@ -155,7 +155,7 @@ func TestSweepsOfALaggingManagerDoNotCoverNewReplicas(t *testing.T) {
 			s.saveFile(s.managers[0], depot, 1)
 		}
 		time.Sleep(3 * testMaxLease)
-		requireLeaseMargin(t, testMaxLease/3, s.depots...)
+		requireLeaseMargin(t, testMaxLease/2, s.depots...)
 	})
 }
 

@@ -42,7 +42,7 @@ func readTiming(source *catalog.Catalog) timing {
 }
 
 // getPollInterval returns how often a manager polls its peers.
-// Since L >= 2T, it is well below the L/15 between two of five ranks.
+// Since L >= 2T, it is at most half of the L/30 between two of five ranks.
 func (t timing) getPollInterval() time.Duration {
 	return min(max(t.minLease/30, minPollInterval), maxPollInterval)
 }
@@ -70,7 +70,8 @@ type schedule struct {
 // another manager's sweep first.
 func (s schedule) getDueTime() time.Time {
 	period := s.getPeriod()
-	offset := period * time.Duration(s.rank) / time.Duration(s.managerCount)
+	// All ranks have their turn within half a period, so even a lone manager keeps L/2.
+	offset := period / 2 * time.Duration(s.rank) / time.Duration(s.managerCount)
 	if s.rank == 0 {
 		offset = -time.Duration(s.jitter * jitterFraction * float64(period))
 	}
@@ -108,7 +109,7 @@ func (s schedule) isOverdue(now time.Time) bool {
 }
 
 // mayAttempt reports whether the backoff from the start of the last attempt has ended. Its
-// limit leaves many attempts within the L/3 that remains for the last rank.
+// limit leaves many attempts within the L/2 that remains for the last rank.
 func (s schedule) mayAttempt(attemptedAt time.Time, failureCount int, now time.Time) bool {
 	backoff := min(s.getPollInterval()<<min(failureCount, 10), s.maxLease/20, maxRetryDelay)
 	return s.depotStartedAt.After(attemptedAt) || now.Sub(attemptedAt) >= backoff

@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/renewal/lease"
 )
 
-func TestEveryRankIsDueInTurnWithAThirdOfTheLeaseLeft(t *testing.T) {
+func TestEveryRankIsDueInTurnWithHalfOfTheLeaseLeft(t *testing.T) {
 	random, sweptAt := rand.New(rand.NewPCG(1, 0)), time.Now()
 	for range 1000 {
 		maxLease := time.Second << random.IntN(33) // up to 136 years
@@ -29,7 +29,7 @@ func TestEveryRankIsDueInTurnWithAThirdOfTheLeaseLeft(t *testing.T) {
 			require.True(t, plan.getDueTime().After(previous), "%+v", plan)
 			previous = plan.getDueTime()
 		}
-		require.GreaterOrEqual(t, plan.coverage.EarliestDeadline.Sub(previous), maxLease/3)
+		require.GreaterOrEqual(t, plan.coverage.EarliestDeadline.Sub(previous), maxLease/2)
 	}
 }
 
