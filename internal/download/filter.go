@@ -2,7 +2,6 @@ package download
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
@@ -32,18 +31,14 @@ func (f filter) selects(name string) bool {
 }
 
 func matchesNameOrAncestor(patterns []string, name string) bool {
-	for ; len(patterns) > 0 && name != destination.RootName; name = path.Dir(name) {
-		if slices.ContainsFunc(patterns, func(pattern string) bool { return matchesPattern(pattern, name) }) {
-			return true
+	return name != destination.RootName && slices.ContainsFunc(patterns, func(pattern string) bool {
+		pattern = strings.TrimSuffix(pattern, "/")
+		if !strings.Contains(pattern, "/") {
+			return slices.ContainsFunc(strings.Split(name, "/"), func(component string) bool {
+				return doublestar.MatchUnvalidated(pattern, component)
+			})
 		}
-	}
-	return false
-}
-
-func matchesPattern(pattern, name string) bool {
-	pattern = strings.TrimSuffix(pattern, "/")
-	if !strings.Contains(pattern, "/") {
-		name = path.Base(name)
-	}
-	return doublestar.MatchUnvalidated(strings.TrimPrefix(pattern, "/"), name)
+		pattern = strings.TrimPrefix(pattern, "/")
+		return doublestar.MatchUnvalidated(pattern, name) || doublestar.MatchUnvalidated(pattern+"/**", name)
+	})
 }
