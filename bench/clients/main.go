@@ -91,22 +91,15 @@ func (o options) runTransfers(ctx context.Context) error {
 
 // newClients returns clients that share no connection, each at the site of a random depot.
 func (o options) newClients(ctx context.Context) ([]*client.Client, error) {
-	config, err := client.LoadConfig(o.configPath)
+	cluster, err := testbed.ConnectTarget(ctx, o.configPath, nil)
 	if err != nil {
 		return nil, err
 	}
-	lister, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	defer lister.Close()
-	depots, err := lister.ListDepots(ctx)
-	if err == nil && len(depots) == 0 {
-		err = errors.New("the cluster has no depots")
-	}
+	defer cluster.Admin.Close()
 	clients := make([]*client.Client, o.count)
 	for index := 0; index < o.count && err == nil; index++ {
-		config.Site = depots[mathrand.IntN(len(depots))].Site
+		config := cluster.Config
+		config.Site = cluster.Depots[mathrand.IntN(len(cluster.Depots))].Site
 		clients[index], err = client.New(config)
 	}
 	return clients, err

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 // loadFiles saves one local tree treeCount times, through the ordinary upload path.
-func (s scenario) loadFiles(ctx context.Context, cluster *target, sourceDirectory string) error {
+func (s scenario) loadFiles(ctx context.Context, cluster *testbed.Target, sourceDirectory string) error {
 	extentCount := (s.allocationCount/treeCount + replicaCount - 1) / replicaCount
 	if err := writeTree(sourceDirectory, max(1, s.fileCount/treeCount), extentCount); err != nil {
 		return err
@@ -36,7 +37,7 @@ func (s scenario) loadFiles(ctx context.Context, cluster *target, sourceDirector
 	group.SetLimit(concurrentUploads)
 	for index := range treeCount {
 		group.Go(func() error {
-			uploader, err := cluster.newClient(index)
+			uploader, err := cluster.NewClient(index)
 			if err != nil {
 				return err
 			}

@@ -85,11 +85,11 @@ func (s scenario) runScenario(ctx context.Context, binary, configPath string) (e
 		defer func() { err = errors.Join(err, local.Kill(local.Nodes()...)) }()
 		configPath = local.ClientConfigPath(local.Sites()[0])
 	}
-	cluster, err := connectTarget(ctx, configPath, local)
+	cluster, err := testbed.ConnectTarget(ctx, configPath, local)
 	if err != nil {
 		return err
 	}
-	defer cluster.admin.Close()
+	defer cluster.Admin.Close()
 	return s.runPhases(ctx, cluster, filepath.Join(directory, "source"))
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/access"
@@ -38,10 +39,10 @@ type sample struct {
 }
 
 // newLeaseMonitor samples the listed replicas of each depot uniformly.
-func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error) {
+func newLeaseMonitor(ctx context.Context, cluster *testbed.Target) (*leaseMonitor, error) {
 	keys := make(map[exnode.DepotID][]exnode.ReadKey)
 	entryCount := 0
-	for entry, err := range cluster.admin.List(ctx, loadRoot, client.ListOptions{Recursive: true, IncludeExtents: true}) {
+	for entry, err := range cluster.Admin.List(ctx, loadRoot, client.ListOptions{Recursive: true, IncludeExtents: true}) {
 		if err != nil {
 			return nil, err
 		}
@@ -54,11 +55,11 @@ func newLeaseMonitor(ctx context.Context, cluster *target) (*leaseMonitor, error
 			break
 		}
 	}
-	depots, err := cluster.admin.ListDepots(ctx)
+	depots, err := cluster.Admin.ListDepots(ctx)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := access.Connect(cluster.config)
+	connection, err := access.Connect(cluster.Config)
 	if err != nil {
 		return nil, err
 	}

@@ -9,17 +9,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 )
 
 // referenceDuration is the length of each measurement on the empty cluster.
 const referenceDuration = 10 * time.Second
 
-func (s scenario) runPhases(ctx context.Context, cluster *target, sourceDirectory string) error {
-	_, err := cluster.admin.Stat(ctx, loadRoot)
+func (s scenario) runPhases(ctx context.Context, cluster *testbed.Target, sourceDirectory string) error {
+	_, err := cluster.Admin.Stat(ctx, loadRoot)
 	if errors.Is(err, client.ErrNotFound) {
 		log.Print("empty cluster:")
-		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.local)); err != nil || s.fileCount == 0 {
+		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.Local)); err != nil || s.fileCount == 0 {
 			return err
 		}
 		err = s.loadFiles(ctx, cluster, sourceDirectory)
@@ -30,7 +31,7 @@ func (s scenario) runPhases(ctx context.Context, cluster *target, sourceDirector
 	return s.observeLoadedCluster(ctx, cluster)
 }
 
-func (s scenario) observeLoadedCluster(ctx context.Context, cluster *target) error {
+func (s scenario) observeLoadedCluster(ctx context.Context, cluster *testbed.Target) error {
 	monitor, err := newLeaseMonitor(ctx, cluster)
 	if err != nil {
 		return err
@@ -39,21 +40,21 @@ func (s scenario) observeLoadedCluster(ctx context.Context, cluster *target) err
 	var group errgroup.Group
 	group.Go(func() error { return s.runWorkload(ctx, cluster, s.duration) })
 	group.Go(func() error { return monitor.watchLeases(ctx, s.duration) })
-	if s.hasFaults && cluster.local != nil {
-		group.Go(func() error { return s.pauseDepots(ctx, cluster.local) })
-		group.Go(func() error { return s.killManagers(ctx, cluster.local) })
+	if s.hasFaults && cluster.Local != nil {
+		group.Go(func() error { return s.pauseDepots(ctx, cluster.Local) })
+		group.Go(func() error { return s.killManagers(ctx, cluster.Local) })
 	}
-	return errors.Join(group.Wait(), reportMemory(cluster.local), checkAllocations(ctx, cluster.admin))
+	return errors.Join(group.Wait(), reportMemory(cluster.Local), checkAllocations(ctx, cluster.Admin))
 }
 
-func (s scenario) runWorkload(ctx context.Context, cluster *target, duration time.Duration) error {
+func (s scenario) runWorkload(ctx context.Context, cluster *testbed.Target, duration time.Duration) error {
 	switch {
 	case s.hasUsers:
 		return runUsers(ctx, cluster, duration)
-	case s.hasFaults || cluster.local == nil: // the CPU time of a killed or remote process cannot be read
+	case s.hasFaults || cluster.Local == nil: // the CPU time of a killed or remote process cannot be read
 		return nil
 	default:
-		return reportCPU(ctx, cluster.local, duration)
+		return reportCPU(ctx, cluster.Local, duration)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/wait"
 )
@@ -38,12 +39,12 @@ var operations = []struct {
 }{{"put", (*user).putFile}, {"stat", (*user).statFile}, {"ls", (*user).listDirectory}, {"read", (*user).readFile}}
 
 // runUsers repeats the operations from several sites for duration, and reports their latencies.
-func runUsers(ctx context.Context, cluster *target, duration time.Duration) error {
+func runUsers(ctx context.Context, cluster *testbed.Target, duration time.Duration) error {
 	var latencies measure.Latencies
 	deadline := time.Now().Add(duration)
 	var group errgroup.Group
 	for index := range userCount {
-		userClient, err := cluster.newClient(index * len(cluster.sites) / userCount)
+		userClient, err := cluster.NewClient(index * len(cluster.Sites) / userCount)
 		if err != nil {
 			return err
 		}

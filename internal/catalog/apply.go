@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -128,30 +127,4 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	result.Revision = entry.Index
 	t.setMessage(encodeResultKey(t.time, command), result)
 	return result, s.commitTransaction(t)
-}
-
-func encodePeriodKey(at Time) key { return newKey(tableResult).withUint64(uint64(at / resultPeriod)) }
-
-func encodeResultKey(at Time, command *pb.Command) key {
-	return encodePeriodKey(at).withString(command.GetCaller().GetName()).withString("\x00").withBytes(command.GetRequestId())
-}
-
-func (t *transaction) getResult(command *pb.Command) (*pb.CommandResult, bool, error) {
-	result, found, err := getRow(&t.reader, encodeResultKey(t.time, command), decodeMessage[pb.CommandResult])
-	if found || err != nil || t.time < resultPeriod {
-		return result, found, err
-	}
-	return getRow(&t.reader, encodeResultKey(t.time-resultPeriod, command), decodeMessage[pb.CommandResult])
-}
-
-// expireResults deletes the results that became too old when the time advanced from previous.
-func (t *transaction) expireResults(previous Time) {
-	if t.time/resultPeriod > previous/resultPeriod {
-		t.deleteRange(withPrefix(newKey(tableResult)).endBefore(encodePeriodKey(t.time - resultPeriod)))
-	}
-}
-
-// deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
-func (t *transaction) deleteRange(keys keyRange) {
-	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.start, keys.end, nil))
 }

@@ -99,3 +99,8 @@ func (t *transaction) checkOwner(entry Entry) error {
 	}
 	return nil
 }
+
+// deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
+func (t *transaction) deleteRange(keys keyRange) {
+	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.start, keys.end, nil))
+}

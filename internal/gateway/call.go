@@ -104,7 +104,7 @@ func parseCount(name, text string, defaultValue int) (int, error) {
 	return count, nil
 }
 
-// requestBody applies the progress timeout to a body, and blames its failures on the S3 client.
+// requestBody applies the progress timeout to a body, and attributes its failures to the S3 client.
 type requestBody struct {
 	io.ReadCloser
 	response *response
