@@ -59,7 +59,7 @@ func (d delivery) getDestination(readerIndex int) string {
 	return fmt.Sprintf("%s-reader-%d", d.source, readerIndex)
 }
 
-func (d delivery) measure(ctx context.Context, target system, figures *report) (err error) {
+func (d delivery) measureSystem(ctx context.Context, target system, figures *report) (err error) {
 	cluster, isCluster := target.(*depotCluster)
 	endOutages := func() error { return nil }
 	if isCluster {
@@ -67,7 +67,7 @@ func (d delivery) measure(ctx context.Context, target system, figures *report) (
 			return err
 		}
 	}
-	if err := errors.Join(d.transfer(ctx, target, figures), endOutages()); err != nil {
+	if err := errors.Join(d.runTransfers(ctx, target, figures), endOutages()); err != nil {
 		return err
 	}
 	for index := range d.readerCount {
@@ -85,7 +85,7 @@ func (d delivery) measure(ctx context.Context, target system, figures *report) (
 	return err
 }
 
-func (d delivery) transfer(ctx context.Context, target system, figures *report) error {
+func (d delivery) runTransfers(ctx context.Context, target system, figures *report) error {
 	var putCommands, getCommands [][]string
 	for index := range d.writerCount {
 		putCommands = append(putCommands, target.BuildPutCommand(index, d.source, d.getRemoteName(index)))

@@ -134,7 +134,7 @@ func runOnce(ctx context.Context, o options, systems []system, reports []report)
 		return err
 	}
 	for index, system := range systems {
-		if err := d.measure(ctx, system, &reports[index]); err != nil {
+		if err := d.measureSystem(ctx, system, &reports[index]); err != nil {
 			return fmt.Errorf("%s: %w", system.Name(), err)
 		}
 	}

@@ -35,8 +35,8 @@ func startBatcher(ctx context.Context, fetcher *fetch.Fetcher) *batcher {
 	return b
 }
 
-// add blocks while every stream is busy. Once the context ends, pieces fail at once.
-func (b *batcher) add(piece *piece) { b.pieces <- piece }
+// addPiece blocks while every stream is busy. Once the context ends, pieces fail at once.
+func (b *batcher) addPiece(piece *piece) { b.pieces <- piece }
 
 func (b *batcher) stop() {
 	close(b.pieces)

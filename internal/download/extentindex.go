@@ -35,8 +35,8 @@ func newExtentIndex(catalog fetch.Catalog, entry listing.Entry) *extentIndex {
 	return &extentIndex{catalog: catalog, file: entry.File, loading: semaphore.NewWeighted(1), pages: [][]exnode.Extent{entry.FirstExtents}}
 }
 
-// find returns the extent that contains offset.
-func (x *extentIndex) find(ctx context.Context, offset int64) (exnode.Extent, error) {
+// findExtent returns the extent that contains offset.
+func (x *extentIndex) findExtent(ctx context.Context, offset int64) (exnode.Extent, error) {
 	if extent, ok := x.findCached(offset); ok {
 		return extent, nil
 	}
@@ -72,8 +72,8 @@ func (x *extentIndex) findCached(offset int64) (exnode.Extent, bool) {
 	return exnode.Extent{}, false
 }
 
-// invalidate drops the pages that contain offset, whose replicas have moved.
-func (x *extentIndex) invalidate(offset int64) {
+// invalidatePages drops the pages that contain offset, whose replicas have moved.
+func (x *extentIndex) invalidatePages(offset int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.pages = slices.DeleteFunc(x.pages, func(page []exnode.Extent) bool {

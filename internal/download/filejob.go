@@ -49,13 +49,13 @@ func (t *transfer) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, on
 
 func (j *fileJob) startPlanner(plan func() error) {
 	j.transfer.planners.Go(func() error {
-		j.release(plan())
+		j.releaseReference(plan())
 		return nil
 	})
 }
 
-// release drops one reference, recording the holder's error.
-func (j *fileJob) release(err error) {
+// releaseReference drops one reference, recording the holder's error.
+func (j *fileJob) releaseReference(err error) {
 	j.mutex.Lock()
 	j.err = cmp.Or(j.err, err)
 	j.mutex.Unlock()
@@ -127,7 +127,7 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 func (j *fileJob) queueExtent(extent exnode.Extent) {
 	for offset := extent.Offset; offset < extent.End() && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
 		j.references.Add(1)
-		j.transfer.batcher.add(&piece{
+		j.transfer.batcher.addPiece(&piece{
 			Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
 			length:   min(fetch.MaxRequestBytes, extent.End()-offset),
 			onFinish: j.finishPiece,
@@ -138,14 +138,14 @@ func (j *fileJob) queueExtent(extent exnode.Extent) {
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	switch {
 	case fetched.Err == nil:
-		j.release(j.writeData(fetched.Offset, fetched.Buffer))
+		j.releaseReference(j.writeData(fetched.Offset, fetched.Buffer))
 	case errors.Is(fetched.Err, fetch.ErrMissing):
 		j.mutex.Lock()
 		j.missing[newMissingExtent(j.node.Path, fetched.Extent)] = fetched.Err
 		j.mutex.Unlock()
-		j.release(nil)
+		j.releaseReference(nil)
 	default:
-		j.release(fetched.Err)
+		j.releaseReference(fetched.Err)
 	}
 }
 
@@ -172,8 +172,8 @@ func (j *fileJob) isMissing(extent exnode.Extent) bool {
 // hasSucceeded is valid once the job has finished.
 func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) == 0 }
 
-// publish is the onFinish of a saved file.
-func (j *fileJob) publish() {
+// publishFile is the onFinish of a saved file.
+func (j *fileJob) publishFile() {
 	if j.partial != nil {
 		defer j.partial.Close()
 		if j.hasSucceeded() {

@@ -25,8 +25,8 @@ func newFilter(include, exclude []string) (filter, error) {
 	return filter{include: include, exclude: exclude}, nil
 }
 
-// selects takes a name relative to the root of the download.
-func (f filter) selects(name string) bool {
+// isSelected takes a name relative to the root of the download.
+func (f filter) isSelected(name string) bool {
 	return (len(f.include) == 0 || matchesNameOrAncestor(f.include, name)) && !matchesNameOrAncestor(f.exclude, name)
 }
 

@@ -85,13 +85,13 @@ func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.Lis
 	f.revision = response.GetRevision()
 	f.mirror.writerSites = pbconv.ConvertStrings[exnode.Site](response.GetWriterSites())
 	if response.GetResyncRequired() {
-		return response, f.resync(ctx)
+		return response, f.resyncTree(ctx)
 	}
 	return response, f.applyFiles(ctx, response.GetFiles(), response.GetDepots())
 }
 
-// resync lists the current state. What changes during the listing is in the next poll.
-func (f *follower) resync(ctx context.Context) error {
+// resyncTree lists the current state. What changes during the listing is in the next poll.
+func (f *follower) resyncTree(ctx context.Context) error {
 	for node, err := range f.catalog.listTree(ctx, f.transfer.remoteRoot, true) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			break

@@ -92,7 +92,7 @@ func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
 			case restartCount == maxRestarts:
 				t.tally.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
 			default:
-				t.add(ctx, e.catalog.newExNode(ctx, entry))
+				t.addEntry(ctx, e.catalog.newExNode(ctx, entry))
 			}
 		}
 	}

@@ -182,7 +182,7 @@ func TestFilterSelectsNames(t *testing.T) {
 	} {
 		filter, err := newFilter(strings.Fields(test.include), strings.Fields(test.exclude))
 		require.NoError(t, err)
-		require.Equal(t, test.expected, filter.selects(test.name), "%+v", test)
+		require.Equal(t, test.expected, filter.isSelected(test.name), "%+v", test)
 	}
 	_, err := newFilter(nil, []string{"[a"})
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))

@@ -53,8 +53,8 @@ func (m *mirror) addSaved(ctx context.Context, node exnode.ExNode) error {
 		return err
 	}
 	switch pending := m.pending[node.Path]; {
-	case node.Type != exnode.TypeFile || !m.transfer.selects(node.File):
-		m.transfer.add(ctx, node)
+	case node.Type != exnode.TypeFile || !m.transfer.isSelected(node.File):
+		m.transfer.addEntry(ctx, node)
 	case pending != nil:
 		delete(m.pending, node.Path)
 		entry.done = pending.startCompletion(ctx, node, m.writerSites).done
@@ -68,7 +68,7 @@ func (m *mirror) addSaved(ctx context.Context, node exnode.ExNode) error {
 
 // addPending prefetches the registered extents of a file that is not saved yet.
 func (m *mirror) addPending(ctx context.Context, entry listing.Entry) error {
-	if len(entry.FirstExtents) == 0 || m.saved[entry.Path].state.content == entry.Content || !m.transfer.selects(entry.File) {
+	if len(entry.FirstExtents) == 0 || m.saved[entry.Path].state.content == entry.Content || !m.transfer.isSelected(entry.File) {
 		return nil
 	}
 	pending := m.pending[entry.Path]

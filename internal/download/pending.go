@@ -68,7 +68,7 @@ func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, av
 
 // startCompletion fetches the rest of the saved file and publishes it. No prefetch may start afterwards.
 func (p *pendingFile) startCompletion(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
-	job := p.transfer.newFileJob(node, avoidedSites, (*fileJob).publish)
+	job := p.transfer.newFileJob(node, avoidedSites, (*fileJob).publishFile)
 	job.partial = p.partial
 	unwrittenExtents := func(yield func(exnode.Extent, error) bool) {
 		node.CheckedExtents()(func(extent exnode.Extent, err error) bool {

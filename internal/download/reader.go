@@ -75,7 +75,7 @@ func (r *Reader) clampRange(offset, length int64) (int64, error) {
 func (r *Reader) fetchRanges(ctx context.Context, buffer []byte, offset int64) ([]*fetch.Range, error) {
 	var ranges []*fetch.Range
 	for len(buffer) > 0 {
-		extent, err := r.extents.find(ctx, offset)
+		extent, err := r.extents.findExtent(ctx, offset)
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +86,7 @@ func (r *Reader) fetchRanges(ctx context.Context, buffer []byte, offset int64) (
 	r.engine.fetcher.Fetch(ctx, ranges)
 	for _, fetched := range ranges {
 		if fetched.WasRefreshed {
-			r.extents.invalidate(fetched.Offset)
+			r.extents.invalidatePages(fetched.Offset)
 		}
 	}
 	return ranges, nil

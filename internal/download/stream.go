@@ -66,11 +66,11 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 	var mutex sync.Mutex
 	probes := startBatcher(ctx, r.engine.fetcher)
 	for offset < end {
-		extent, err := r.extents.find(ctx, offset)
+		extent, err := r.extents.findExtent(ctx, offset)
 		if err != nil {
 			break
 		}
-		probes.add(&piece{Range: fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset}, length: 1, onFinish: func(probe *fetch.Range) {
+		probes.addPiece(&piece{Range: fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset}, length: 1, onFinish: func(probe *fetch.Range) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			_ = r.collectMissing(missing, probe) // only missing extents are of interest

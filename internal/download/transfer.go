@@ -77,20 +77,20 @@ func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, er
 		if err := t.openDestination(node.File); err != nil {
 			return err
 		}
-		t.add(ctx, node)
+		t.addEntry(ctx, node)
 	}
 	return nil
 }
 
-// add starts the download of one entry, if the filter selects it.
-func (t *transfer) add(ctx context.Context, node exnode.ExNode) {
+// addEntry starts the download of one entry, if the filter selects it.
+func (t *transfer) addEntry(ctx context.Context, node exnode.ExNode) {
 	name := t.getLocalName(node.Path)
 	if node.Type == exnode.TypeDirectory {
 		// A directory that is not selected may still be the parent of a file that is.
 		t.recordError(node.Path, t.tree.DeclareDirectory(name, node.Attributes))
 	}
 	switch {
-	case !t.selects(node.File):
+	case !t.isSelected(node.File):
 	case node.Type == exnode.TypeDirectory:
 		t.recordError(node.Path, t.tree.MakeDirectory(name))
 	case node.Type == exnode.TypeSymlink:
@@ -102,7 +102,7 @@ func (t *transfer) add(ctx context.Context, node exnode.ExNode) {
 
 // startFile blocks while every planner is busy.
 func (t *transfer) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
-	job := t.newFileJob(node, avoidedSites, (*fileJob).publish)
+	job := t.newFileJob(node, avoidedSites, (*fileJob).publishFile)
 	job.startPlanner(func() error { return job.planFile(ctx) })
 	return job
 }
@@ -148,11 +148,11 @@ func (t *transfer) getLocalName(remotePath string) string {
 	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
 }
 
-func (t *transfer) selects(file exnode.File) bool {
+func (t *transfer) isSelected(file exnode.File) bool {
 	if file.Path == t.remoteRoot {
-		return file.Type == exnode.TypeDirectory || t.filter.selects(path.Base(file.Path))
+		return file.Type == exnode.TypeDirectory || t.filter.isSelected(path.Base(file.Path))
 	}
-	return t.filter.selects(t.getLocalName(file.Path))
+	return t.filter.isSelected(t.getLocalName(file.Path))
 }
 
 // countTotals leaves the totals unknown if nodes fails.
@@ -165,7 +165,7 @@ func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 		if err != nil {
 			return
 		}
-		if node.Type == exnode.TypeFile && t.selects(node.File) {
+		if node.Type == exnode.TypeFile && t.isSelected(node.File) {
 			fileCount++
 			byteCount += node.Size
 		}

@@ -30,7 +30,7 @@ type call struct {
 	request  *http.Request
 	response *response
 
-	// Set by authenticate.
+	// Set by authenticateRequest.
 	name  objectstore.Name
 	query url.Values
 	chain *sigv4.Chain
@@ -47,8 +47,8 @@ func newCall(config Config, writer http.ResponseWriter, request *http.Request) *
 	return c
 }
 
-// authenticate parses the URL and verifies the signature.
-func (c *call) authenticate(credentials sigv4.Credentials) (err error) {
+// authenticateRequest parses the URL and verifies the signature.
+func (c *call) authenticateRequest(credentials sigv4.Credentials) (err error) {
 	c.name = objectstore.SplitName(c.request.URL.Path)
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return s3error.InvalidURI.Errorf("the query is malformed: %v", err)

@@ -62,8 +62,8 @@ var neutralHeaderValues = map[string][]string{
 	"X-Amz-Tagging-Directive":          {"copy", "replace"},
 }
 
-// dispatch runs the operation that the request selects.
-func (c *call) dispatch() error {
+// dispatchRequest runs the operation that the request selects.
+func (c *call) dispatchRequest() error {
 	routes, err := selectRoutes(c.name)
 	if err != nil {
 		return err

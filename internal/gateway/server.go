@@ -80,9 +80,9 @@ func (s *Server) Serve(ctx context.Context) error {
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	c := newCall(s.config, writer, request)
-	err := c.authenticate(s.config.Credentials)
+	err := c.authenticateRequest(s.config.Credentials)
 	if err == nil {
-		err = c.dispatch()
+		err = c.dispatchRequest()
 	}
 	if err == nil {
 		return

@@ -45,7 +45,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 	}
 }
 
-func (d *dispatcher) post(ctx context.Context, event func()) {
+func (d *dispatcher) postEvent(ctx context.Context, event func()) {
 	select {
 	case d.events <- event:
 	case <-ctx.Done():
@@ -92,8 +92,8 @@ func (d *dispatcher) runRound(ctx context.Context) {
 
 	current := newRound(d, newSnapshot(view, d.config.Resolver), userTransfers)
 	defer current.snapshot.Close()
-	d.queue.offer(current.acceptTask)
-	d.queue.add(current.requeued)
+	d.queue.offerTasks(current.acceptTask)
+	d.queue.addTasks(current.requeued)
 	for _, batches := range current.copiesBySource {
 		for _, batch := range batches {
 			d.startCopyJob(ctx, batch)
@@ -111,13 +111,13 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		startedAt := time.Now()
 		outcome := d.transferBatch(ctx, batch, stallTimeout)
 		duration := time.Since(startedAt)
-		d.post(ctx, func() {
+		d.postEvent(ctx, func() {
 			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishBatch(batch.cost, batch.byteCount, duration)
 			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishBatch(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 		})
 		d.completeBatch(ctx, batch, &outcome)
-		d.post(ctx, func() {
+		d.postEvent(ctx, func() {
 			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
 			tasks := make([]task, len(batch.items))
@@ -125,7 +125,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 				d.releaseExtent(item.task.ExtentID)
 				tasks[index] = item.task
 			}
-			d.queue.add(tasks) // to be retried, or to remove what the copies replace
+			d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
 		})
 	})
 }
@@ -136,7 +136,7 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 		if err := d.removeSurplus(ctx, batch, depots); err != nil && ctx.Err() == nil {
 			d.config.Logger.Warn("cannot remove surplus replicas", "error", err)
 		}
-		d.post(ctx, func() {
+		d.postEvent(ctx, func() {
 			d.removalJobCount--
 			for _, item := range batch.items {
 				d.releaseExtent(item.survivors.ExtentID)

@@ -71,8 +71,8 @@ func (p *pacer) isPaced(over link, work urgency) bool {
 	return work.priority > priorityLastReplica && work.priority.isRepair() && p.isBusy(over.site) && p.now.Before(work.deadline)
 }
 
-// admits reports whether a copy may start on a link now.
-func (p *pacer) admits(over link, work urgency) bool {
+// admitsCopy reports whether a copy may start on a link now.
+func (p *pacer) admitsCopy(over link, work urgency) bool {
 	state := p.getLinkState(over)
 	limit := state.limit
 	if work.priority == priorityLastReplica {

@@ -19,7 +19,7 @@ func simulateRepair(level priority, userTransferCount int) time.Duration {
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
 		p.update(now, backlogBytes, map[exnode.Site]int{"a": userTransferCount})
-		for ; backlogBytes > 0 && p.admits(over, work); backlogBytes -= length {
+		for ; backlogBytes > 0 && p.admitsCopy(over, work); backlogBytes -= length {
 			p.startCopy(over, length, work)
 		}
 		state := p.getLinkState(over)
@@ -57,7 +57,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.Int64N(2)}
 		}
 		expected = append(expected, tasks...)
-		queue.add(tasks)
+		queue.addTasks(tasks)
 	}
 	slices.SortFunc(expected, compareTasks)
 	require.Equal(t, slices.Compact(expected), queue.tasks)
@@ -69,10 +69,10 @@ func TestDeferredRepairsDoNotBlockOtherWork(t *testing.T) {
 		tasks = append(tasks, task{ExtentID: catalog.ExtentID{Offset: offset}, priority: 2})
 	}
 	var queue taskQueue
-	queue.add(tasks)
+	queue.addTasks(tasks)
 	offerCount := 0
 
-	queue.offer(func(next task) bool {
+	queue.offerTasks(func(next task) bool {
 		offerCount++
 		return next.priority == priorityPolicy
 	})

@@ -30,8 +30,8 @@ type taskQueue struct {
 	tasks []task
 }
 
-// add merges tasks, which it sorts in place, into the queue.
-func (q *taskQueue) add(tasks []task) {
+// addTasks merges tasks, which it sorts in place, into the queue.
+func (q *taskQueue) addTasks(tasks []task) {
 	slices.SortFunc(tasks, compareTasks)
 	oldIndex := len(q.tasks) - 1
 	q.tasks = append(q.tasks, tasks...)
@@ -46,8 +46,8 @@ func (q *taskQueue) add(tasks []task) {
 	q.tasks = q.tasks[:min(len(q.tasks), maxQueuedTasks)]
 }
 
-// offer passes tasks to accept in order, and removes those for which it returns true.
-func (q *taskQueue) offer(accept func(task) bool) {
+// offerTasks passes tasks to accept in order, and removes those for which it returns true.
+func (q *taskQueue) offerTasks(accept func(task) bool) {
 	var deferredCounts [int(priorityRemoval) + 1]int
 	q.tasks = slices.DeleteFunc(q.tasks, func(next task) bool {
 		isAccepted := deferredCounts[next.priority] < maxDeferredTasks && accept(next)

@@ -109,7 +109,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	if !found {
 		return "", attemptDeferred
 	}
-	sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !r.pacer.admits(getInboundLink(site), pace) })
+	sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !r.pacer.admitsCopy(getInboundLink(site), pace) })
 	batch := r.ensureBatch(extent.resolved[sourceIndex].Depot, sites, extent.Length, pace.priority != priorityLastReplica)
 	if batch == nil {
 		return "", attemptDeferred
@@ -132,7 +132,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (index int, found bool) {
 	getLink := func(index int) link { return getOutboundLink(extent.resolved[index].Depot.Site) }
 	sources = slices.DeleteFunc(slices.Clone(sources), func(index int) bool {
-		return !r.sources.isReady(extent.resolved[index].Depot.ID, r.pacer.now) || !r.pacer.admits(getLink(index), pace)
+		return !r.sources.isReady(extent.resolved[index].Depot.ID, r.pacer.now) || !r.pacer.admitsCopy(getLink(index), pace)
 	})
 	if len(sources) == 0 {
 		return 0, false

@@ -39,7 +39,7 @@ func (r *Reconciler) runScanner(ctx context.Context, d *dispatcher, scan scanFun
 				reportedBytes = repairBytes
 			}
 			if len(tasks) > 0 {
-				d.post(ctx, func() { d.queue.add(tasks) })
+				d.postEvent(ctx, func() { d.queue.addTasks(tasks) })
 			}
 		})
 		if err != nil && ctx.Err() == nil {

@@ -49,7 +49,7 @@ func (e *Engine) Put(ctx context.Context, localPath string, destination Destinat
 	}
 	return e.runOperation(ctx, upload, options, func(o *operation) error {
 		u.operation = o
-		return u.run(exists)
+		return u.saveTree(exists)
 	})
 }
 
@@ -77,7 +77,7 @@ func (u *treeUpload) measureTree(ctx context.Context) {
 	}
 }
 
-func (u *treeUpload) run(destinationExists bool) (err error) {
+func (u *treeUpload) saveTree(destinationExists bool) (err error) {
 	if destinationExists {
 		if u.saved, err = u.findSavedEntries(); err != nil {
 			return err

@@ -76,7 +76,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := u.run(ctx, s)
+	result, err := u.saveStream(ctx, s)
 	switch {
 	case err == nil:
 		s.Close(session.Completed)
@@ -92,13 +92,13 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
 	options := session.Options{Root: path.Dir(u.path), Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes}
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
-		result, err = u.run(ctx, s)
+		result, err = u.saveStream(ctx, s)
 		return err
 	})
 	return result, err
 }
 
-func (u *streamUpload) run(ctx context.Context, s *session.Session) (Result, error) {
+func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Result, error) {
 	u.addProgress(Progress{TotalFiles: 1, TotalBytes: u.SizeHint})
 	if err := s.Reserve(ctx, u.SizeHint); err != nil {
 		return Result{}, err

@@ -89,8 +89,8 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	return nil
 }
 
-// review decides whether a running attempt needs a hedge, and cancels it if it is redundant.
-func (a *attempt) review(baseline baseline, now time.Time) {
+// checkProgress decides whether a running attempt needs a hedge, and cancels it if it is redundant.
+func (a *attempt) checkProgress(baseline baseline, now time.Time) {
 	scores := a.job.scores
 	if a.pace != paceStalled { // only a block ends a stall
 		a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks, a.expectedBlocks)
@@ -115,8 +115,8 @@ func (a *attempt) isNeededFor(request *replicaRequest) bool {
 	return !request.task.isFinished() && (a.duplicateBytes <= maxDuplicateBytes || !request.task.hasRunningAttempt(isLeading))
 }
 
-// finish applies the results of an attempt that has ended.
-func (a *attempt) finish(ctx context.Context, now time.Time) {
+// applyResults applies the results of an attempt that has ended.
+func (a *attempt) applyResults(ctx context.Context, now time.Time) {
 	a.cancel(nil)
 	scores := a.job.scores
 	switch {

@@ -55,7 +55,7 @@ func (j *job) run(ctx context.Context) {
 			isRunning = j.handleEvent(ctx, func() { j.idleTime += reviewInterval })
 		case finished := <-j.finishedAttempts:
 			isRunning = j.handleEvent(ctx, func() {
-				finished.finish(ctx, time.Now())
+				finished.applyResults(ctx, time.Now())
 				j.attempts = slices.DeleteFunc(j.attempts, func(a *attempt) bool { return a == finished })
 			})
 		case lookups := <-j.finishedLookups:
@@ -78,7 +78,7 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 	}
 	now, baseline := time.Now(), j.scores.getBaseline()
 	for _, attempt := range j.attempts {
-		attempt.review(baseline, now)
+		attempt.checkProgress(baseline, now)
 	}
 	choices, exhausted := j.listChoices(now)
 	for len(choices) > 0 && j.countHealthyAttempts() < maxAttemptsPerJob {

@@ -33,8 +33,8 @@ type baseline struct {
 	streamRate                float64 // bytes per second
 }
 
-// smooth returns an exponentially weighted moving average, in which zero means no sample yet.
-func smooth[T time.Duration | float64](average, sample T) T {
+// updateMovingAverage returns an exponentially weighted moving average, in which zero means no sample yet.
+func updateMovingAverage[T time.Duration | float64](average, sample T) T {
 	if average == 0 {
 		return sample
 	}
@@ -43,8 +43,8 @@ func smooth[T time.Duration | float64](average, sample T) T {
 
 func (b *baseline) addSilenceSample(sample time.Duration) {
 	sample = min(sample, 2*b.getStallTimeout()) // one long pause must not blind the next detection
-	b.silenceDeviation = smooth(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
-	b.silence = smooth(b.silence, sample)
+	b.silenceDeviation = updateMovingAverage(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
+	b.silence = updateMovingAverage(b.silence, sample)
 }
 
 func (b baseline) getStallTimeout() time.Duration {

@@ -180,7 +180,7 @@ func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration)
 		score.timedOutAt = time.Time{}
 		score.site.latency = min(cmp.Or(score.site.latency, latency), latency)
 		if depot.Site != s.localSite {
-			s.baseline.latency = smooth(s.baseline.latency, score.site.latency)
+			s.baseline.latency = updateMovingAverage(s.baseline.latency, score.site.latency)
 		}
 	})
 }
@@ -198,8 +198,8 @@ func (s *scoreboard) recordSuccess(depot exnode.Depot, byteCount int64, duration
 		s.baseline.addSilenceSample(longestSilence)
 		if byteCount >= minRateSampleBytes && duration > 0 {
 			rate := float64(byteCount) / duration.Seconds()
-			score.site.streamRate = smooth(score.site.streamRate, rate)
-			s.baseline.streamRate = smooth(s.baseline.streamRate, rate)
+			score.site.streamRate = updateMovingAverage(score.site.streamRate, rate)
+			s.baseline.streamRate = updateMovingAverage(s.baseline.streamRate, rate)
 		}
 	})
 }

@@ -40,9 +40,9 @@ func newLeaseKeeper(client DepotClient, detector *FailureDetector) *leaseKeeper 
 	}
 }
 
-// hold keeps refreshing replicas that are about to be stored. It cannot wait for the result of the
+// startRefreshing takes replicas that are about to be stored. It cannot wait for the result of the
 // request, because the lease at the first hop runs while a later hop is still slow.
-func (k *leaseKeeper) hold(replicas []Replica) {
+func (k *leaseKeeper) startRefreshing(replicas []Replica) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, replica := range replicas {
@@ -56,7 +56,7 @@ func (k *leaseKeeper) hold(replicas []Replica) {
 	}
 }
 
-func (k *leaseKeeper) release(replicas []Replica) {
+func (k *leaseKeeper) stopRefreshing(replicas []Replica) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, replica := range replicas {
@@ -70,7 +70,7 @@ func (k *leaseKeeper) release(replicas []Replica) {
 
 // discard releases replicas and has them freed soon.
 func (k *leaseKeeper) discard(replicas []Replica) {
-	k.release(replicas)
+	k.stopRefreshing(replicas)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, replica := range replicas {

@@ -117,7 +117,7 @@ func (s *Scheduler) Wait(ctx context.Context, job *Job) error {
 // Release stops refreshing the replicas of a job that has been, or may have been, registered.
 func (s *Scheduler) Release(job *Job) {
 	for _, extent := range job.Extents {
-		s.leases.release(extent.Replicas)
+		s.leases.stopRefreshing(extent.Replicas)
 	}
 }
 

@@ -65,7 +65,7 @@ func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseKee
 			seed := exnode.NewKeySeed()
 			replicas[hop] = Replica{Depot: &t.chain.depots[hop], Seed: seed, Key: seed.DeriveManageKey(epoch, extent.job.Path, extent.Offset)}
 		}
-		leases.hold(replicas)
+		leases.startRefreshing(replicas)
 		outcomes[index].replicas = replicas
 	}
 	if t.route.method == methodStore {
