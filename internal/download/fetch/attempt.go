@@ -74,7 +74,7 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	}
 	if a.pace == paceStalled {
 		a.pace = paceSlow
-		a.job.scores.recordFalseStall(now.Sub(a.lastBlockAt))
+		a.job.scores.recordFalseStall(a.depot, now.Sub(a.lastBlockAt))
 	}
 	a.longestSilence, a.lastBlockAt = max(a.longestSilence, now.Sub(a.lastBlockAt)), now
 	a.receivedBytes += int64(len(block))
@@ -90,10 +90,10 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 }
 
 // checkProgress decides whether a running attempt needs a hedge, and cancels it if it is redundant.
-func (a *attempt) checkProgress(baseline baseline, now time.Time) {
+func (a *attempt) checkProgress(now time.Time) {
 	scores := a.job.scores
 	if a.pace != paceStalled { // only a block ends a stall
-		a.pace = baseline.classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks, a.expectedBlocks)
+		a.pace = scores.getBaseline(a.depot).classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks, a.expectedBlocks)
 	}
 	if a.pace == paceSlow && !a.hasHedgeToken {
 		a.hasHedgeToken = scores.slowHedges.TryAcquire(1)

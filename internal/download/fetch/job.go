@@ -76,9 +76,9 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 		}
 		j.tasks = nil
 	}
-	now, baseline := time.Now(), j.scores.getBaseline()
+	now := time.Now()
 	for _, attempt := range j.attempts {
-		attempt.checkProgress(baseline, now)
+		attempt.checkProgress(now)
 	}
 	choices, exhausted := j.listChoices(now)
 	for len(choices) > 0 && j.countHealthyAttempts() < maxAttemptsPerJob {

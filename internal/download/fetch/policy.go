@@ -23,11 +23,12 @@ const (
 	slowRateRatio = 6
 )
 
-// baseline describes the requests that completed recently, across all depots.
+// baseline describes the requests that completed recently, at the local site or at all others.
 // A request is judged against it, so a slow link or a busy client, which slows
 // every request alike, causes no hedging.
 type baseline struct {
-	latency time.Duration // to the remote sites in use
+	requestCount int           // in flight
+	latency      time.Duration // of the wide-area links in use; zero for the local site
 	// silence and silenceDeviation estimate a request's longest wait for a block, as TCP estimates round-trip time.
 	silence, silenceDeviation time.Duration
 	streamRate                float64 // bytes per second
@@ -74,10 +75,15 @@ func (b baseline) classifyPace(age, silence time.Duration, blockCount, expectedB
 	if expectedBlocks >= minBulkBlocks {
 		stallTimeout = max(stallTimeout, min(bulkStallRoundTrips*b.latency, maxBulkStallFloor))
 	}
+	allowedTime := estimateTransferTime(int64(blockCount)*exnode.BlockSize, b.streamRate)
+	// With few requests in flight, as at the end of a download, a hedge uses capacity that would be idle.
+	if b.requestCount > MinStreams/2 || b.streamRate == 0 {
+		allowedTime *= slowRateRatio
+	}
 	switch {
 	case silence >= stallTimeout:
 		return paceStalled
-	case age >= stallTimeout+slowRateRatio*estimateTransferTime(int64(blockCount)*exnode.BlockSize, b.streamRate):
+	case age >= stallTimeout+allowedTime:
 		return paceSlow
 	default:
 		return paceNormal

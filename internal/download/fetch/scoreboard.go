@@ -40,14 +40,16 @@ type scoreboard struct {
 	localSite  exnode.Site
 	slowHedges *semaphore.Weighted
 
-	mutex    sync.Mutex
-	baseline baseline
-	streams  streamTuner
-	depots   map[exnode.DepotID]*depotScore
-	sites    map[exnode.Site]*siteScore
+	mutex sync.Mutex
+	// Local reads would make every remote one look slow, so each has its own baseline.
+	localBaseline, remoteBaseline baseline
+	streams                       streamTuner
+	depots                        map[exnode.DepotID]*depotScore
+	sites                         map[exnode.Site]*siteScore
 }
 
 type siteScore struct {
+	baseline     *baseline
 	requestCount int           // in flight
 	latency      time.Duration // least time to a first block
 	streamRate   float64
@@ -68,10 +70,12 @@ func (d *depotScore) isSuspect(now time.Time) bool {
 }
 
 func newScoreboard(localSite exnode.Site) *scoreboard {
-	return &scoreboard{
+	s := &scoreboard{
 		localSite: localSite, streams: newStreamTuner(), slowHedges: semaphore.NewWeighted(maxSlowHedges),
 		depots: map[exnode.DepotID]*depotScore{}, sites: map[exnode.Site]*siteScore{},
 	}
+	s.sites[localSite] = &siteScore{baseline: &s.localBaseline}
+	return s
 }
 
 // getScore requires s.mutex.
@@ -79,7 +83,7 @@ func (s *scoreboard) getScore(depot exnode.Depot) *depotScore {
 	score := s.depots[depot.ID]
 	if score == nil {
 		if s.sites[depot.Site] == nil {
-			s.sites[depot.Site] = &siteScore{}
+			s.sites[depot.Site] = &siteScore{baseline: &s.remoteBaseline}
 		}
 		score = &depotScore{site: s.sites[depot.Site]}
 		s.depots[depot.ID] = score
@@ -93,10 +97,10 @@ func (s *scoreboard) withScore(depot exnode.Depot, use func(*depotScore)) {
 	use(s.getScore(depot))
 }
 
-func (s *scoreboard) getBaseline() baseline {
+func (s *scoreboard) getBaseline(depot exnode.Depot) baseline {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.baseline
+	return *s.getScore(depot).site.baseline
 }
 
 func (s *scoreboard) getStreamLimit() int {
@@ -112,7 +116,7 @@ func (s *scoreboard) recordNewBytes(depot exnode.Depot, byteCount int, now time.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.streams.addBytes(byteCount, s.baseline.latency, now)
+	s.streams.addBytes(byteCount, s.remoteBaseline.latency, now)
 }
 
 // keepBestRanked filters replicas in place, to those that share the best rank.
@@ -156,7 +160,7 @@ func (s *scoreboard) acquireDepot(replicas []exnode.Replica, byteCount int64) ex
 	var bestCost float64
 	for index, replica := range replicas {
 		score := s.getScore(replica.Depot)
-		idleTime := score.site.latency + estimateTransferTime(byteCount, cmp.Or(score.site.streamRate, s.baseline.streamRate))
+		idleTime := score.site.latency + estimateTransferTime(byteCount, cmp.Or(score.site.streamRate, score.site.baseline.streamRate))
 		cost := float64(idleTime+1) * float64(1+score.site.requestCount+score.requestCount) * (1 + costJitter*rand.Float64())
 		if index == 0 || cost < bestCost {
 			best, bestCost = replica.Depot, cost
@@ -173,6 +177,7 @@ func (s *scoreboard) releaseDepot(depot exnode.Depot) {
 func (d *depotScore) addRequests(count int) {
 	d.requestCount += count
 	d.site.requestCount += count
+	d.site.baseline.requestCount += count
 }
 
 func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration) {
@@ -180,26 +185,24 @@ func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration)
 		score.timedOutAt = time.Time{}
 		score.site.latency = min(cmp.Or(score.site.latency, latency), latency)
 		if depot.Site != s.localSite {
-			s.baseline.latency = updateMovingAverage(s.baseline.latency, score.site.latency)
+			s.remoteBaseline.latency = updateMovingAverage(s.remoteBaseline.latency, score.site.latency)
 		}
 	})
 }
 
 // recordFalseStall raises the stall timeout at once, since on a slow link no request completes for a long time.
-func (s *scoreboard) recordFalseStall(silence time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.baseline.addSilenceSample(silence)
+func (s *scoreboard) recordFalseStall(depot exnode.Depot, silence time.Duration) {
+	s.withScore(depot, func(score *depotScore) { score.site.baseline.addSilenceSample(silence) })
 }
 
 func (s *scoreboard) recordSuccess(depot exnode.Depot, byteCount int64, duration, longestSilence time.Duration) {
 	s.withScore(depot, func(score *depotScore) {
 		score.failureCount, score.suspectUntil = 0, time.Time{}
-		s.baseline.addSilenceSample(longestSilence)
+		score.site.baseline.addSilenceSample(longestSilence)
 		if byteCount >= minRateSampleBytes && duration > 0 {
 			rate := float64(byteCount) / duration.Seconds()
 			score.site.streamRate = updateMovingAverage(score.site.streamRate, rate)
-			s.baseline.streamRate = updateMovingAverage(s.baseline.streamRate, rate)
+			score.site.baseline.streamRate = updateMovingAverage(score.site.baseline.streamRate, rate)
 		}
 	})
 }
