@@ -64,7 +64,7 @@ requests are in flight. 1 GiB, one run on each of four quiet machines:
 | No hedging | 15.9, 16.6, 16.0, 18.0 | |
 | One baseline | 16.9, 16.8, 16.6, 16.4 | 4.9 to 7.6% |
 | **Two baselines** | 17.3, 17.2, 15.9, 16.4 | 0.4 to 1.3% |
-| Two baselines, the site with the most replicas paused after 3 s | 16.6, 17.0, 17.0, 16.0 | 0.2 to 0.8% |
+| Two baselines, the writer's site paused after 3 s | 16.6, 17.0, 17.0, 16.0 | 0.2 to 0.8% |
 
 The simulated tests found two more faults. A cold client on a very slow link fetched every byte three times, because it learned
 only from completed requests; a stall that ends now raises the timeout at once. A batch of tiny extents looked slow by bytes, so
