@@ -1,19 +1,18 @@
 // Command clients measures many clients that transfer at once on an existing
-// cluster. Each saves one new file, and later downloads and compares it.
+// cluster. In the put phase each saves one new file below /clients/SEED. In the
+// get phase each downloads and compares one file of the put with that seed.
 //
-//	go run ./bench/clients -config FILE [-count 100] [-size 64MiB]
+//	go run ./bench/clients -config FILE -phase put|get [-seed 1] [-count 100] [-size 64MiB]
 //
-// To spread the clients over several machines, give each the same -put-at and -get-at.
+// To spread the clients over several machines, give each its own -seed and the same -start-at.
 package main
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,7 +30,9 @@ type options struct {
 	configPath, scratch string
 	count               int
 	size                units.Size
-	putAt, getAt        int64
+	phase               string
+	seed                uint64
+	startAt             int64
 }
 
 // report is the result of one phase.
@@ -48,8 +49,9 @@ func main() {
 	flag.StringVar(&o.scratch, "scratch", os.TempDir(), "directory for local files")
 	flag.IntVar(&o.count, "count", 100, "number of clients")
 	flag.Var(&o.size, "size", "bytes that each client transfers")
-	flag.Int64Var(&o.putAt, "put-at", 0, "Unix time at which the uploads start (default: at once)")
-	flag.Int64Var(&o.getAt, "get-at", 0, "Unix time at which the downloads start (default: after the uploads)")
+	flag.StringVar(&o.phase, "phase", "put", "put or get")
+	flag.Uint64Var(&o.seed, "seed", 1, "selects the files' content and remote directory; use a new one for each put")
+	flag.Int64Var(&o.startAt, "start-at", 0, "Unix time at which the transfers start (default: at once)")
 	flag.Parse()
 	testbed.Main("clients", o.runTransfers)
 }
@@ -60,8 +62,8 @@ func (o options) runTransfers(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	source, remoteRoot := filepath.Join(directory, "source"), "/clients/"+rand.Text()
-	if err := sampledata.Generate(directory, []sampledata.File{{Path: "source", Size: int64(o.size)}}, mathrand.Uint64()); err != nil {
+	source, remoteRoot := filepath.Join(directory, "source"), fmt.Sprint("/clients/", o.seed)
+	if err := sampledata.Generate(directory, []sampledata.File{{Path: "source", Size: int64(o.size)}}, o.seed); err != nil {
 		return err
 	}
 	clients, err := o.newClients(ctx)
@@ -70,23 +72,24 @@ func (o options) runTransfers(ctx context.Context) error {
 	}
 	formatPath := func(root string, index int) string { return fmt.Sprint(root, "/", index) }
 
-	err = o.timePhase("put", o.putAt, func(index int) error {
-		_, err := clients[index].Put(ctx, source, formatPath(remoteRoot, index), client.PutOptions{})
+	switch o.phase {
+	case "put":
+		return o.timePhase(func(index int) error {
+			_, err := clients[index].Put(ctx, source, formatPath(remoteRoot, index), client.PutOptions{})
+			return err
+		})
+	case "get":
+		err = o.timePhase(func(index int) error {
+			_, err := clients[index].Get(ctx, formatPath(remoteRoot, index), formatPath(directory, index), client.GetOptions{})
+			return err
+		})
+		for index := 0; index < o.count && err == nil; index++ {
+			err = sampledata.Compare(source, formatPath(directory, index))
+		}
 		return err
-	})
-	if err != nil {
-		return err
+	default:
+		return fmt.Errorf("-phase is %q, expected put or get", o.phase)
 	}
-	err = o.timePhase("get", o.getAt, func(index int) error {
-		// Each client reads another's file, so the first replica is not at its own site.
-		_, err := clients[(index+1)%o.count].Get(ctx, formatPath(remoteRoot, index), formatPath(directory, index), client.GetOptions{})
-		return err
-	})
-	for index := 0; index < o.count && err == nil; index++ {
-		err = sampledata.Compare(source, formatPath(directory, index))
-	}
-	_, removeErr := clients[0].Remove(ctx, remoteRoot, client.RemoveOptions{Recursive: true})
-	return errors.Join(err, removeErr)
 }
 
 // newClients returns clients that share no connection, each at the site of a random depot.
@@ -99,16 +102,16 @@ func (o options) newClients(ctx context.Context) ([]*client.Client, error) {
 	clients := make([]*client.Client, o.count)
 	for index := 0; index < o.count && err == nil; index++ {
 		config := cluster.Config
-		config.Site = cluster.Depots[mathrand.IntN(len(cluster.Depots))].Site
+		config.Site = cluster.Depots[rand.IntN(len(cluster.Depots))].Site
 		clients[index], err = client.New(config)
 	}
 	return clients, err
 }
 
-func (o options) timePhase(name string, startAt int64, transfer func(index int) error) error {
-	delay := time.Until(time.Unix(startAt, 0))
-	if startAt != 0 && delay < 0 {
-		return fmt.Errorf("the %s phase is ready %v after its start time", name, -delay)
+func (o options) timePhase(transfer func(index int) error) error {
+	delay := time.Until(time.Unix(o.startAt, 0))
+	if o.startAt != 0 && delay < 0 {
+		return fmt.Errorf("the %s phase is ready %v after its start time", o.phase, -delay)
 	}
 	time.Sleep(delay)
 	start, seconds := time.Now(), make([]float64, o.count)
@@ -120,11 +123,11 @@ func (o options) timePhase(name string, startAt int64, transfer func(index int) 
 		})
 	}
 	if err := transfers.Wait(); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%s: %w", o.phase, err)
 	}
 	slowest := measure.Percentile(seconds, 100)
 	return json.NewEncoder(os.Stdout).Encode(report{
-		Phase: name, MegabytesPerSecond: float64(o.count) * float64(o.size) / 1e6 / slowest,
+		Phase: o.phase, MegabytesPerSecond: float64(o.count) * float64(o.size) / 1e6 / slowest,
 		SlowestToMedian: measure.Percentile(seconds, 50) / slowest, ClientSeconds: seconds,
 	})
 }
