@@ -50,11 +50,12 @@ func New(config Config) (*Client, error) {
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.depots = depotclient.New(c.dialer)
 	c.downloads = download.NewEngine(download.Config{
-		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+		MaxStreams: config.MaxStreams,
+		Depots:     c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	c.uploads = upload.NewEngine(session.Cluster{
-		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient),
-		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient), MaxStreams: config.MaxStreams,
+		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	return c, nil
 }

@@ -35,6 +35,10 @@ type Config struct {
 	SourceAddress netip.Addr `json:"source_address,omitzero"`
 	// AutoUpdate lets the command line keep Managers and the certificate up to date.
 	AutoUpdate bool `json:"auto_update,omitempty"`
+	// MaxStreams, if positive, limits the number of streams that one upload or download runs at
+	// once. It is unset by default, because a long, fast link needs dozens. Set it to 2 where many clients
+	// share a slow link, which their initial 8 to 16 streams each would overload (journal/many-clients.md).
+	MaxStreams int `json:"max_streams,omitempty"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
 }
@@ -64,6 +68,8 @@ func (c Config) validate() error {
 	switch {
 	case c.CredentialsFile == "":
 		return errors.New(`"credentials_file" is missing`)
+	case c.MaxStreams < 0:
+		return fmt.Errorf(`"max_streams" is %d, expected 0 or more`, c.MaxStreams)
 	case len(c.Managers) == 0:
 		return errors.New(`"managers" is empty`)
 	}

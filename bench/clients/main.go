@@ -30,6 +30,7 @@ type options struct {
 	configPath, scratch string
 	count               int
 	size                units.Size
+	maxStreams          int
 	phase               string
 	seed                uint64
 	startAt             int64
@@ -52,6 +53,7 @@ func main() {
 	flag.StringVar(&o.phase, "phase", "put", "put or get")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the files' content and remote directory; use a new one for each put")
 	flag.Int64Var(&o.startAt, "start-at", 0, "Unix time at which the transfers start (default: at once)")
+	flag.IntVar(&o.maxStreams, "max-streams", 0, "limit on the streams of each client (default: none)")
 	flag.Parse()
 	testbed.Main("clients", o.runTransfers)
 }
@@ -102,6 +104,7 @@ func (o options) newClients(ctx context.Context) ([]*client.Client, error) {
 	clients := make([]*client.Client, o.count)
 	for index := 0; index < o.count && err == nil; index++ {
 		config := cluster.Config
+		config.MaxStreams = o.maxStreams
 		config.Site = cluster.Depots[rand.IntN(len(cluster.Depots))].Site
 		clients[index], err = client.New(config)
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	Site exnode.Site
 	// Timeout limits how long a download waits without progress.
 	Timeout time.Duration
+	// MaxStreams, if positive, limits the streams of each download.
+	MaxStreams int
 }
 
 // Engine downloads files. It is safe for concurrent use, and its downloads
@@ -43,7 +45,7 @@ func NewEngine(config Config) *Engine {
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout,
 		readAheadBudget: semaphore.NewWeighted(fetch.MaxStreams * fetch.MaxRequestBytes),
 	}
-	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout}
+	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, MaxStreams: config.MaxStreams}
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}

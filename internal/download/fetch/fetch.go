@@ -8,6 +8,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -51,6 +52,8 @@ type Config struct {
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
 	Timeout time.Duration
+	// MaxStreams, if positive, is an upper bound on GetStreamLimit.
+	MaxStreams int
 }
 
 // Range is a part of one extent to read, at most MaxRequestBytes long.
@@ -90,4 +93,6 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 
 // GetStreamLimit returns how many concurrent calls to Fetch, of
 // MaxRequestBytes each, should fill the link. It changes over time.
-func (f *Fetcher) GetStreamLimit() int { return f.scores.getStreamLimit() }
+func (f *Fetcher) GetStreamLimit() int {
+	return min(f.scores.getStreamLimit(), cmp.Or(max(f.config.MaxStreams, 0), MaxStreams))
+}

@@ -21,3 +21,9 @@ func TestStreamTunerFollowsTheCapacityOfTheLink(t *testing.T) {
 		require.Greater(t, matchingSteps, stepCount*8/10, "a link that %d streams fill", neededStreams)
 	}
 }
+
+func TestMaxStreamsOnlyLowersTheStreamLimit(t *testing.T) {
+	for maxStreams, expected := range map[int]int{-1: MinStreams, 0: MinStreams, 2: 2, 1000: MinStreams} {
+		require.Equal(t, expected, New(Config{MaxStreams: maxStreams}).GetStreamLimit())
+	}
+}

@@ -37,6 +37,8 @@ type Config struct {
 	Epoch uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
+	// MaxStreams, if positive, is an upper bound on the number of concurrent transfers.
+	MaxStreams int
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
 	GetRemainingBytes func() int64
 	// OnSent receives the number of bytes that each store request sent. It must not block.
@@ -210,7 +212,7 @@ func (s *Scheduler) failJob(job *Job, err error) {
 // dispatchTransfers starts transfers up to the stream limit. Batches are formed only here, so they
 // are small and prompt while streams are idle, and full under load.
 func (s *Scheduler) dispatchTransfers() {
-	for len(s.transfers) < s.limit.value && s.ctx.Err() == nil {
+	for len(s.transfers) < s.getStreamLimit() && s.ctx.Err() == nil {
 		group := s.queue.findReadyGroup()
 		if group == nil || s.deferSmallBatch(group) {
 			return

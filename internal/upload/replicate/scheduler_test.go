@@ -224,3 +224,18 @@ func TestJobsSucceedUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestMaxStreamsLimitsConcurrentTransfers(t *testing.T) {
+	for maxStreams, expected := range map[int]int64{-1: minStreams, 0: minStreams, 1: 1, 2: 2, 1000: minStreams} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(3, 1)
+			scheduler, job := depots.startScheduler(t), newRandomJob((minStreams+2)*MaxBatchExtents, 64)
+			scheduler.config.MaxStreams = maxStreams
+			scheduler.Submit(job)
+			synctest.Wait()
+			require.Equal(t, expected, depots.storeCount.Load())
+			require.NoError(t, scheduler.Wait(t.Context(), job))
+			depots.requireReplicated(t, job)
+		})
+	}
+}

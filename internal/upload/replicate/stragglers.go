@@ -78,7 +78,7 @@ func findBottleneck(hops []depotclient.HopProgress, totalBytes int64) int {
 // cancelStragglers ends the transfers that are worth repeating elsewhere. It requires s.mutex.
 func (s *Scheduler) cancelStragglers() {
 	factor, minAge := float64(busyStragglerFactor), 2*s.stragglers.getQueueingTimeout()
-	if len(s.transfers) <= s.limit.value/2 {
+	if len(s.transfers) <= s.getStreamLimit()/2 {
 		factor, minAge = idleStragglerFactor, 0
 	}
 	for t := range s.transfers {

@@ -53,6 +53,11 @@ func (l *streamLimit) recordTransfer(byteCount int64, duration time.Duration, co
 	}
 }
 
+// getStreamLimit requires s.mutex.
+func (s *Scheduler) getStreamLimit() int {
+	return min(s.limit.value, cmp.Or(max(s.config.MaxStreams, 0), maxStreams))
+}
+
 // movingAverage is exponentially weighted. The zero value has no samples.
 type movingAverage float64
 

@@ -37,6 +37,8 @@ type Cluster struct {
 	Site exnode.Site
 	// Timeout limits every wait without progress.
 	Timeout time.Duration
+	// MaxStreams, if positive, limits the streams of each upload.
+	MaxStreams int
 }
 
 // Options describe an upload.
@@ -102,7 +104,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.scheduler = replicate.Start(s.ctx, replicate.Config{
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
-		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
+		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, MaxStreams: cluster.MaxStreams,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            func(byteCount int64) { s.sentBytes.Add(byteCount) },
 	})
