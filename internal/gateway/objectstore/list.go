@@ -9,8 +9,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// minCatalogPageSize keeps a small page from costing one catalog request per skipped entry.
-const minCatalogPageSize = 100
+// extraCatalogEntries are requested beyond ListQuery.Limit, because directories and symlinks are not
+// keys. Without them, one subdirectory would cost a second catalog page (journal/s3-gateway.md).
+const extraCatalogEntries = 64
 
 // ListQuery selects a page of keys.
 type ListQuery struct {
@@ -60,7 +61,7 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		return page, s.CheckBucket(ctx, bucket)
 	}
 	options := client.ListOptions{
-		Recursive: query.Delimiter != "/", IncludeRoot: true, PageSize: max(query.Limit+1, minCatalogPageSize),
+		Recursive: query.Delimiter != "/", IncludeRoot: true, PageSize: query.Limit + extraCatalogEntries,
 		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
 	}
 	for entry, err := range s.Client.List(ctx, directory, options) {
