@@ -115,6 +115,14 @@ func (d delivery) runTransfers(ctx context.Context, target system, figures *repo
 	if err != nil {
 		return err
 	}
+	if d.s3Endpoint != "" {
+		// A peer that does not sync leaves dirty pages, whose write-back would slow the next system's put.
+		startTime := time.Now()
+		if _, err := runCommand(ctx, []string{"sync"}); err != nil {
+			return err
+		}
+		figures.addValue("sync after put, s", time.Since(startTime).Seconds())
+	}
 	get, err := d.runPhase(ctx, target, "get", getCommands)
 	if err != nil {
 		return err
