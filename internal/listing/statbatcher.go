@@ -16,8 +16,11 @@ import (
 const (
 	// Up to maxUnbatchedCalls concurrent calls each send their own request at once.
 	maxUnbatchedCalls = 4
-	statBatchWindow   = 2 * time.Millisecond
 	maxStatBatchPaths = 256
+	// A batch collects calls for as long as the last request took, within these bounds. Each request
+	// costs a read index round at every manager, so loaded managers get fewer (journal/s3-gateway.md).
+	minStatBatchWindow = 2 * time.Millisecond
+	maxStatBatchWindow = 8 * time.Millisecond
 )
 
 // StatBatcher is [Reader.Stat] with SkipLeaseWait, for many concurrent callers, who share requests. A
@@ -26,9 +29,10 @@ type StatBatcher struct {
 	Files          pbconnect.FileServiceClient
 	IncludeExtents bool
 
-	mutex     sync.Mutex
-	callCount int
-	unsent    *statBatch
+	mutex       sync.Mutex
+	callCount   int
+	unsent      *statBatch
+	lastLatency time.Duration // of a batch request
 }
 
 type statBatch struct {
@@ -70,7 +74,7 @@ func (b *StatBatcher) startCall(path string) (*statBatch, int) {
 	if b.unsent == nil || len(b.unsent.paths) == maxStatBatchPaths || b.unsent.waiterCount == 0 {
 		ctx, cancel := context.WithCancel(context.Background())
 		batch := &statBatch{cancel: cancel, done: make(chan struct{})}
-		time.AfterFunc(statBatchWindow, func() { b.sendBatch(ctx, batch) })
+		time.AfterFunc(min(max(b.lastLatency, minStatBatchWindow), maxStatBatchWindow), func() { b.sendBatch(ctx, batch) })
 		b.unsent = batch
 	}
 	b.unsent.waiterCount++
@@ -99,6 +103,9 @@ func (b *StatBatcher) sendBatch(ctx context.Context, batch *statBatch) {
 	batch.sentAt = time.Now()
 	response, err := b.Files.StatBatch(ctx, &pb.StatBatchRequest{Paths: batch.paths, IncludeExtents: b.IncludeExtents})
 	batch.files, batch.depots, batch.err = response.GetFiles(), pbconv.NewDepotTable(response.GetDepots()), err
+	b.mutex.Lock()
+	b.lastLatency = time.Since(batch.sentAt)
+	b.mutex.Unlock()
 	close(batch.done)
 }
 

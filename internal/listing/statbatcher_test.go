@@ -55,7 +55,7 @@ func TestBatchedCallsGetTheirOwnCurrentResults(t *testing.T) {
 		cancel()
 		var callers sync.WaitGroup
 		for index := range callCount {
-			time.Sleep(statBatchWindow / 12)
+			time.Sleep(maxStatBatchWindow / 12)
 			callers.Go(func() {
 				switch path, startTime := fmt.Sprint("/", index), time.Now(); index % 5 {
 				case 0:
@@ -75,5 +75,17 @@ func TestBatchedCallsGetTheirOwnCurrentResults(t *testing.T) {
 		callers.Wait()
 		time.Sleep(2 * roundTripTime)
 		require.Less(t, files.requestCount.Load(), int64(callCount/2))
+	})
+}
+
+func TestBatchWindowFollowsLatencyWithinItsBounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batcher := &StatBatcher{Files: &clockedFiles{}, callCount: maxUnbatchedCalls}
+		for _, expectedWindow := range []time.Duration{minStatBatchWindow, maxStatBatchWindow} {
+			startTime := time.Now()
+			_, err := batcher.Stat(t.Context(), "/file")
+			require.NoError(t, err)
+			require.Equal(t, expectedWindow+roundTripTime, time.Since(startTime))
+		}
 	})
 }
