@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	secretKeyVariable = "DEPOTFS_S3_SECRET_KEY"
 	// defaultGatewayTimeout lets an error reach an AWS client before its own 60 s read timeout.
 	defaultGatewayTimeout = 30 * time.Second
+	// gatewayBallastBytes of untouched heap space out garbage collections while the live heap is small.
+	// Unlike a higher GOGC, this does not multiply the memory of large transfers (journal/s3-gateway.md).
+	gatewayBallastBytes = 64 << 20
 )
 
 type gatewayFlags struct {
@@ -87,6 +91,8 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 	if err := a.printResult(map[string]string{"url": server.URL}, "Serving S3 at %s", server.URL); err != nil {
 		return err
 	}
+	ballast := make([]byte, gatewayBallastBytes)
+	defer runtime.KeepAlive(ballast)
 	return server.Serve(ctx)
 }
 
