@@ -12,7 +12,8 @@ monotonic clock from the stat. Any later write then has another ctime.
 **Still saved.** The first version asked depots to refresh the file's leases. An independent check
 deleted all three replicas from disk, and `put` skipped the file with exit 0: a refresh consults only
 the depot's index. Now up to 8 GiB of skipped files are re-read, and `--verify-all` re-reads all.
-Re-reading everything by default would make saving a run quadratic.
+Re-reading everything by default would make saving a run quadratic. The checks are not cheap for tiny
+files: repeating a put of 200,000 takes 9.9, 7.3 and 6.6 s, about as long as sending them.
 
 **Followers.** The first version closed a failed upload unless it had extents to resume. A follower
 then exited 0 with 7 of 100 files. Keeping every failed upload as interrupted had the opposite fault:
