@@ -4,13 +4,21 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/transport"
 )
 
+// managerMemoryLimit is a soft limit that keeps the heap, which includes the
+// catalog's cache, from doubling during a burst. GOMEMLIMIT overrides it.
+const managerMemoryLimit = 1792 << 20
+
 func (n *runningNode) runManager(ctx context.Context) error {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(managerMemoryLimit)
+	}
 	encoded, err := os.ReadFile(n.directory.resolvePath(authorityFile))
 	if err != nil {
 		return err
