@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -58,6 +59,15 @@ func TestUpKeepsUnrelatedFiles(t *testing.T) {
 	_, err := Up(t.Context(), Options{Directory: directory})
 	require.ErrorContains(t, err, "not a cluster directory")
 	require.FileExists(t, unrelated)
+}
+
+func TestPortBlockOfAnotherUserIsNotReserved(t *testing.T) {
+	parentDirectory := t.TempDir()
+	for userID, expected := range []bool{true, false} {
+		allocator := &PortAllocator{registry: filepath.Join(parentDirectory, registryPrefix+strconv.Itoa(userID)), owner: t.TempDir()}
+		require.NoError(t, os.Mkdir(allocator.registry, 0o755))
+		require.Equal(t, expected, allocator.reserveBlock(7))
+	}
 }
 
 func TestPortBlockIsReservedUntilItsOwnerIsDeleted(t *testing.T) {

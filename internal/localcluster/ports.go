@@ -1,12 +1,14 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/gofrs/flock"
@@ -20,6 +22,9 @@ const (
 	firstPort     = 10240
 	portCount     = 32768 - firstPort
 	portBlockSize = 32
+
+	// Each user has one registry, which the other users read.
+	registryPrefix = "depotfs-ports-"
 )
 
 // PortAllocator assigns ports to the nodes of one cluster.
@@ -34,8 +39,8 @@ type PortAllocator struct {
 // NewPortAllocator returns an allocator whose reservations last as long as the path owner exists.
 func NewPortAllocator(owner string) *PortAllocator {
 	// Ports are machine-wide, so the registry must not follow $TMPDIR or $HOME.
-	registry := fmt.Sprintf("/tmp/depotfs-ports-%d", os.Getuid())
-	_ = os.Mkdir(registry, 0o700) // without a registry, every block counts as reserved
+	registry := filepath.Join("/tmp", registryPrefix+strconv.Itoa(os.Getuid()))
+	_ = os.Mkdir(registry, 0o755) // without a registry, every block counts as reserved
 	return &PortAllocator{registry: registry, owner: owner, candidates: rand.Perm(portCount / portBlockSize)}
 }
 
@@ -85,10 +90,18 @@ func (a *PortAllocator) reserveBlock(block int) bool {
 	}
 	defer lock.Close()
 	link := filepath.Join(a.registry, strconv.Itoa(block))
-	if _, err := os.Stat(link); err == nil {
+	if isLiveReservation(link) || renameio.Symlink(a.owner, link) != nil {
 		return false
 	}
-	return renameio.Symlink(a.owner, link) == nil
+	// The lock does not exclude other users. Reading after writing lets at most one of them keep the block.
+	links, _ := filepath.Glob(filepath.Join(filepath.Dir(a.registry), registryPrefix+"*", filepath.Base(link)))
+	return !slices.ContainsFunc(links, func(other string) bool { return other != link && isLiveReservation(other) })
+}
+
+// isLiveReservation also counts a link whose target this user has no permission to see.
+func isLiveReservation(link string) bool {
+	_, err := os.Stat(link)
+	return err == nil || errors.Is(err, os.ErrPermission)
 }
 
 func probeAddress(address netip.AddrPort) error {
