@@ -39,3 +39,18 @@ The rate is the backlog per site divided by the time left, so it needs no link c
 
 With two of 12 sites lost, starting both missing copies at top priority took 12.0 s to give 88 MB a second replica. Starting only
 one, and queueing the other as ordinary repair, took 5.9, 5.4 and 4.8 s for 126, 117 and 84 MB.
+
+## On 40 machines with 1,000 depots
+
+| Run | Result |
+|---|---|
+| Idle links | 58%, 57% and 55% of capacity; 1.006x, 1.003x and 1.015x copied |
+| Under load | Users kept 93%, 103% and 90%; all at k after 106, 110 and 110 s; 1.06x, 1.08x and 1.18x copied |
+
+The idle target of 70% is missed. Of about 45 s, some 4 pass before the first copies are listed and some 4 are tail; in between,
+repair ran at 64% to 72%. The likely limit there is that each batch pairs two depots on a cold connection and holds its place in both
+windows during the handshakes. That was not profiled. Sending consecutive batches over one pair of depots is the next thing to try.
+
+Under load the backlog sometimes rose with no further failure, and the log showed live depots offline for moments on saturated
+links. That is the probable source of the extra copies. Repair also ended 16 to 20 s after its 3W/4 deadline, so with a window as
+short as 120 s the remaining quarter is needed.
