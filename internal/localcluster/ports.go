@@ -20,7 +20,7 @@ import (
 // is a symbolic link to its cluster's lock file, and lapses when that is deleted.
 const (
 	firstPort     = 10240
-	portCount     = 32768 - firstPort
+	portCount     = 16384 - firstPort // some hosts start their ephemeral range at 16384
 	portBlockSize = 32
 
 	// Each user has one registry, which the other users read.
