@@ -20,10 +20,48 @@ slowest time in seconds, with the number of clients that took part: a machine wh
 The guess was wrong: gets kept their tail, and puts got worse. The change was dropped. The manual's uncapped row was measured with
 the change still in the binary; it has no such tail.
 
-## Open
+## The cause: too many streams
 
-Eight seconds into a smaller get, `ss` found one connection that still had data queued. It was not backing off. BBR was pacing it at
-3.6 Mbit/s with a gain of 1 on an idle link, as it does when it believes that it is being policed. That is one sample.
+The benchmark now runs one phase per invocation, so every run below has all 100 clients. Ten clients share each link, and each starts
+with 8 streams (`put`, three hops each) or 10 (`get`, one per extent).
 
-A request counts as slow only against the requests that finished recently, and those ran while the link was full, so such a connection
-is probably never hedged. The next thing to try is to hedge the last requests of a transfer on new connections.
+- **The links are fine.** iperf3 between all 100 pairs of machines for 8 s, one stream each, totals 618 MB/s.
+- **Plain TCP has the same tail.** With 10 streams and 40 MiB per pair, iperf3's median pair took 7.1 s and its slowest 19.2 s (one run).
+- **`get`:** the links were nearly idle after 8 s. A log of every request showed that the last ones had never been hedged: they averaged
+  0.18 to 0.4 MB/s, and were compared with a sixth of the 1 MB/s that their peers had reached on the full link. In an earlier sample,
+  `ss` showed BBR pacing such a connection at 3.6 Mbit/s on an idle link.
+- **`put`:** 1,000 extents took 2,515 transfers. Packet loss looked like stalls, so partial transfers were discarded. The false stalls
+  raised the stall timeout to 32 s, and a straggler is replaced only after twice that. Uneven site load is minor: in a later run most
+  depot machines received at their cap for 27 s, where 20 s of data was needed.
+
+## Options
+
+One run each unless more are listed; seconds for the median and the slowest client. Differences of a few seconds in the slowest are noise.
+
+| `get` | Median, slowest | Outcome |
+|---|---|---|
+| Unchanged | 8.6, 23.7; 8.6, 29.6; 8.1, 27.8 | |
+| With 8 or fewer requests in flight, hedge any that is slower than its peers | 7.6, 13.4 | Kept; see [download scheduling](download-scheduling.md). This build also had separate local and remote baselines |
+| Scale the expected rate by the fall in concurrency, and hedge after 1.2 s | 7.6, 13.7 | Dropped: no better, and more state |
+| Scaled rate, at most 4 streams | 7.1, 9.2 | |
+| Scaled rate, at most 2 streams | 6.8, 9.6 | |
+| Kept hedge, `max_streams` 2 | 7.0, 9.2 | |
+| Kept hedge, `max_streams` 1 | 6.9, 8.5 | Kept as a setting |
+
+| `put` | Median, slowest | Outcome |
+|---|---|---|
+| Unchanged | 27.3, 41.7 | |
+| A: replace stragglers regardless of the raised stall timeout, sooner as streams go idle | 28.9, 37.9 | Dropped: 3,198 transfers, and a worse median |
+| The same age limit, comparing with the best recent rate instead of the median | 29.2, 37.8 | Dropped |
+| A, with an initial stall timeout of 4 s | 29.1, 39.1 | Dropped. The guess that the first second's false stalls are the main loss was wrong |
+| A, and 2 streams while the stall timeout is raised | 24.0, 33.0 | Not kept; see below |
+| Start at 2 streams instead of 8 | 22.8, 26.6 | Not kept; see below |
+| A, at most 2 streams | 23.6, 26.1 | |
+| `max_streams` 1 | 20.4, 23.5 | Kept as a setting |
+
+## Decision
+
+Fewer streams gain far more than any tuning of timeouts, so `max_streams` lets a site with many clients on one link ask for that. The
+defaults stay. Starting at 2 streams would add two rounds of growth to every wide-area upload, and falling to 2 after a false stall would
+throttle a single client on a lossy link. Neither cost was measured, and the gain may be smaller on a real network, where TCP's minimum
+window is 40 times smaller than with these 60,000-byte packets. Measuring both at a 1,500-byte MTU is the next step towards an automatic limit.
