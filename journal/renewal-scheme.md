@@ -35,7 +35,9 @@ five managers, L = 60 s, all leases granted at the same moment:
 
 Jitter costs 18% more sweeps and divides the peak by seven. The ranks were first spread over a whole L/3. In the storm
 scenario that left 0.30, 0.25 and 0.27 L on the worst depot (three 10-minute runs on a busy machine, no lapse): rank 2 starts at 0.53 L, and the depot can then be paused for 0.25 L.
-Halving the spacing (9158564) added no sweeps in the healthy simulation, and the storm then left 0.32 L (one run, on tmpfs).
+Halving the spacing (9158564) added no sweeps in the healthy simulation, and the storm then left 0.32 L on one machine
+(tmpfs) and 0.33 L on eleven, one run each. In the latter the depots logged 162 expiry records. The catalog counted no lapse, so they
+are probably copies that uploads abandoned on paused depots, but their IDs were not checked.
 
 ## Leases of new replicas
 
