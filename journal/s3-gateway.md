@@ -62,5 +62,68 @@ the memory of large transfers, so it was not adopted.
 
 The large-file figures on tmpfs in `docs/gateway.md` were measured before these three changes.
 
-Still open: small gets trail SeaweedFS by 9 to 14% at equal CPU cost, and one of three large puts to disk ran at 198 MB/s instead of
-about 600. We have not found the cause of either.
+## The remaining gap to SeaweedFS
+
+Small gets still trailed by 9 to 14%, small puts to disk by 8%, and one of three large puts to disk ran at 198 MB/s instead of about
+600. Unless stated, the figures below are from an 8-core virtual machine, which the small files saturate. Variants alternated. The
+ranges overlap, because the host's speed drifted by about 20%.
+
+### The slow large put
+
+SeaweedFS answers without syncing, and the benchmark started our next put while the kernel was still writing its data. Puts of 1 GiB:
+
+| depotfs put | Dirty pages before, MiB | Written to disk meanwhile, MiB | Time, s |
+|---|---|---|---|
+| Alone, 4 runs | 1-4 | 3,090-3,095 | 3.5-3.8 |
+| Directly after SeaweedFS's put, 3 runs | 1,945-2,186 | 4,555-4,963 | 6.2-6.6 |
+| After a `sync`, 3 runs | 0 | 3,090-3,093 | 3.7-4.0 |
+
+The gateway sent 1,025 or 1,026 MiB every time, so the guess that slow syncs caused repeated transfers was wrong. `bench/deliver` now
+syncs after each put of a comparison, and reports that time separately. This reproduces a factor of 1.8; that it explains all of the
+original factor of 3 is an inference.
+
+### Small gets
+
+Against a server that returns constant bytes, s5cmd takes 1.27 s for 5,000 gets, against 2.14 s with SeaweedFS and 2.57 s with the
+gateway. It opens 2,800 to 3,400 connections with each of them, so connection set-up is not the difference. Three costs were ours:
+
+- s5cmd's workers go idle while it fetches each listing page. Ours asked the catalog for 1,001 entries, but directories are not keys, so
+  a page with a subdirectory fetched a second 1,001. A page took 39 ms, against SeaweedFS's 23.
+- The managers used 3 of our 9 CPU seconds, and under a fifth of that in request handlers. Each lookup request is a read index round.
+- With its small live heap, the gateway's CPU time fell by a tenth when it collected garbage less often.
+
+Each row has its own control. Median (range) of 7 runs of 5,000 gets:
+
+| Change | Before, ms | After, ms | Other effect | Kept |
+|---|---|---|---|---|
+| 64 extra entries per catalog page | 2,371 (2,074-2,530) | 2,313 (1,758-2,377) | Page 39 to 26 ms | Yes |
+| List without reading content records | 2,371 (2,074-2,530) | 2,328 (2,155-2,604) | Page still 39 ms; 26 to 24 ms with the row above | No: too little for a protocol option |
+| Lookup window equal to the last request's latency, 2 to 8 ms | 2,537 (2,143-2,600) | 2,349 (1,995-2,492) | Managers 3.31 to 2.45 CPU s | Yes |
+| No unbatched lookups for 20 ms after a batch | 2,537 (2,143-2,600) | 2,404 (2,186-2,745) | Adds nothing to the row above | No |
+| 64 MiB heap ballast | 2,038 (1,745-2,137) | 1,881 (1,679-2,003) | Gateway 3.78 to 3.35 CPU s, but s5cmd's also fell by 8% | Yes |
+| GOGC=400 | 2,395 (2,118-2,494) | 2,240 (1,967-2,331) | Gateway 4.25 to 3.75 CPU s | No: multiplies memory |
+| Header and body in one `write` | 2,395 (2,118-2,494) | 2,242 (2,123-2,454) | Another series of 3: 2,106 and 2,102 ms | No: not reproduced |
+
+The wider window delays a batched lookup by up to 6 ms more, and only when lookups already take that long.
+With the ballast, peak memory for the small files is 183 MiB; it was 111 MiB on the 32-core machine.
+
+### Small puts
+
+Nothing helped. On disk, 5,000 puts took 6.4 s (5.6-7.2). The medians of three runs were between 5.9 and 6.7 s with one session for all
+directories, with wider lookup windows, and with commits 10 ms and transfers 5 ms apart. We expected most from growing a session's
+reservation by 16 MiB instead of 1 MiB, since its streams wait for each growth: 6.8 s against 6.3 s (5 runs), and 129 against 133 files/s
+at 80 ms between sites (3 runs).
+
+### Result on 32 cores
+
+Depots on disk; files/s, as the medians of three rounds of three runs. The rows of each pair alternated.
+
+| System | Puts | Gets |
+|---|---|---|
+| Before (80f7946) | 2,386, 2,891, 2,879 | 4,032, 4,445, 4,619 |
+| After (7e543ca) | 2,686, 2,858, 2,837 | 4,353, 4,887, 4,689 |
+| After, in turns with SeaweedFS | 2,579, 2,951, 3,055 | 4,741, 4,898, 5,006 |
+| SeaweedFS | 2,841, 2,991, 3,213 | 4,704, 5,349, 5,571 |
+
+Gets gained 2 to 10%, and still trail by 8% at the median, with less CPU time; the cause of that remainder is not established. Puts are
+unchanged. SeaweedFS's take about 1.7 s and leave 0.42 s of syncing, ours 0.01 s, which is more than the gap.
