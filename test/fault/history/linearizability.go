@@ -20,22 +20,42 @@ func (h *History) groupByPath() map[string][]Operation {
 }
 
 func (h *History) checkLinearizability(result *Result) {
+	for path, operations := range h.groupByPath() {
+		verdict := searchLinearization(removeImpliedOperations(operations))
+		result.require(verdict == porcupine.Ok, "the %d operations on %s: %s", len(operations), path, verdict)
+	}
+}
+
+func searchLinearization(operations []Operation) porcupine.CheckResult {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{FileState{}} },
 		Step: func(state, operation, _ any) []any { return listNextStates(state.(FileState), operation.(Operation)) },
 	}
-	for path, operations := range h.groupByPath() {
-		var calls []porcupine.Operation
-		for _, operation := range operations {
-			call := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.From), Return: int64(operation.To)}
-			if operation.Outcome == Unknown && !operation.isRead() {
-				call.Return = math.MaxInt64
-			}
-			calls = append(calls, call)
+	var calls []porcupine.Operation
+	for _, operation := range operations {
+		call := porcupine.Operation{ClientId: operation.Client, Input: operation, Call: int64(operation.From), Return: int64(operation.To)}
+		if operation.Outcome == Unknown && !operation.isRead() {
+			call.Return = math.MaxInt64
 		}
-		verdict := porcupine.CheckOperationsTimeout(model.ToModel(), calls, searchTimeout)
-		result.require(verdict == porcupine.Ok, "the %d operations on %s: %s", len(calls), path, verdict)
+		calls = append(calls, call)
 	}
+	return porcupine.CheckOperationsTimeout(model.ToModel(), calls, searchTimeout)
+}
+
+// removeImpliedOperations shrinks the search, which is exponential in the count of concurrent operations,
+// without changing its verdict. A put with a conflict is valid in any state and changes none. A read
+// whose interval strictly contains another read with the same result can be ordered next to that read.
+func removeImpliedOperations(operations []Operation) []Operation {
+	return slices.DeleteFunc(slices.Clone(operations), func(outer Operation) bool {
+		if !outer.isRead() {
+			return outer.Kind == Put && outer.Outcome == Conflict
+		}
+		return slices.ContainsFunc(operations, func(inner Operation) bool {
+			// A stat also implies the result of a get, which reads only the size.
+			hasSameState := inner.Kind == Stat && inner.State == outer.State || outer.Kind == Get && inner.State.Size == outer.State.Size
+			return outer.From < inner.From && inner.To < outer.To && inner.isRead() && inner.Outcome == outer.Outcome && hasSameState
+		})
+	})
 }
 
 // listNextStates is the sequential specification of one path. It returns the
