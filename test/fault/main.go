@@ -30,6 +30,7 @@ type options struct {
 	seed           uint64
 	duration       time.Duration
 	clientCount    int
+	deadDepotCount int
 	binary         string
 	externalConfig string
 	directory      string
@@ -40,6 +41,7 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the faults and of the clients' choices")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "least time under load")
 	flag.IntVar(&o.clientCount, "clients", 24, "number of clients, spread over the sites")
+	flag.IntVar(&o.deadDepotCount, "dead-depots", 0, "kill this many depots permanently as the load starts, instead of the rounds of faults")
 	flag.StringVar(&o.binary, "binary", "", "binary of the nodes, built with -tags faults (default: build this checkout)")
 	flag.StringVar(&o.externalConfig, "config", "", "load and check the cluster of this client configuration, and leave the faults to the caller")
 	flag.Parse()
@@ -57,6 +59,9 @@ func main() {
 }
 
 func runInNewDirectory(o options) (err error) {
+	if maxCount := (siteCount - minReplicas) * depotsPerSite; o.deadDepotCount < 0 || o.deadDepotCount > maxCount {
+		return fmt.Errorf("-dead-depots is %d, expected 0 to %d", o.deadDepotCount, maxCount)
+	}
 	if o.directory, err = os.MkdirTemp("", "depotfs-fault-"); err != nil {
 		return err
 	}
@@ -90,7 +95,8 @@ func recordAndCheck(o options, runScenario func(context.Context, options, *histo
 	record := new(history.History)
 	err := runScenario(context.Background(), o, record)
 	for kind, counts := range record.CountOutcomes() {
-		fmt.Printf("%-8s %v\n", kind, counts)
+		latency := record.SummarizeLatency(kind)
+		fmt.Printf("%-8s p50 %5d ms, p99 %5d ms, max %5d ms %v\n", kind, latency.P50.Milliseconds(), latency.P99.Milliseconds(), latency.Max.Milliseconds(), counts)
 	}
 	for _, result := range record.Check() {
 		fmt.Printf("%-36s %8d cases, %d violations\n", result.Name, result.CaseCount, len(result.Violations))

@@ -39,6 +39,9 @@ func runLocalScenario(ctx context.Context, o options, record *history.History) e
 	}
 
 	err = load.RunDuring(ctx, func() (err error) {
+		if o.deadDepotCount > 0 {
+			return runWithDeadDepots(ctx, planner.PlanDepotLoss(o.deadDepotCount, max(o.duration, repairWindow)), injector, load)
+		}
 		time.Sleep(maxLease / 8) // the first faults should find data to damage
 		for record.Now() < o.duration && err == nil {
 			err = runRound(ctx, planner, injector, load)
@@ -66,6 +69,17 @@ func runRound(ctx context.Context, planner nemesis.Planner, injector nemesis.Inj
 		return fmt.Errorf("observe after the repair window: %w", err)
 	}
 	return injector.RunTracks(ctx, planner.PlanManagerFaults())
+}
+
+// runWithDeadDepots kills step.Nodes while the directory lists them as online, and requires full repair after step.Duration.
+// Only the kill is recorded as a fault, so the checks excuse nothing in the rest of the run.
+func runWithDeadDepots(ctx context.Context, step nemesis.Step, injector nemesis.Injector, load *workload.Workload) error {
+	if err := injector.RecordFault(step, func() error { return injector.Cluster.Kill(step.Nodes...) }); err != nil {
+		return err
+	}
+	time.Sleep(step.Duration)
+	_, err := load.ObserveAll(ctx, history.AfterRepair)
+	return err
 }
 
 // exceedPromise kills the depots of all but k-1 sites. The managers stay up, so that downloads can name what is missing.

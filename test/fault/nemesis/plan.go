@@ -108,6 +108,12 @@ func (p Planner) PlanManagerFaults() []Track {
 	return tracks
 }
 
+// PlanDepotLoss returns a step that kills depotCount random depots.
+func (p Planner) PlanDepotLoss(depotCount int, duration time.Duration) Step {
+	depots := filterRole(slices.Concat(p.Sites...), identity.RoleDepot)
+	return Step{Kind: Kill, Nodes: chooseSome(p.Random, depots, depotCount), Duration: duration}
+}
+
 func (p Planner) planShortStep(kind Kind, nodes []localcluster.Node) Step {
 	if kind == Corrupt || kind == Fill {
 		nodes = filterRole(nodes, identity.RoleDepot)
