@@ -124,3 +124,9 @@ Two themes had no test; those marked * were added.
 | S3 checksum trailers are stored as content | `testChecksums`, `testAWSCLI` |
 | Multipart ETags disagree | `testMultipart`, `testRclone` |
 | Listing skips or repeats keys | `TestListMatchesASortedList`, `testListing` |
+
+## Linearizability with 100 clients
+
+The first three runs of `test/fault -clients 100 -dead-depots 2` were stopped without a verdict: each check had run for about 40 s
+and used 2.3 to 2.6 GB. The checker now first removes conflicted puts, and reads that contain an equal read. Neither can change the
+verdict, and a differential test compares both searches. The same seeds, run again, then passed in under a minute and a half each.

@@ -54,3 +54,32 @@ windows during the handshakes. That was not profiled. Sending consecutive batche
 Under load the backlog sometimes rose with no further failure, and the log showed live depots offline for moments on saturated
 links. That is the probable source of the extra copies. Repair also ended 16 to 20 s after its 3W/4 deadline, so with a window as
 short as 120 s the remaining quarter is needed.
+
+## Where idle capacity goes
+
+Temporary logging recorded each emulated link's bytes every 250 ms, and each batch's depots, size and duration, in
+`go run ./bench/repair -sites 12 -size 1500MB -repair-window 40s`. Runs went two at a time, at load averages of 65 to 185.
+Three earlier runs, without logging, had a median of 69% and a worst of 58%.
+
+| Pair | Variant | Overall | Link use: first 2 s | Steady state | Tail | Batches on a new depot pair |
+|---|---|---|---|---|---|---|
+| 1 | Unchanged | 55% | 43% | 62% | 3.3 s | 53% |
+| 1 | Unchanged | 58% | 45% | 67% | 3.8 s | 53% |
+| 2 | Unchanged | 51% | 37% | 56% | 2.5 s | 54% |
+| 2 | Prefer a target with an idle connection | 51% | 44% | 56% | 1.9 s | 32% |
+| 3 | Unchanged | 69% | 64% | 76% | 2.2 s | 54% |
+| 3 | `-rtt 10ms` | 78% | 83% | 85% | 1.6 s | 55% |
+| 4 | Unchanged | 72% | 62% | 81% | 2.6 s | 54% |
+| 4 | Prefer a target with an idle connection | 65% | 64% | 79% | 4.9 s | 36% |
+
+- **Most of the loss is in the steady state.** Links were partly idle with 9 to 11 MiB in flight, just above the minimum window of
+  8 MiB. Batches average 1.3 MB. Their median duration was 2.4 to 2.9 s on a new pair and 1.5 to 1.7 s on a used one, on either side
+  of the 2.1 s at which the window shrinks. The window cannot distinguish delay from congestion, so delay lowers throughput.
+- **The spread between runs follows the machine's load.** Concurrent runs rose and fell in the same seconds, between about 30% and
+  85%. Over 2 s intervals of the unchanged runs of pairs 3 and 4, link use was 82% below 90 runnable threads (9 intervals), 78% up
+  to 120 (12) and 70% above (4). No run had a quiet machine.
+- **Wrong guess: cold connections alone.** Preferring used pairs removed over a third of the new ones and gained nothing in two
+  paired runs. It was not kept.
+- Detection is not the cause (the first copy starts within 0.2 s of W/8), nor are uneven sites (123 to 153 MB sent each).
+- A larger window has little room on these 50 ms queues: at 80% to 86% use, the emulator already dropped packets worth 16% to 22% of
+  capacity. Nothing was changed. Longer batches, and a window driven by delivered rate instead of duration, are untried.
