@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/internal/clock"
@@ -29,6 +30,7 @@ type call struct {
 	store    objectstore.Store
 	request  *http.Request
 	response *response
+	body     *requestBody // nil if the request has none
 
 	// Set by authenticateRequest.
 	name  objectstore.Name
@@ -40,9 +42,10 @@ func newCall(config Config, writer http.ResponseWriter, request *http.Request) *
 	ctx := request.Context()
 	c := &call{ctx: ctx, store: config.Store, request: request.Clone(ctx), response: newResponse(writer, config.Timeout)}
 	if request.ContentLength != 0 {
-		body := requestBody{request.Body, c.response}
-		body.extendDeadline() // net/http also reads a body that the handler has left unread
-		c.request.Body = body
+		c.body = &requestBody{ReadCloser: request.Body, response: c.response}
+		c.body.isArriving.Store(request.Header.Get("Expect") == "")
+		c.body.extendDeadline() // net/http also reads a body that the handler has left unread
+		c.request.Body = c.body
 	}
 	return c
 }
@@ -108,15 +111,26 @@ func parseCount(name, text string, defaultValue int) (int, error) {
 type requestBody struct {
 	io.ReadCloser
 	response *response
+	// isArriving is false while the client waits for 100 Continue, and once the body has ended or failed.
+	isArriving atomic.Bool
 }
 
-func (b requestBody) extendDeadline() {
+// discardRemainder reads what the client is still sending. Closing a connection with
+// unread bytes resets it, and the client would report that instead of the response.
+func (b *requestBody) discardRemainder() {
+	if b != nil && b.isArriving.Load() {
+		_, _ = io.Copy(io.Discard, b) // the request has already failed
+	}
+}
+
+func (b *requestBody) extendDeadline() {
 	_ = b.response.controller.SetReadDeadline(time.Now().Add(b.response.timeout)) // Read reports a closed connection
 }
 
-func (b requestBody) Read(buffer []byte) (int, error) {
+func (b *requestBody) Read(buffer []byte) (int, error) {
 	b.extendDeadline()
 	byteCount, err := b.ReadCloser.Read(buffer)
+	b.isArriving.Store(err == nil)
 	switch {
 	case errors.Is(err, io.EOF):
 		// net/http keeps reading to detect a disconnect, and a timeout there would cancel the request.

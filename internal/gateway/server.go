@@ -82,10 +82,10 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	c := newCall(s.config, writer, request)
 	err := c.authenticateRequest(s.config.Credentials)
 	if err == nil {
-		err = c.dispatchRequest()
-	}
-	if err == nil {
-		return
+		if err = c.dispatchRequest(); err == nil {
+			return
+		}
+		c.body.discardRemainder()
 	}
 	failure := convertError(err)
 	isServerFault := failure.Code.Status >= http.StatusInternalServerError && failure.Code.Status != http.StatusNotImplemented

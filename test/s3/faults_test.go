@@ -20,8 +20,9 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// putWithoutLastByte sends an incomplete body, calls afterSend, and returns the status of the response.
-func (c bucketClient) putWithoutLastByte(size int, afterSend func(*net.TCPConn) error) int {
+// putBeforeReading sends a body of size bytes without its last omittedBytes, and calls afterSend.
+// Only then does it read the response, as Python's HTTP clients do. It returns the status.
+func (c bucketClient) putBeforeReading(size, omittedBytes int, afterSend func(*net.TCPConn) error) int {
 	request := c.newSignedRequest("PUT", "key", generateContent(size), payloadHashHeader, "UNSIGNED-PAYLOAD")
 	var message bytes.Buffer
 	require.NoError(c.t, request.Write(&message))
@@ -29,7 +30,7 @@ func (c bucketClient) putWithoutLastByte(size int, afterSend func(*net.TCPConn) 
 	require.NoError(c.t, err)
 	defer connection.Close()
 	require.NoError(c.t, connection.SetDeadline(time.Now().Add(harness.Timeout)))
-	_, err = connection.Write(message.Bytes()[:message.Len()-1])
+	_, err = connection.Write(message.Bytes()[:message.Len()-omittedBytes])
 	require.NoError(c.t, err)
 	require.NoError(c.t, afterSend(connection.(*net.TCPConn)))
 	received, err := http.ReadResponse(bufio.NewReader(connection), request)
@@ -40,10 +41,10 @@ func (c bucketClient) putWithoutLastByte(size int, afterSend func(*net.TCPConn) 
 
 func testTruncatedBody(t *testing.T, f fixture) {
 	for _, size := range []int{100, 9 << 20} {
-		require.Equal(t, http.StatusBadRequest, f.plain.putWithoutLastByte(size, (*net.TCPConn).CloseWrite))
+		require.Equal(t, http.StatusBadRequest, f.plain.putBeforeReading(size, 1, (*net.TCPConn).CloseWrite))
 	}
 	stalled := newBucketClient(t, f.cli.StartGateway("--timeout", "5s"), f.plain.bucket)
-	require.Equal(t, http.StatusBadRequest, stalled.putWithoutLastByte(100, func(*net.TCPConn) error { return nil }))
+	require.Equal(t, http.StatusBadRequest, stalled.putBeforeReading(100, 1, func(*net.TCPConn) error { return nil }))
 	f.plain.requireKeys("")
 }
 
@@ -119,5 +120,7 @@ func saveUnreplicatedFile(t *testing.T, c *client.Client, remotePath, content st
 func testTooFewSites(t *testing.T, f fixture) {
 	c := newBucketClient(t, f.cli.StartGateway("--replicas", "5", "--timeout", "5s"), f.plain.bucket)
 	c.send("PUT", "key", "content").requireError(507, "InsufficientStorage")
+	status := c.putBeforeReading(96<<20, 0, func(*net.TCPConn) error { return nil })
+	require.Equal(t, http.StatusInsufficientStorage, status, "a body that exceeds the socket buffers must get the same status")
 	c.requireKeys("")
 }
