@@ -65,3 +65,16 @@ Fewer streams gain far more than any tuning of timeouts, so `max_streams` lets a
 defaults stay. Starting at 2 streams would add two rounds of growth to every wide-area upload, and falling to 2 after a false stall would
 throttle a single client on a lossy link. Neither cost was measured, and the gain may be smaller on a real network, where TCP's minimum
 window is 40 times smaller than with these 60,000-byte packets. Measuring both at a 1,500-byte MTU is the next step towards an automatic limit.
+
+## Final runs
+
+One build, alternating settings; median and slowest seconds.
+
+| `max_streams` | `put` | `get` |
+|---|---|---|
+| unset | 27.9, 48.1; 26.7, 41.6; 27.4, 57.6 | 7.6, 13.4 (from above); 7.7, 22.9; 7.7, 14.1 |
+| 1 | 21.5, 27.5; 20.9, 24.7; 19.8, 23.7 | 6.8, 8.0; 6.8, 8.0; 6.8, 7.7 |
+
+The third default `put` overran into the following `get`, which lost ten clients and is left out. The one client at 22.9 s is unexplained.
+In all these runs only the client's block hashes checked the downloads: the benchmark's own comparison stopped at the modification time of
+the regenerated source.
