@@ -42,3 +42,7 @@ Each change was built on its own, and run for 3 minutes with seeds 2 and 3. The 
 14 of the first 35 seeds failed one check: a listing reported up to 1 s more lease than the depot had. Each case was a replica
 that had been delisted just after the listing's snapshot was taken, so a newer sweep had skipped it. Excusing delisted
 replicas would have been one line in the checker. The product was fixed instead: a sweep no longer applies to an older view.
+
+Running the ordinary tests on twenty other machines found two faults that the development machine never showed. Their ephemeral ports
+start at 16384, so outgoing connections took the ports of local clusters, which now stay below that. And two of five race runs crashed
+inside the race detector, whose context for `testing/synctest` timers is shared between threads; CI runs those packages on one thread.

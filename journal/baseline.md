@@ -1,0 +1,30 @@
+# The baseline
+
+The first version that delivered a run is tagged `baseline`: commit `b40f8a01f2ec153d715832d10eb4ed10adf221c7`. It already had
+forwarding chains, batching, hedging and `get --follow`, so the comparison shows only the later tuning.
+
+`go run ./bench/deliver -scratch /dev/shm -runs 1 -warm-memory 20GiB` ran on it and on `070daed` alternately, three times each,
+on a 32-vCPU AMD EPYC virtual machine that ran nothing else. The run is 4 GiB, with three readers. Cells list the runs in order.
+
+| | `baseline` | `070daed` |
+|---|---|---|
+| Time to saved, s | 2.85, 2.91, 2.36 | 2.63, 1.95, 1.96 |
+| Delivery, s | 4.35, 4.24, 3.64 | 3.91, 3.12, 3.11 |
+| Delivery with `-follow`, s | 4.20, 3.91, 3.47 | 3.82, 3.38, 2.97 |
+| CPU of put, s/GB | 14.4, 14.7, 13.3 | 14.2, 11.9, 12.1 |
+| CPU of get, s/GB | 4.9, 4.6, 4.3 | 4.4, 4.1, 4.0 |
+| Range read p99, 100 readers, ms | 53, 50, 31 | 50, 75, 67 |
+| 5,120 files of 64 KiB on disk: put, s | 0.85, 0.78, 0.83 | 0.66, 0.65, 0.61 |
+| The same, get, s | 0.45, 0.40, 0.33 | 0.32, 0.34, 0.28 |
+
+The host was busy during the first runs: the vCPUs waited 70 and 62 s for it in the first pair, 43 and 15 s in the second, and
+under 2 s in the third. The medians therefore overstate the gain in delivery time (26%). The third pair gives 15%.
+
+Range reads on loopback got worse at p99, and the cause is not known. In the `-follow` runs, which end with the same reads, they
+were 39, 58 and 57 ms against 58, 61 and 55 ms.
+
+## Two late guesses about the CPU cost
+
+A fifth of the nodes' profile is kernel wake-ups, so we suspected idle Go threads, and BBR's pacing timers on loopback. With a 2 GiB
+file on a busy machine (median of three), a put cost 11.2 s/GB unchanged, 11.3 with `GOMAXPROCS=4` on the nodes, and 11.0 with Reno.
+Neither is the cause.
