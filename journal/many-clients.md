@@ -78,3 +78,8 @@ One build, alternating settings; median and slowest seconds.
 The third default `put` overran into the following `get`, which lost ten clients and is left out. The one client at 22.9 s is unexplained.
 In all these runs only the client's block hashes checked the downloads: the benchmark's own comparison stopped at the modification time of
 the regenerated source.
+
+Two more gets, with that comparison corrected, matched byte for byte: 7.9, 22.6 by default and 6.7, 8.0 with one stream. Default gets of
+160 MiB took 34.6, 68.6; 33.7, 88.3; 34.0, 70.2 (the last also compared). They started 42 s apart, so each of the first two tails competed with
+the next run; the third had idle links until 64 s. The guess that a longer get would hide the tail was wrong, and hedging still misses
+some slow connections. A default put of 160 MiB took 86.7, 98.0.
