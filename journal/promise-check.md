@@ -4,7 +4,7 @@ The checker is a model that wrote none of the code under test. It listed the pro
 command line with Python scripts of its own (not in this repository), and compared the record with each promise.
 
 No run returned wrong bytes, a stale version, or lost an acknowledged file within the promises. Three kinds of false success
-were found and fixed. [What remains](#not-fixed) is listed below.
+were found and fixed. [What remains](#not-fixed) is listed below. The [second check](#second-check) covers the final code and every front end.
 
 ## Promises and method
 
@@ -130,3 +130,42 @@ Two themes had no test; those marked * were added.
 The first three runs of `test/fault -clients 100 -dead-depots 2` were stopped without a verdict: each check had run for about 40 s
 and used 2.3 to 2.6 GB. The checker now first removes conflicted puts, and reads that contain an equal read. Neither can change the
 verdict, and a differential test compares both searches. The same seeds, run again, then passed in under a minute and a half each.
+
+## Second check
+
+Another model, which wrote none of the code apart from the fix of finding 16, checked commit `2d32a9b`. It saw no wrong byte, stale
+read, lost file or visible refused write. The check was not entirely clean: findings 17 to 20 remain in the code, and are documented.
+
+One program shared 24 unevenly busy paths, and write-once files, among six ways to write (`put`, `put -`, `Client.Put`, `Client.PutStream`,
+PutObject, and multipart uploads spread over two gateways) and seven ways to read (`cat`, `get`, `Client.FS`, `File.ReadAt`, GetObject,
+ranges with `If-Match`, and the mount). It also ran conditional writes, deletes, augments and trims. It compared every byte, including
+those before an error, and checked each path's history with Porcupine. Each run ended by reading every path in every way.
+
+| Run on that commit | Faults | Size | Result |
+|---|---|---|---|
+| One machine, 6 sites, L = 30 s, W = 12 s | Eight rounds of two sites killed, paused, wiped, rolled back or corrupted | 13,255 operations | No unconditional write failed. Finding 18 |
+| The same, past the promise | Four sites' depots killed, five's paused; all managers paused, four killed; everything killed | 4,596 operations | Explicit errors only; nothing lost |
+| After each of those | Four sites' depots killed for good | 348 operations | Every reader failed on exactly the 3 lost files of 48. All 12 writes were refused and invisible |
+| Six 2-core machines and two clients, L = 2 min, T = W = 30 s | Two sites paused, two wiped, two corrupted | 10,213 operations | No violation |
+| The same | A 26 s partition with a client on each side; a power cut of four machines | 7,405 operations | Finding 17 |
+| s5cmd, rclone, curl, `mmap`, `--linger` | Two sites killed, two paused, a gateway killed within a part, every replica corrupted | 70 assertions | No failure |
+| The first check's scripts | As above | 36,439 assertions | 13 failed: findings 19 and 20, and 11 explained below |
+| `test/fault -seed 8801 -duration 2m` | Its own | 14 checks | No violation |
+
+Within the promise, every failed read overlapped a replacement or removal of its file, as `docs/downloads.md` allows.
+
+| # | Finding | Outcome |
+|---|---|---|
+| 16 | A refused S3 upload of several MiB got a connection reset instead of 507, because the gateway left the body unread | Fixed before that commit; `testTooFewSites` |
+| 17 | About 3 s after four machines restarted, `stat` of two just-saved files showed a lease of 0 for two replicas each, in one file as `unknown`. Both files were readable and at k at the end | Not fixed. A restarted manager reports an unknown lease that way; which manager answered was not recorded |
+| 18 | `lapsed_leases` rises when a depot is rolled back: to 30 in a two-minute run with L = 72 h, in which no lease can end | Not fixed. `docs/monitoring.md` now says what it counts |
+| 19 | `ls` by a user succeeded immediately after `user revoke`, in both passes | Not fixed. `docs/security.md` now says that the command does not wait for the other nodes |
+| 20 | A killed `put` cannot resume at once in a nearly full pool (exit 4) | The first entry of [Not fixed](#not-fixed) |
+
+Five of the other failed assertions expect exit code 2 where the contract does not ask for it: `cluster` alone prints help, and `cluster up`
+accepts four unusual shapes. Six saw one replica unreachable or corrupt just after a success, each at a site that had just been killed or corrupted.
+
+In an earlier pass, on an overloaded machine, `get --follow --linger 3s` once ended after the first of six `put`s. The first two began
+3.25 s apart, so the gap may have exceeded the linger time; that was not proved. Nine later runs were complete.
+
+Not covered: the dashboard, packages, `manager recover`, `catalog restore`, the speed figures, and an independent test of the gateway over TLS.
