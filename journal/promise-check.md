@@ -134,7 +134,7 @@ verdict, and a differential test compares both searches. The same seeds, run aga
 ## Second check
 
 Another model, which wrote none of the code apart from the fix of finding 16, checked commit `2d32a9b`. It saw no wrong byte, stale
-read, lost file or visible refused write. The check was not entirely clean: findings 17 to 20 remain in the code, and are documented.
+read, lost file or visible refused write. The check was not entirely clean: findings 17, 18 and 20 remain in the code, and are documented.
 
 One program shared 24 unevenly busy paths, and write-once files, among six ways to write (`put`, `put -`, `Client.Put`, `Client.PutStream`,
 PutObject, and multipart uploads spread over two gateways) and seven ways to read (`cat`, `get`, `Client.FS`, `File.ReadAt`, GetObject,
@@ -159,7 +159,7 @@ Within the promise, every failed read overlapped a replacement or removal of its
 | 16 | A refused S3 upload of several MiB got a connection reset instead of 507, because the gateway left the body unread | Fixed before that commit; `testTooFewSites` |
 | 17 | About 3 s after four machines restarted, `stat` of two just-saved files showed a lease of 0 for two replicas each, in one file as `unknown`. Both files were readable and at k at the end | Not fixed. A restarted manager reports an unknown lease that way; which manager answered was not recorded |
 | 18 | `lapsed_leases` rises when a depot is rolled back: to 30 in a two-minute run with L = 72 h, in which no lease can end | Not fixed. `docs/monitoring.md` now says what it counts |
-| 19 | `ls` by a user succeeded immediately after `user revoke`, in both passes | Not fixed. `docs/security.md` now says that the command does not wait for the other nodes |
+| 19 | `ls` by a user succeeded immediately after `user revoke`, in both passes | Fixed after that commit: the catalog checks the caller of each read and command; `TestRevocationInvalidatesTokensAndLeavesOneAdmin` |
 | 20 | A killed `put` cannot resume at once in a nearly full pool (exit 4) | The first entry of [Not fixed](#not-fixed) |
 
 Five of the other failed assertions expect exit code 2 where the contract does not ask for it: `cluster` alone prints help, and `cluster up`

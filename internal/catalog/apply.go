@@ -24,6 +24,9 @@ var errUnknownOperation = errors.New("the command has an operation that this rel
 
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
+	if err := t.checkNotRevoked(command.GetCaller().GetName()); err != nil {
+		return nil, err
+	}
 	switch operation := command.GetOperation().(type) {
 	case *pb.Command_Configure:
 		return &pb.CommandResult{}, t.applySettings(operation.Configure)

@@ -98,7 +98,12 @@ func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 	if err := c.log.ReadBarrier(ctx); err != nil {
 		return nil, wrapUnavailable(err)
 	}
-	return c.store.OpenView(), nil
+	view := c.store.OpenView()
+	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
 }
 
 // OpenLocalView returns this manager's possibly stale state, without

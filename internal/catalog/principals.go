@@ -35,6 +35,19 @@ func (r *reader) ScanPrincipals() Scan[*pb.Principal] {
 	return scanRows(r, withPrefix(newKey(tablePrincipal)), decodeMessage[pb.Principal])
 }
 
+// checkNotRevoked orders a caller's requests with their revocation. The check of each
+// certificate is not enough, because its manager may not have applied the revocation yet.
+func (r *reader) checkNotRevoked(name string) error {
+	if name == "" { // the manager's own work
+		return nil
+	}
+	principal, _, err := r.GetPrincipal(name)
+	if principal.GetRevoked() {
+		return reject(connect.CodePermissionDenied, "%s is revoked", name)
+	}
+	return err
+}
+
 // ScanRevokedNames iterates over the names of the revoked principals.
 func (r *reader) ScanRevokedNames() Scan[string] {
 	return scanRows(r, withPrefix(newKey(tableRevoked)), func(suffix, _ []byte) (string, error) { return string(suffix), nil })
@@ -87,13 +100,8 @@ func (t *transaction) revokePrincipal(request *pb.RevokePrincipalRequest) error 
 	if err != nil {
 		return err
 	}
-	// These two rules always leave one admin, even if two revoke each other at once.
-	switch caller, _, err := t.GetPrincipal(t.caller.GetName()); {
-	case err != nil:
-		return err
-	case caller.GetRevoked():
-		return reject(connect.CodePermissionDenied, "%s is revoked", caller.GetName())
-	case principal.GetName() == t.caller.GetName():
+	// With checkNotRevoked, this always leaves one admin, even if two revoke each other at once.
+	if principal.GetName() == t.caller.GetName() {
 		return reject(connect.CodeFailedPrecondition, "%s can only be revoked by another admin", principal.GetName())
 	}
 	principal.Revoked = true

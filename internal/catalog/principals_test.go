@@ -107,6 +107,10 @@ func TestRevocationInvalidatesTokensAndLeavesOneAdmin(t *testing.T) {
 	requireErrorCode(t, connect.CodeFailedPrecondition, f.revokeAdmin("admin"))
 	require.NoError(t, f.revokeAdmin("deputy"))
 	requireErrorCode(t, connect.CodePermissionDenied, deputy.revokeAdmin("admin"))
+	_, err := f.OpenView(catalogtest.WithUser(t.Context(), "deputy"))
+	require.ErrorContains(t, err, "deputy is revoked")
+	remove := &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/run")}}
+	require.ErrorContains(t, deputy.proposeCommand(&pb.Command{Operation: remove}), "deputy is revoked")
 	require.ErrorContains(t, f.useToken(deputyToken, "admin", ""), "revoked")
 	require.ErrorContains(t, f.useToken(depotToken, "depot", "one"), "revoked")
 	require.Equal(t, []string{"deputy"}, collectAll(t, f.GetView().ScanRevokedNames()))
