@@ -15,7 +15,7 @@ Sequential read with `dd bs=1M`, in seconds:
 | 4 cores, 1 GiB, splicing off | 2.01, 1.23, 1.08 | 1.37, 1.31, 1.23 | 1.44, 1.29, 1.50 | 1.15, 1.10, 1.12 |
 
 In the first row go-fuse tried to splice each 1 MiB reply, failed because it exceeded the pipe size, and logged that. Splicing is
-now off; the 32-core comparison has not been repeated on a quiet machine.
+now off, which took the page cache on 32 cores from 21-39% of the rate of `get` to 47-50% (with a 2 GiB file).
 
 **Chosen:** the page cache, although direct I/O streams faster. With direct I/O every small read and every repeated read is a
 FUSE request, and those are what analysis programs make. Whole files are better fetched with `get` or `cat`.

@@ -10,7 +10,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -87,18 +86,12 @@ func (o options) runTransfers(ctx context.Context) error {
 			return err
 		})
 		for index := 0; index < o.count && err == nil; index++ {
-			err = compareContent(source, formatPath(directory, index))
+			err = sampledata.CompareContents(source, formatPath(directory, index))
 		}
 		return err
 	default:
 		return fmt.Errorf("-phase is %q, expected put or get", o.phase)
 	}
-}
-
-// compareContent ignores modification times, because each phase generates the source again.
-func compareContent(source, downloaded string) error {
-	now := time.Now()
-	return errors.Join(os.Chtimes(source, now, now), os.Chtimes(downloaded, now, now), sampledata.Compare(source, downloaded))
 }
 
 // newClients returns clients that share no connection, each at the site of a random depot.
