@@ -169,3 +169,20 @@ In an earlier pass, on an overloaded machine, `get --follow --linger 3s` once en
 3.25 s apart, so the gap may have exceeded the linger time; that was not proved. Nine later runs were complete.
 
 Not covered: the dashboard, packages, `manager recover`, `catalog restore`, the speed figures, and an independent test of the gateway over TLS.
+
+## Repeat after the last fix
+
+A model that did not write the fix of finding 19 (`cbbdfd2`) reviewed it, then repeated the second check's one-machine runs on
+commit `12ae0f5`, once each and in parallel (load average about 70 on 32 cores). The multi-machine runs were not repeated.
+
+| Run | Size | Result |
+|---|---|---|
+| New: `ls`, `cat`, `rm` or `put` immediately after `user revoke` | 120 users at 6 sites | All refused with exit 1, and no file changed. The second check's binary served 50 of 120, including 21 writes and removals. Finding 19 is gone |
+| The cross-front-end program, within and past the promise | 9,313, 3,733 and 348 operations | No violation. Finding 18 remains |
+| s5cmd, rclone, curl, `mmap`, `--linger` | 70 assertions | No failure |
+| The first check's scripts | 26,950 assertions | 9 failed: finding 20, the same five exit codes, and three replicas unreachable at a site that had just been killed, wiped or rolled back |
+| `test/fault -seed 8801 -duration 2m` | 14 checks | No violation |
+
+The review found two limits, neither tested. A status request that allows stale data, and a `ListChanges` call that is already waiting,
+are not checked against a later revocation by the catalog. The fix also changes how a log entry is applied: in a group that mixes builds
+from before and after it, a revoked caller's command could be applied by the old managers and rejected by the new ones.
