@@ -183,8 +183,3 @@ func retryWithLongerTimeout(t testing.TB, attempt func(stallTimeout time.Duratio
 		require.Less(t, stallTimeout, longTimeout/4, "a healthy depot is always reported as stalled")
 	}
 }
-
-func (f *fixture) waitUntilActive(hop int) {
-	f.t.Helper()
-	require.Eventually(f.t, func() bool { return f.depots[hop].GetStatus().ActiveTransfers > 0 }, longTimeout, time.Millisecond)
-}

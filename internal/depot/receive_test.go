@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/depottest"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 func TestChainStoresEveryLengthAcrossRestart(t *testing.T) {
@@ -103,10 +104,20 @@ func TestSlowBodyIsNotChargedToDepotsOrLease(t *testing.T) {
 		request := f.buildStoreRequest(f.generateExtents(2 << 20))
 		request.StallTimeout, request.Lease = stallTimeout, time.Minute
 		reportedHops := make(map[int]bool)
-		request.OnProgress = func(progress depotclient.HopProgress) { reportedHops[progress.Hop] = true }
+		chainIsOpen := make(chan struct{}, 1)
+		request.OnProgress = func(progress depotclient.HopProgress) {
+			if reportedHops[progress.Hop] = true; progress.Hop == 1 {
+				wait.Notify(chainIsOpen)
+			}
+		}
+		wasDelayed := false
 		interruptBody(&request.Items[0], func() {
-			f.waitUntilActive(1)
-			time.Sleep(2 * stallTimeout)
+			select {
+			case <-chainIsOpen:
+				time.Sleep(2 * stallTimeout)
+				wasDelayed = true
+			case <-time.After(10 * stallTimeout): // a handshake outlasted stallTimeout, which broke the chain
+			}
 		})
 		start := time.Now()
 		result := f.sendStoreRequest(request)[0]
@@ -114,6 +125,7 @@ func TestSlowBodyIsNotChargedToDepotsOrLease(t *testing.T) {
 			return true
 		}
 		requireHopErrors(t, result, nil, nil)
+		require.True(t, wasDelayed)
 		require.Len(t, reportedHops, 2)
 		for _, hop := range result.Hops {
 			require.WithinRange(t, hop.Deadline, start.Add(2*stallTimeout+time.Minute), time.Now().Add(time.Minute))
