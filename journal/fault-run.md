@@ -46,3 +46,7 @@ replicas would have been one line in the checker. The product was fixed instead:
 Running the ordinary tests on twenty other machines found two faults that the development machine never showed. Their ephemeral ports
 start at 16384, so outgoing connections took the ports of local clusters, which now stay below that. And two of five race runs crashed
 inside the race detector, whose context for `testing/synctest` timers is shared between threads; CI runs those packages on one thread.
+
+After seeds 1 to 40 had passed, seed 55 left one extent below k for 12.7 s, with W = 12 s. A source whose site could not connect
+outwards was chosen again after a 5 s stall, because the failure is charged to the target. That is right for the replica's state and
+wrong for the next choice, so the reconciler now prefers sources that have not just failed to reach a target.

@@ -30,6 +30,7 @@ type dispatcher struct {
 	pool            *placement.Pool
 	pacer           *pacer
 	sources         backoffTable
+	paths           pathTable
 	targets         backoffTable
 }
 
@@ -41,6 +42,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		pool:       placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		pacer:      newPacer(),
 		sources:    backoffTable{},
+		paths:      pathTable{},
 		targets:    backoffTable{},
 	}
 }
@@ -120,6 +122,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		d.postEvent(ctx, func() {
 			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
+			d.paths.recordResult(batch.source.ID, outcome.targetErr, time.Now())
 			tasks := make([]task, len(batch.items))
 			for index, item := range batch.items {
 				d.releaseExtent(item.task.ExtentID)

@@ -128,9 +128,10 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	return batch.target.Site, attemptStarted
 }
 
-// chooseSource returns the one of sources whose site is sending the least.
+// chooseSource returns the one of sources whose site is sending the least, among those with the least path penalty.
 func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (index int, found bool) {
 	getLink := func(index int) link { return getOutboundLink(extent.resolved[index].Depot.Site) }
+	getPenalty := func(index int) time.Duration { return r.paths.getPenalty(extent.resolved[index].Depot.ID, r.pacer.now) }
 	sources = slices.DeleteFunc(slices.Clone(sources), func(index int) bool {
 		return !r.sources.isReady(extent.resolved[index].Depot.ID, r.pacer.now) || !r.pacer.admitsCopy(getLink(index), pace)
 	})
@@ -139,7 +140,8 @@ func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return slices.MinFunc(sources, func(a, b int) int {
-		return cmp.Compare(r.pacer.getLinkState(getLink(a)).inFlight, r.pacer.getLinkState(getLink(b)).inFlight)
+		return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)),
+			cmp.Compare(r.pacer.getLinkState(getLink(a)).inFlight, r.pacer.getLinkState(getLink(b)).inFlight))
 	}), true
 }
 
