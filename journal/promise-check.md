@@ -186,3 +186,7 @@ commit `12ae0f5`, once each and in parallel (load average about 70 on 32 cores).
 The review found two limits, neither tested. A status request that allows stale data, and a `ListChanges` call that is already waiting,
 are not checked against a later revocation by the catalog. The fix also changes how a log entry is applied: in a group that mixes builds
 from before and after it, a revoked caller's command could be applied by the old managers and rejected by the new ones.
+
+On `195e1be`, the cross-front-end program (19,545 operations) found no violation; `chaos.py` failed 2 of 42,625 assertions, both on replicas unreachable at sites just killed.
+A model that wrote neither commit found the test in `701f524` as strict as before, and `195e1be` safe but partial: `chooseSource` drops paced or full links before it compares
+penalties, so under load it can still retry a cut-off source. That comes from reading the code: the new test covers only the penalty table, and these runs have no one-way partition.
