@@ -70,13 +70,13 @@ func (s controlService) Probe(_ context.Context, request *pb.ProbeRequest) (*pb.
 func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, stream *connect.ServerStream[pb.VerifyResponse]) error {
 	receivedAt := time.Now()
 	ids, err := deriveIDs[exnode.ReadKey](request.ReadKeys)
-	if err != nil {
+	if err := cmp.Or(err, validateDuration("max_age_nanos", request.MaxAgeNanos)); err != nil {
 		return err
 	}
 	transfer := s.traffic.beginTransfer(ctx, request.Background, s.metrics.readBytes)
 	defer transfer.end()
 	stop := transfer.reportProgress(func(progress *pb.DepotProgress) { _ = stream.Send(&pb.VerifyResponse{Progress: progress}) })
-	allocations, err := s.verifyAllocations(ids, transfer)
+	allocations, err := s.verifyAllocations(ids, time.Duration(request.MaxAgeNanos), transfer)
 	stop()
 	if err != nil {
 		return err
@@ -84,15 +84,12 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	return stream.Send(&pb.VerifyResponse{Allocations: encodeAllocations(allocations, receivedAt)})
 }
 
-func (s *Server) verifyAllocations(ids []exnode.AllocationID, transfer *transfer) ([]store.Allocation, error) {
+func (s *Server) verifyAllocations(ids []exnode.AllocationID, maxAge time.Duration, transfer *transfer) ([]store.Allocation, error) {
 	reader := s.store.NewReader()
 	defer reader.Close()
 	failures := make([]error, len(ids))
 	for index, id := range ids {
-		content, err := reader.Open(id)
-		if err == nil {
-			err = content.Verify(transfer.recordBytes)
-		}
+		err := reader.Verify(id, maxAge, transfer.recordBytes)
 		if err := transfer.ctx.Err(); err != nil {
 			return nil, err
 		}

@@ -53,7 +53,7 @@ func parseCopyRequest(ctx context.Context, request *pb.CopyRequest) (copyJob, er
 		return copyJob{}, newInvalidArgumentError(fmt.Errorf("target_id: %w", err))
 	}
 	job := copyJob{receivedAt: time.Now(), request: depotclient.StoreRequest{
-		Chain: []exnode.Depot{{ID: targetID, Address: request.TargetAddress}},
+		Chain: []exnode.Depot{{ID: targetID, Address: request.TargetAddress}}, Tag: request.Tag,
 		Lease: time.Duration(request.LeaseNanos), Background: request.Background, StallTimeout: time.Duration(request.StallTimeoutNanos),
 	}}
 	for index, item := range request.Items {

@@ -2,6 +2,8 @@ package depot
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -27,6 +29,25 @@ func (s inventoryService) RefreshAll(context.Context, *pb.RefreshAllRequest) (*p
 		return nil, s.reportStoreFailure(err)
 	}
 	return &pb.RefreshAllResponse{}, nil
+}
+
+func (s inventoryService) FenceTags(_ context.Context, request *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error) {
+	if slices.Contains(request.GetTags(), 0) {
+		return nil, newInvalidArgumentError(errors.New("tags contains 0, which means no tag"))
+	}
+	ids, nextCursor := s.store.FenceTags(request.GetTags(), request.GetCursor(), wire.MaxBatchItems)
+	return &pb.FenceTagsResponse{Ids: wire.PackKeys(ids), NextCursor: nextCursor}, nil
+}
+
+func (s inventoryService) FreeAllocations(_ context.Context, request *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error) {
+	ids, err := wire.UnpackKeys[exnode.AllocationID](request.GetIds())
+	if err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	if err := s.store.Free(ids); err != nil {
+		return nil, s.reportStoreFailure(err)
+	}
+	return &pb.FreeAllocationsResponse{}, nil
 }
 
 // resolveCopySource returns the allocation that item names by its read key or, for a manager, by its ID.

@@ -24,6 +24,9 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	_, _, err := f.client.ListAllocations(t.Context(), depot, 0)
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.RefreshAll(t.Context(), depot)))
+	_, err = f.client.FenceTags(t.Context(), depot, []uint64{1})
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.FreeAllocations(t.Context(), depot, []exnode.AllocationID{stored.ID})))
 	_, err = f.client.Copy(t.Context(), copyRequest)
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 
@@ -40,4 +43,30 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	results, err := manager.Copy(t.Context(), copyRequest)
 	require.NoError(t, err)
 	require.NotZero(t, results[0].Deadline)
+}
+
+func TestTagReachesEveryHopAndCopyAndSurvivesARestart(t *testing.T) {
+	const tag = 7
+	f := newFixture(t, 2)
+	manager := depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, f.authority, identity.RoleManager, "manager", "site-0")})
+	defer manager.Close()
+	untagged, tagged := f.storeExtents(10), f.generateExtents(10)
+	request := f.buildStoreRequest(tagged)
+	request.Tag = tag
+	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil)
+	last, copyKey := f.depots[1], exnode.NewManageKey()
+	_, err := f.client.Copy(t.Context(), depotclient.CopyRequest{
+		Source: f.depots[0].Depot, Target: last.Depot, Tag: tag, CallOptions: longCallOptions,
+		Items: []depotclient.CopyItem{{SourceKey: untagged[0].keys[0].ReadKey(), TargetKey: copyKey.WriteKey(), Digest: exnode.ComputeDigest(untagged[0].data)}},
+	})
+	require.NoError(t, err)
+	last.Restart()
+
+	_, err = manager.FenceTags(t.Context(), last.Depot, []uint64{0})
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	ids, err := manager.FenceTags(t.Context(), last.Depot, []uint64{tag})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []exnode.AllocationID{tagged[0].keys[1].AllocationID(), copyKey.AllocationID()}, ids)
+	require.NoError(t, manager.FreeAllocations(t.Context(), last.Depot, ids))
+	require.EqualValues(t, 1, last.GetStatus().AllocationCount)
 }

@@ -94,7 +94,7 @@ func (h *storeHop) receiveItems() (err error) {
 	var commit sync.WaitGroup
 	defer commit.Wait()
 	for err == nil {
-		batch := h.server.store.NewBatch()
+		batch := h.server.store.NewBatch(h.options.Tag)
 		err = h.fillBatch(batch, body)
 		commit.Wait()
 		commit.Go(func() { h.commitBatch(batch) })

@@ -62,7 +62,7 @@ func (s *Server) servePut(writer http.ResponseWriter, request *http.Request) err
 	body := uncheckedSource{chunk.NewReader(io.TeeReader(newExchange(writer, request), progressWriter{transfer}))}
 	defer body.Release()
 
-	batch := s.store.NewBatch()
+	batch := s.store.NewBatch(0)
 	err := batch.Add(id, request.ContentLength, body)
 	results, deadline := batch.Commit(options.Lease)
 	if err != nil {

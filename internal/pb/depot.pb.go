@@ -606,9 +606,12 @@ func (x *ProbeResponse) GetAllocations() []*AllocationInfo {
 }
 
 type VerifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadKeys      []byte                 `protobuf:"bytes,1,opt,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
-	Background    bool                   `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ReadKeys   []byte                 `protobuf:"bytes,1,opt,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	Background bool                   `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
+	// If set, the depot does not read an allocation that it wrote or verified less
+	// than this long ago, and whose file it finds unchanged since.
+	MaxAgeNanos   int64 `protobuf:"varint,3,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +658,13 @@ func (x *VerifyRequest) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *VerifyRequest) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
+	}
+	return 0
 }
 
 // The last message has the allocations; the others have progress.
@@ -798,6 +808,7 @@ type CopyRequest struct {
 	LeaseNanos        int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Background        bool                   `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	StallTimeoutNanos int64                  `protobuf:"varint,6,opt,name=stall_timeout_nanos,json=stallTimeoutNanos,proto3" json:"stall_timeout_nanos,omitempty"`
+	Tag               uint64                 `protobuf:"varint,7,opt,name=tag,proto3" json:"tag,omitempty"` // of the new allocations; see InventoryService.FenceTags
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -870,6 +881,13 @@ func (x *CopyRequest) GetBackground() bool {
 func (x *CopyRequest) GetStallTimeoutNanos() int64 {
 	if x != nil {
 		return x.StallTimeoutNanos
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -1417,19 +1435,20 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\"M\n" +
 	"\rProbeResponse\x12<\n" +
-	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"L\n" +
+	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"p\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
-	"background\"\x85\x01\n" +
+	"background\x12\"\n" +
+	"\rmax_age_nanos\x18\x03 \x01(\x03R\vmaxAgeNanos\"\x85\x01\n" +
 	"\x0eVerifyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x12<\n" +
 	"\vallocations\x18\x02 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\".\n" +
 	"\vFreeRequest\x12\x1f\n" +
 	"\vmanage_keys\x18\x01 \x01(\fR\n" +
 	"manageKeys\"\x0e\n" +
-	"\fFreeResponse\"\xf3\x02\n" +
+	"\fFreeResponse\"\x85\x03\n" +
 	"\vCopyRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.CopyRequest.ItemR\x05items\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12%\n" +
@@ -1439,7 +1458,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12.\n" +
-	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x1a{\n" +
+	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x12\x10\n" +
+	"\x03tag\x18\a \x01(\x04R\x03tag\x1a{\n" +
 	"\x04Item\x12\x19\n" +
 	"\bread_key\x18\x01 \x01(\fR\areadKey\x12\x1b\n" +
 	"\twrite_key\x18\x02 \x01(\fR\bwriteKey\x12\x16\n" +

@@ -189,6 +189,190 @@ func (*RefreshAllResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{3}
 }
 
+type FenceTagsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tags          []uint64               `protobuf:"varint,1,rep,packed,name=tags,proto3" json:"tags,omitempty"` // zero, which means no tag, is invalid
+	Cursor        uint32                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceTagsRequest) Reset() {
+	*x = FenceTagsRequest{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceTagsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceTagsRequest) ProtoMessage() {}
+
+func (x *FenceTagsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceTagsRequest.ProtoReflect.Descriptor instead.
+func (*FenceTagsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FenceTagsRequest) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *FenceTagsRequest) GetCursor() uint32 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+type FenceTagsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`                                  // concatenated
+	NextCursor    uint32                 `protobuf:"varint,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // zero after the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceTagsResponse) Reset() {
+	*x = FenceTagsResponse{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceTagsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceTagsResponse) ProtoMessage() {}
+
+func (x *FenceTagsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceTagsResponse.ProtoReflect.Descriptor instead.
+func (*FenceTagsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FenceTagsResponse) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *FenceTagsResponse) GetNextCursor() uint32 {
+	if x != nil {
+		return x.NextCursor
+	}
+	return 0
+}
+
+type FreeAllocationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // concatenated
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeAllocationsRequest) Reset() {
+	*x = FreeAllocationsRequest{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeAllocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeAllocationsRequest) ProtoMessage() {}
+
+func (x *FreeAllocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeAllocationsRequest.ProtoReflect.Descriptor instead.
+func (*FreeAllocationsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FreeAllocationsRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FreeAllocationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeAllocationsResponse) Reset() {
+	*x = FreeAllocationsResponse{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeAllocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeAllocationsResponse) ProtoMessage() {}
+
+func (x *FreeAllocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeAllocationsResponse.ProtoReflect.Descriptor instead.
+func (*FreeAllocationsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{7}
+}
+
 type ListAllocationsResponse_Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -200,7 +384,7 @@ type ListAllocationsResponse_Item struct {
 
 func (x *ListAllocationsResponse_Item) Reset() {
 	*x = ListAllocationsResponse_Item{}
-	mi := &file_depotfs_v1_inventory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +396,7 @@ func (x *ListAllocationsResponse_Item) String() string {
 func (*ListAllocationsResponse_Item) ProtoMessage() {}
 
 func (x *ListAllocationsResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_inventory_proto_msgTypes[4]
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,11 +450,23 @@ const file_depotfs_v1_inventory_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\"\x13\n" +
 	"\x11RefreshAllRequest\"\x14\n" +
-	"\x12RefreshAllResponse2\xbb\x01\n" +
+	"\x12RefreshAllResponse\">\n" +
+	"\x10FenceTagsRequest\x12\x12\n" +
+	"\x04tags\x18\x01 \x03(\x04R\x04tags\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\rR\x06cursor\"F\n" +
+	"\x11FenceTagsResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\rR\n" +
+	"nextCursor\"*\n" +
+	"\x16FreeAllocationsRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x19\n" +
+	"\x17FreeAllocationsResponse2\xe1\x02\n" +
 	"\x10InventoryService\x12Z\n" +
 	"\x0fListAllocations\x12\".depotfs.v1.ListAllocationsRequest\x1a#.depotfs.v1.ListAllocationsResponse\x12K\n" +
 	"\n" +
-	"RefreshAll\x12\x1d.depotfs.v1.RefreshAllRequest\x1a\x1e.depotfs.v1.RefreshAllResponseB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
+	"RefreshAll\x12\x1d.depotfs.v1.RefreshAllRequest\x1a\x1e.depotfs.v1.RefreshAllResponse\x12H\n" +
+	"\tFenceTags\x12\x1c.depotfs.v1.FenceTagsRequest\x1a\x1d.depotfs.v1.FenceTagsResponse\x12Z\n" +
+	"\x0fFreeAllocations\x12\".depotfs.v1.FreeAllocationsRequest\x1a#.depotfs.v1.FreeAllocationsResponseB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_inventory_proto_rawDescOnce sync.Once
@@ -284,22 +480,30 @@ func file_depotfs_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_inventory_proto_rawDescData
 }
 
-var file_depotfs_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_depotfs_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_depotfs_v1_inventory_proto_goTypes = []any{
 	(*ListAllocationsRequest)(nil),       // 0: depotfs.v1.ListAllocationsRequest
 	(*ListAllocationsResponse)(nil),      // 1: depotfs.v1.ListAllocationsResponse
 	(*RefreshAllRequest)(nil),            // 2: depotfs.v1.RefreshAllRequest
 	(*RefreshAllResponse)(nil),           // 3: depotfs.v1.RefreshAllResponse
-	(*ListAllocationsResponse_Item)(nil), // 4: depotfs.v1.ListAllocationsResponse.Item
+	(*FenceTagsRequest)(nil),             // 4: depotfs.v1.FenceTagsRequest
+	(*FenceTagsResponse)(nil),            // 5: depotfs.v1.FenceTagsResponse
+	(*FreeAllocationsRequest)(nil),       // 6: depotfs.v1.FreeAllocationsRequest
+	(*FreeAllocationsResponse)(nil),      // 7: depotfs.v1.FreeAllocationsResponse
+	(*ListAllocationsResponse_Item)(nil), // 8: depotfs.v1.ListAllocationsResponse.Item
 }
 var file_depotfs_v1_inventory_proto_depIdxs = []int32{
-	4, // 0: depotfs.v1.ListAllocationsResponse.items:type_name -> depotfs.v1.ListAllocationsResponse.Item
+	8, // 0: depotfs.v1.ListAllocationsResponse.items:type_name -> depotfs.v1.ListAllocationsResponse.Item
 	0, // 1: depotfs.v1.InventoryService.ListAllocations:input_type -> depotfs.v1.ListAllocationsRequest
 	2, // 2: depotfs.v1.InventoryService.RefreshAll:input_type -> depotfs.v1.RefreshAllRequest
-	1, // 3: depotfs.v1.InventoryService.ListAllocations:output_type -> depotfs.v1.ListAllocationsResponse
-	3, // 4: depotfs.v1.InventoryService.RefreshAll:output_type -> depotfs.v1.RefreshAllResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	4, // 3: depotfs.v1.InventoryService.FenceTags:input_type -> depotfs.v1.FenceTagsRequest
+	6, // 4: depotfs.v1.InventoryService.FreeAllocations:input_type -> depotfs.v1.FreeAllocationsRequest
+	1, // 5: depotfs.v1.InventoryService.ListAllocations:output_type -> depotfs.v1.ListAllocationsResponse
+	3, // 6: depotfs.v1.InventoryService.RefreshAll:output_type -> depotfs.v1.RefreshAllResponse
+	5, // 7: depotfs.v1.InventoryService.FenceTags:output_type -> depotfs.v1.FenceTagsResponse
+	7, // 8: depotfs.v1.InventoryService.FreeAllocations:output_type -> depotfs.v1.FreeAllocationsResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -316,7 +520,7 @@ func file_depotfs_v1_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_inventory_proto_rawDesc), len(file_depotfs_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,7 +26,13 @@ type CallOptions struct {
 // Verify is like Probe, but the depot first reads each allocation from its
 // disk. The result is ErrCorrupt unless the bytes match the reported digest.
 func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, options CallOptions) ([]Allocation, error) {
-	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background}
+	return c.VerifyOlderThan(ctx, depot, keys, 0, options)
+}
+
+// VerifyOlderThan is like Verify, but of an allocation that the depot wrote or
+// verified less than maxAge ago, it checks only that the file is unchanged.
+func (c *Client) VerifyOlderThan(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, maxAge time.Duration, options CallOptions) ([]Allocation, error) {
+	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, MaxAgeNanos: int64(maxAge)}
 	sentAt := time.Now()
 	procedure := newProcedure[pb.VerifyRequest, pb.VerifyResponse](c, depot, pbconnect.DepotServiceVerifyProcedure)
 	response, err := callWithProgress(ctx, procedure, request, (*pb.VerifyResponse).GetProgress, options)
@@ -41,6 +47,7 @@ type CopyRequest struct {
 	Source, Target exnode.Depot
 	Items          []CopyItem
 	Lease          time.Duration
+	Tag            uint64 // as in StoreRequest
 	CallOptions
 }
 
@@ -63,7 +70,7 @@ type CopyResult struct {
 // Copy copies allocations between two depots. The call's error concerns the source.
 func (c *Client) Copy(ctx context.Context, request CopyRequest) ([]CopyResult, error) {
 	message := &pb.CopyRequest{
-		TargetId: request.Target.ID[:], TargetAddress: request.Target.Address,
+		TargetId: request.Target.ID[:], TargetAddress: request.Target.Address, Tag: request.Tag,
 		LeaseNanos: int64(request.Lease), Background: request.Background, StallTimeoutNanos: int64(request.StallTimeout),
 	}
 	for _, item := range request.Items {

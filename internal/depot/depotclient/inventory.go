@@ -3,8 +3,10 @@ package depotclient
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 )
@@ -40,4 +42,34 @@ func (c *Client) ListAllocations(ctx context.Context, depot exnode.Depot, cursor
 func (c *Client) RefreshAll(ctx context.Context, depot exnode.Depot) error {
 	_, err := callUnary[pb.RefreshAllResponse](ctx, c, depot, pbconnect.InventoryServiceRefreshAllProcedure, &pb.RefreshAllRequest{})
 	return err
+}
+
+// FenceTags makes a depot refuse further stores with these nonzero tags, and
+// returns its allocations that have one of them. Only a manager may call it.
+func (c *Client) FenceTags(ctx context.Context, depot exnode.Depot, tags []uint64) (ids []exnode.AllocationID, err error) {
+	for request := (&pb.FenceTagsRequest{Tags: tags}); ; {
+		response, err := callUnary[pb.FenceTagsResponse](ctx, c, depot, pbconnect.InventoryServiceFenceTagsProcedure, request)
+		if err != nil {
+			return nil, err
+		}
+		page, err := wire.UnpackKeys[exnode.AllocationID](response.GetIds())
+		if err != nil {
+			return nil, newUnreachableError(depot, err)
+		}
+		if ids = append(ids, page...); response.GetNextCursor() <= request.Cursor {
+			return ids, nil
+		}
+		request.Cursor = response.GetNextCursor()
+	}
+}
+
+// FreeAllocations is Free without keys. Only a manager may call it.
+func (c *Client) FreeAllocations(ctx context.Context, depot exnode.Depot, ids []exnode.AllocationID) error {
+	for batch := range slices.Chunk(ids, MaxBatchItems) {
+		request := &pb.FreeAllocationsRequest{Ids: wire.PackKeys(batch)}
+		if _, err := callUnary[pb.FreeAllocationsResponse](ctx, c, depot, pbconnect.InventoryServiceFreeAllocationsProcedure, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }

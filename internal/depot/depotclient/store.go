@@ -33,6 +33,8 @@ type StoreRequest struct {
 	// Lease starts when a depot has synced an item. Until then the allocation
 	// needs no refreshing, and is absent to other requests.
 	Lease time.Duration
+	// Tag, if set, lets a manager find the allocations without their keys: see [Client.FenceTags].
+	Tag uint64
 	// Background makes the request yield to user transfers.
 	Background bool
 	// StallTimeout is how long a hop may be silent before its predecessor drops
@@ -88,7 +90,7 @@ func (c *Client) Store(ctx context.Context, request StoreRequest) ([]StoreResult
 	}
 	stream, err := c.OpenStream(ctx, StreamRequest{
 		Depot:    request.Chain[0],
-		Options:  wire.StoreOptions{Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background},
+		Options:  wire.StoreOptions{Next: request.Chain[1:], Lease: request.Lease, StallTimeout: request.StallTimeout, Background: request.Background, Tag: request.Tag},
 		BodySize: bodySize,
 		OnEvent:  call.recordEvent,
 	})

@@ -34,6 +34,7 @@ type Source interface {
 // until Commit, which must be called exactly once. It is not safe for concurrent use.
 type Batch struct {
 	store     *Store
+	tag       uint64
 	items     []*batchItem
 	segments  *segmentWriter // nil until the first small item
 	hashes    exnode.BlockHashes
@@ -51,8 +52,8 @@ type batchItem struct {
 	err           error
 }
 
-// NewBatch returns an empty batch.
-func (s *Store) NewBatch() *Batch { return &Batch{store: s} }
+// NewBatch returns an empty batch whose allocations get tag, which is zero for none.
+func (s *Store) NewBatch(tag uint64) *Batch { return &Batch{store: s, tag: tag} }
 
 // IsFull reports whether further items belong in a new batch.
 func (b *Batch) IsFull() bool {
@@ -63,7 +64,7 @@ func (b *Batch) IsFull() bool {
 // even one that cannot be stored; Commit gives its result. An error is the
 // source's, and leaves the item out of the batch.
 func (b *Batch) Add(id exnode.AllocationID, length int64, source Source) error {
-	item := &batchItem{entry: entry{id: id, length: uint32(length)}}
+	item := &batchItem{entry: entry{id: id, length: uint32(length), tag: b.tag}}
 	item.err = b.store.reserveSpace(item)
 	if err := b.receiveItem(item, source); err != nil {
 		b.store.releaseItems([]*batchItem{item})
@@ -129,7 +130,7 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 		for _, item := range b.items {
 			s.releaseReservationLocked(item)
 			if item.err == nil {
-				item.deadline = end
+				item.deadline, item.verifiedAt = end, now
 				item.err = s.mergeLocked(item.entry, now)
 				item.isListed = item.err == nil
 			}

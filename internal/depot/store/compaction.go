@@ -57,7 +57,7 @@ func (s *Store) relocateEntries(relocations []relocation) error {
 	for _, moved := range relocations {
 		// The allocation may have been refreshed, removed or stored again meanwhile.
 		if position, current := s.index.find(moved.id); current != nil && current.location == moved.origin {
-			moved.deadline = current.deadline
+			moved.deadline, moved.verifiedAt = current.deadline, 0 // the copy is not verified
 			s.releaseSpaceLocked(current)
 			s.putLocked(position, moved.entry)
 		}

@@ -90,7 +90,7 @@ func (s *memorySource) ReadBlocks(remaining int64) (block []byte, err error) {
 func (*memorySource) ReadDigest() (exnode.Digest, error) { return exnode.Digest{}, nil }
 
 func (s *testStore) buildBatch(allocations ...testAllocation) *Batch {
-	batch := s.NewBatch()
+	batch := s.NewBatch(0)
 	for _, allocation := range allocations {
 		require.NoError(s.t, batch.Add(allocation.id, int64(len(allocation.data)), &memorySource{allocation.data}))
 	}
@@ -107,11 +107,11 @@ func (s *testStore) storeAllocations(count, length int, lease time.Duration) []t
 func (s *testStore) readAllocation(id exnode.AllocationID) ([]byte, error) {
 	reader := s.NewReader()
 	defer reader.Close()
-	content, err := reader.Open(id)
-	if err != nil {
+	if err := reader.Verify(id, 0, func(int) error { return nil }); err != nil {
 		return nil, err
 	}
-	if err := content.Verify(func(int) error { return nil }); err != nil {
+	content, err := reader.Open(id)
+	if err != nil {
 		return nil, err
 	}
 	return io.ReadAll(content.GetData(0, content.Length))

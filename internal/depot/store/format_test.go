@@ -3,7 +3,9 @@ package store
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/hex"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +17,7 @@ import (
 )
 
 // The archive was written by the first release, at the start of synctest's
-// clock, and has every kind of record. Do not regenerate it.
+// clock, and has every kind of record but recordPut. Do not regenerate it.
 func TestFormat1DirectoryOpens(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/format1.zip")
 	require.NoError(t, err)
@@ -35,4 +37,11 @@ func TestFormat1DirectoryOpens(t *testing.T) {
 		require.Equal(t, time.Minute, time.Until(allocations[0].Deadline))
 		require.Equal(t, time.Hour, time.Until(allocations[1].Deadline))
 	})
+}
+
+func TestPutRecordLayout(t *testing.T) {
+	value := entry{id: exnode.AllocationID{1}, digest: exnode.Digest{2}, deadline: 3, length: 4, location: location{5, 6, inSegment}, tag: 7}
+	expected := "05" + "00000009" + "01" + strings.Repeat("00", 15) + "02" + strings.Repeat("00", 31) +
+		"0000000000000003" + "00000004" + "00000005" + "00000006" + "02" + "0000000000000007"
+	require.Equal(t, expected, hex.EncodeToString(appendPutRecord(nil, 9, &value)))
 }

@@ -30,7 +30,10 @@ type entry struct {
 	id       exnode.AllocationID
 	digest   exnode.Digest
 	deadline leaseTime
-	length   uint32 // zero marks a vacant slot
+	// verifiedAt is when the bytes were last written or verified. It is not journaled; zero means unknown.
+	verifiedAt leaseTime
+	tag        uint64 // chosen by the creator; zero for none
+	length     uint32 // zero marks a vacant slot
 	location
 }
 

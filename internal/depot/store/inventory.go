@@ -8,11 +8,15 @@ import "github.com/suvela/depotfs/exnode"
 func (s *Store) List(cursor uint32, limit int, visit func(id exnode.AllocationID, digest exnode.Digest, length int64)) uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.visitPageLocked(cursor, limit, func(listed *entry) { visit(listed.id, listed.digest, int64(listed.length)) })
+}
+
+func (s *Store) visitPageLocked(cursor uint32, limit int, visit func(*entry)) (nextCursor uint32) {
 	now := s.clock.getTime()
 	entries := s.index.entries[min(int(cursor), len(s.index.entries)):]
-	for _, listed := range entries[:min(limit, len(entries))] {
-		if listed.kind != notStored && listed.deadline > now {
-			visit(listed.id, listed.digest, int64(listed.length))
+	for index := range min(limit, len(entries)) {
+		if listed := &entries[index]; listed.kind != notStored && listed.deadline > now {
+			visit(listed)
 		}
 	}
 	if len(entries) <= limit {
@@ -35,4 +39,23 @@ func (s *Store) RefreshAll() error {
 	s.extendLocked(extended, deadline)
 	s.mutex.Unlock()
 	return s.syncJournal()
+}
+
+// FenceTags refuses new allocations with these nonzero tags, also from stores
+// in progress, and returns one page of the existing ones. Pages are as in List.
+// The refusal lasts until a restart, or until fencedTagCount other tags are fenced.
+func (s *Store) FenceTags(tags []uint64, cursor uint32, limit int) (ids []exnode.AllocationID, nextCursor uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRequested := make(map[uint64]bool, len(tags))
+	for _, tag := range tags {
+		s.fencedTags.Add(tag, struct{}{})
+		isRequested[tag] = true
+	}
+	nextCursor = s.visitPageLocked(cursor, limit, func(listed *entry) {
+		if isRequested[listed.tag] {
+			ids = append(ids, listed.id)
+		}
+	})
+	return ids, nextCursor
 }

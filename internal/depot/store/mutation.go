@@ -37,7 +37,7 @@ func (s *Store) mergeLocked(added entry, now leaseTime) error {
 		existing = nil
 	}
 	switch {
-	case existing == nil && s.freed.Contains(added.id):
+	case existing == nil && (s.freed.Contains(added.id) || s.fencedTags.Contains(added.tag)):
 		return depoterr.ErrAbsent
 	case existing == nil && int64(added.length) > s.getFreeCapacityLocked():
 		return depoterr.ErrNoSpace
@@ -53,7 +53,7 @@ func (s *Store) mergeLocked(added entry, now leaseTime) error {
 		return nil
 	default:
 		// Bytes that were just verified replace equal ones, which may have been damaged since.
-		added.deadline = max(added.deadline, existing.deadline)
+		added.deadline, added.tag = max(added.deadline, existing.deadline), existing.tag
 		s.releaseSpaceLocked(existing)
 	}
 	s.putLocked(position, added)

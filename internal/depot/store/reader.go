@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,9 +9,7 @@ import (
 	"syscall"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/platform"
 )
 
 // Reader opens allocations one after another, and keeps a segment open between
@@ -30,6 +27,8 @@ type Content struct {
 	Digest exnode.Digest
 	file   *os.File
 	offset int64
+
+	verifiedAt leaseTime
 }
 
 // NewReader returns a Reader, which the caller must close.
@@ -88,7 +87,7 @@ func (r *Reader) openEntry(value *entry) (Content, error) {
 			r.segment = value.number
 		}
 	}
-	return Content{Length: int64(value.length), Digest: value.digest, file: r.file, offset: int64(value.offset)}, nil
+	return Content{Length: int64(value.length), Digest: value.digest, file: r.file, offset: int64(value.offset), verifiedAt: value.verifiedAt}, nil
 }
 
 // GetData returns a reader of length bytes at offset, a range that must lie within the allocation.
@@ -110,33 +109,4 @@ func (f dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		err = fmt.Errorf("%w: read at offset %d: %s", depoterr.ErrCorrupt, offset, err.Error())
 	}
 	return count, err
-}
-
-// Verify reads the allocation from disk, and returns depoterr.ErrCorrupt unless
-// its bytes and its block hashes match its digest. It calls onRead after each
-// read, and stops if that returns an error.
-func (c Content) Verify(onRead func(byteCount int) error) error {
-	storedSize := c.Length + c.GetHashes().Size()
-	platform.DropCache(c.file, c.offset, storedSize)
-	input := chunk.NewReader(io.NewSectionReader(dataFile{c.file}, c.offset, storedSize))
-	defer input.Release()
-	var hashes exnode.BlockHashes
-	for remaining := c.Length; remaining > 0; {
-		data, err := input.ReadBlocks(remaining)
-		if err != nil {
-			return err
-		}
-		hashes, remaining = hashes.AppendBlocks(data), remaining-int64(len(data))
-		if err := onRead(len(data)); err != nil {
-			return err
-		}
-	}
-	if actual := hashes.Digest(); actual != c.Digest {
-		return fmt.Errorf("%w: digest is %s, expected %s", depoterr.ErrCorrupt, actual, c.Digest)
-	}
-	storedHashes, err := input.Peek(len(hashes))
-	if err == nil && !bytes.Equal(storedHashes, hashes) {
-		return fmt.Errorf("%w: the stored block hashes are damaged", depoterr.ErrCorrupt)
-	}
-	return err
 }

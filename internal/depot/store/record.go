@@ -13,7 +13,7 @@ import (
 
 // A journal frame holds a sequence of records, each a type byte and big-endian fields:
 //
-//	put:    slot[4] id[16] digest[32] deadline[8] length[4] number[4] offset[4] kind[1]
+//	put:    slot[4] id[16] digest[32] deadline[8] length[4] number[4] offset[4] kind[1] tag[8]
 //	extend: deadline[8] slots
 //	remove: slots
 //	clock:  lease[8] boot[16] uptime[8] wall[8]
@@ -25,14 +25,15 @@ import (
 // entry was removed, so a later record can at worst reach an entry that should
 // already be gone.
 const (
-	recordPut byte = 1 + iota
+	recordUntaggedPut byte = 1 + iota // a put without its last field; read, but not written
 	recordExtend
 	recordRemove
 	recordClock
+	recordPut
 )
 
 const (
-	putRecordSize = 74
+	putRecordSize = 82
 	// snapshotFrameSize bounds what one damaged frame of a snapshot can lose.
 	snapshotFrameSize = 32 << 10
 )
@@ -44,7 +45,7 @@ func appendPutRecord(buffer []byte, position slot, value *entry) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, value.length)
 	buffer = binary.BigEndian.AppendUint32(buffer, value.number)
 	buffer = binary.BigEndian.AppendUint32(buffer, value.offset)
-	return append(buffer, byte(value.kind))
+	return binary.BigEndian.AppendUint64(append(buffer, byte(value.kind)), value.tag)
 }
 
 func appendExtendRecord(buffer []byte, deadline leaseTime, slots []slot) []byte {
@@ -102,8 +103,11 @@ func (r *replayer) applyFrame(payload []byte) error {
 	input := &decoder{data: payload}
 	for len(input.data) > 0 {
 		switch recordType := input.readBytes(1)[0]; recordType {
-		case recordPut:
+		case recordPut, recordUntaggedPut:
 			position, value := slot(input.readUint32()), input.readEntry()
+			if recordType == recordPut {
+				value.tag = input.readUint64()
+			}
 			if position >= r.slotLimit || value.length == 0 || value.kind > inSegment {
 				return fmt.Errorf("invalid put record: slot %d, length %d, kind %d", position, value.length, value.kind)
 			}

@@ -34,6 +34,8 @@ const (
 	maxAllocations = 1 << 25
 	// freedIDCount is how many freed IDs are remembered, to refuse stores that were overtaken by their Free.
 	freedIDCount = 4096
+	// fencedTagCount is how many fenced tags are remembered, for the same purpose.
+	fencedTagCount = 4096
 )
 
 // Config describes a store.
@@ -67,6 +69,7 @@ type Store struct {
 	reservedBytes  int64                        // by stores in progress
 	claimed        map[exnode.AllocationID]bool // listed allocations whose space a store in progress uses
 	freed          *simplelru.LRU[exnode.AllocationID, struct{}]
+	fencedTags     *simplelru.LRU[uint64, struct{}]
 	lastFileNumber uint32
 	nextExpiry     leaseTime             // no deadline is earlier
 	garbage        []string              // paths to delete after the next sync
@@ -96,6 +99,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
+	s.fencedTags, _ = simplelru.NewLRU[uint64, struct{}](fencedTagCount, nil)
 	if err := s.recoverState(); err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open depot directory %s: %w", config.Directory, err)

@@ -134,7 +134,7 @@ func TestUnfinishedWritesLeaveNothing(t *testing.T) {
 	runWithStore(t, func(t *testing.T, s *testStore) {
 		emptySize := s.measureDiskUse()
 		allocations := slices.Concat(s.generateAllocations(1, largeLength), s.generateAllocations(3, maxSmallLength))
-		batch := s.NewBatch()
+		batch := s.NewBatch(0)
 		for _, allocation := range allocations {
 			require.ErrorIs(t, batch.Add(allocation.id, int64(len(allocation.data)), &memorySource{allocation.data[1:]}), io.ErrUnexpectedEOF)
 		}

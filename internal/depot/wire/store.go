@@ -24,6 +24,7 @@ type StoreOptions struct {
 	Lease        time.Duration
 	StallTimeout time.Duration
 	Background   bool
+	Tag          uint64
 }
 
 // CountHops returns the length of the whole chain.
@@ -36,6 +37,7 @@ func (o StoreOptions) EncodeQuery() string {
 		"lease":         {o.Lease.String()},
 		"stall_timeout": {o.StallTimeout.String()},
 		"background":    {strconv.FormatBool(o.Background)},
+		"tag":           {strconv.FormatUint(o.Tag, 10)},
 	}
 	for _, depot := range o.Next {
 		query.Add("next", depot.ID.String()+"@"+depot.Address)
@@ -58,6 +60,9 @@ func ParseStoreOptions(query url.Values) (options StoreOptions, err error) {
 	}
 	if options.Background, err = strconv.ParseBool(cmp.Or(query.Get("background"), "false")); err != nil {
 		return options, fmt.Errorf("parameter background: %w", err)
+	}
+	if options.Tag, err = strconv.ParseUint(cmp.Or(query.Get("tag"), "0"), 10, 64); err != nil {
+		return options, fmt.Errorf("parameter tag: %w", err)
 	}
 	for _, text := range query["next"] {
 		depot, err := parseDepot(text)

@@ -39,6 +39,12 @@ const (
 	// InventoryServiceRefreshAllProcedure is the fully-qualified name of the InventoryService's
 	// RefreshAll RPC.
 	InventoryServiceRefreshAllProcedure = "/depotfs.v1.InventoryService/RefreshAll"
+	// InventoryServiceFenceTagsProcedure is the fully-qualified name of the InventoryService's
+	// FenceTags RPC.
+	InventoryServiceFenceTagsProcedure = "/depotfs.v1.InventoryService/FenceTags"
+	// InventoryServiceFreeAllocationsProcedure is the fully-qualified name of the InventoryService's
+	// FreeAllocations RPC.
+	InventoryServiceFreeAllocationsProcedure = "/depotfs.v1.InventoryService/FreeAllocations"
 )
 
 // InventoryServiceClient is a client for the depotfs.v1.InventoryService service.
@@ -47,6 +53,11 @@ type InventoryServiceClient interface {
 	ListAllocations(context.Context, *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error)
 	// RefreshAll extends every unexpired lease to the depot's maximum.
 	RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error)
+	// FenceTags makes the depot refuse further stores with these tags, and pages
+	// through the allocations that have one of them.
+	FenceTags(context.Context, *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error)
+	// FreeAllocations removes allocations. An absent one is not an error.
+	FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error)
 }
 
 // NewInventoryServiceClient constructs a client for the depotfs.v1.InventoryService service. By
@@ -72,6 +83,18 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("RefreshAll")),
 			connect.WithClientOptions(opts...),
 		),
+		fenceTags: connect.NewClient[pb.FenceTagsRequest, pb.FenceTagsResponse](
+			httpClient,
+			baseURL+InventoryServiceFenceTagsProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("FenceTags")),
+			connect.WithClientOptions(opts...),
+		),
+		freeAllocations: connect.NewClient[pb.FreeAllocationsRequest, pb.FreeAllocationsResponse](
+			httpClient,
+			baseURL+InventoryServiceFreeAllocationsProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("FreeAllocations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -79,6 +102,8 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type inventoryServiceClient struct {
 	listAllocations *connect.Client[pb.ListAllocationsRequest, pb.ListAllocationsResponse]
 	refreshAll      *connect.Client[pb.RefreshAllRequest, pb.RefreshAllResponse]
+	fenceTags       *connect.Client[pb.FenceTagsRequest, pb.FenceTagsResponse]
+	freeAllocations *connect.Client[pb.FreeAllocationsRequest, pb.FreeAllocationsResponse]
 }
 
 // ListAllocations calls depotfs.v1.InventoryService.ListAllocations.
@@ -99,12 +124,35 @@ func (c *inventoryServiceClient) RefreshAll(ctx context.Context, req *pb.Refresh
 	return nil, err
 }
 
+// FenceTags calls depotfs.v1.InventoryService.FenceTags.
+func (c *inventoryServiceClient) FenceTags(ctx context.Context, req *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error) {
+	response, err := c.fenceTags.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FreeAllocations calls depotfs.v1.InventoryService.FreeAllocations.
+func (c *inventoryServiceClient) FreeAllocations(ctx context.Context, req *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error) {
+	response, err := c.freeAllocations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InventoryServiceHandler is an implementation of the depotfs.v1.InventoryService service.
 type InventoryServiceHandler interface {
 	// ListAllocations pages through the stored allocations.
 	ListAllocations(context.Context, *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error)
 	// RefreshAll extends every unexpired lease to the depot's maximum.
 	RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error)
+	// FenceTags makes the depot refuse further stores with these tags, and pages
+	// through the allocations that have one of them.
+	FenceTags(context.Context, *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error)
+	// FreeAllocations removes allocations. An absent one is not an error.
+	FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error)
 }
 
 // NewInventoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +174,28 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("RefreshAll")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceFenceTagsHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceFenceTagsProcedure,
+		svc.FenceTags,
+		connect.WithSchema(inventoryServiceMethods.ByName("FenceTags")),
+		connect.WithHandlerOptions(opts...),
+	)
+	inventoryServiceFreeAllocationsHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceFreeAllocationsProcedure,
+		svc.FreeAllocations,
+		connect.WithSchema(inventoryServiceMethods.ByName("FreeAllocations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.InventoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InventoryServiceListAllocationsProcedure:
 			inventoryServiceListAllocationsHandler.ServeHTTP(w, r)
 		case InventoryServiceRefreshAllProcedure:
 			inventoryServiceRefreshAllHandler.ServeHTTP(w, r)
+		case InventoryServiceFenceTagsProcedure:
+			inventoryServiceFenceTagsHandler.ServeHTTP(w, r)
+		case InventoryServiceFreeAllocationsProcedure:
+			inventoryServiceFreeAllocationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +211,12 @@ func (UnimplementedInventoryServiceHandler) ListAllocations(context.Context, *pb
 
 func (UnimplementedInventoryServiceHandler) RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.InventoryService.RefreshAll is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) FenceTags(context.Context, *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.InventoryService.FenceTags is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.InventoryService.FreeAllocations is not implemented"))
 }
