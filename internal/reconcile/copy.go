@@ -68,7 +68,8 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, stallT
 
 // completeBatch lists the copies that the target itself confirms, and has
 // unreadable sources checked. A copy that is not listed is left to expire.
-func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcome *copyOutcome) {
+// It returns outcome with any failure of the confirmation.
+func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcome copyOutcome) copyOutcome {
 	view := r.config.Catalog.OpenLocalView()
 	depots, minLease, confirmedAt := view.Depots(), view.Settings().MinLease, view.Time()
 	view.Close()
@@ -85,6 +86,7 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 		r.config.Logger.Warn("copy failed", "source", batch.source.ID, "target", batch.target.ID, "extent_count", len(batch.items),
 			"source_error", outcome.sourceErr, "target_error", outcome.targetErr, "commit_error", commitErr)
 	}
+	return outcome
 }
 
 // confirmCopies checks every item with the target, and returns their earliest

@@ -30,20 +30,20 @@ type dispatcher struct {
 	pool            *placement.Pool
 	pacer           *pacer
 	sources         backoffTable
-	paths           pathTable
+	sourcePenalties penaltyTable
 	targets         backoffTable
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
 	return &dispatcher{
-		Reconciler: r,
-		events:     make(chan func()),
-		jobCounts:  map[catalog.ExtentID]int{},
-		pool:       placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		pacer:      newPacer(),
-		sources:    backoffTable{},
-		paths:      pathTable{},
-		targets:    backoffTable{},
+		Reconciler:      r,
+		events:          make(chan func()),
+		jobCounts:       map[catalog.ExtentID]int{},
+		pool:            placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		pacer:           newPacer(),
+		sources:         backoffTable{},
+		sourcePenalties: penaltyTable{},
+		targets:         backoffTable{},
 	}
 }
 
@@ -111,18 +111,18 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
 	d.jobs.Go(func() {
 		startedAt := time.Now()
-		outcome := d.transferBatch(ctx, batch, stallTimeout)
+		transfer := d.transferBatch(ctx, batch, stallTimeout)
 		duration := time.Since(startedAt)
 		d.postEvent(ctx, func() {
 			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishBatch(batch.cost, batch.byteCount, duration)
 			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishBatch(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
+			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, d.config.Resolver.Directory.Get(batch.target.ID).Online, time.Now())
 		})
-		d.completeBatch(ctx, batch, &outcome)
+		outcome := d.completeBatch(ctx, batch, transfer)
 		d.postEvent(ctx, func() {
 			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
-			d.paths.recordResult(batch.source.ID, outcome.targetErr, time.Now())
 			tasks := make([]task, len(batch.items))
 			for index, item := range batch.items {
 				d.releaseExtent(item.task.ExtentID)

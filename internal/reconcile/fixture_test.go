@@ -33,6 +33,19 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 
 func (f *fixture) startReconciler() { f.RunInBackground(f.reconciler.Run) }
 
+// runRoundToCompletion scans, runs one round of d with no depot in backoff, and waits for its jobs.
+func (f *fixture) runRoundToCompletion(d *dispatcher) {
+	for _, scan := range []scanFunc{(*snapshot).scanUnsettled, (*snapshot).scanAffected} {
+		_, err := d.queueWork(f.t.Context(), scan, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+		require.NoError(f.t, err)
+	}
+	clear(d.sources)
+	clear(d.targets)
+	for d.runRound(f.t.Context()); len(d.jobCounts) > 0; {
+		(<-d.events)()
+	}
+}
+
 func (f *fixture) readMetric(name string) int {
 	families, err := f.registry.Gather()
 	require.NoError(f.t, err)

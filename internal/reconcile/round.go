@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -105,7 +104,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	if !r.pool.CanChoose(r.newPlacementRequest(extent.Length, sites)) {
 		return "", attemptImpossible
 	}
-	sourceIndex, found := r.chooseSource(extent, sources, pace)
+	sourceIndex, found := chooseSource(r.listSourceOptions(extent, sources, pace))
 	if !found {
 		return "", attemptDeferred
 	}
@@ -128,21 +127,21 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	return batch.target.Site, attemptStarted
 }
 
-// chooseSource returns the one of sources whose site is sending the least, among those with the least path penalty.
-func (r *round) chooseSource(extent *extentState, sources []int, pace urgency) (index int, found bool) {
-	getLink := func(index int) link { return getOutboundLink(extent.resolved[index].Depot.Site) }
-	getPenalty := func(index int) time.Duration { return r.paths.getPenalty(extent.resolved[index].Depot.ID, r.pacer.now) }
-	sources = slices.DeleteFunc(slices.Clone(sources), func(index int) bool {
-		return !r.sources.isReady(extent.resolved[index].Depot.ID, r.pacer.now) || !r.pacer.admitsCopy(getLink(index), pace)
-	})
-	if len(sources) == 0 {
-		return 0, false
+// listSourceOptions describes the replicas at the indexes in sources, in random order.
+func (r *round) listSourceOptions(extent *extentState, sources []int, pace urgency) []sourceOption {
+	options := make([]sourceOption, len(sources))
+	for position, index := range sources {
+		depot := extent.resolved[index].Depot
+		outbound := getOutboundLink(depot.Site)
+		options[position] = sourceOption{
+			replicaIndex: index,
+			penalty:      r.sourcePenalties.getPenalty(depot.ID, r.pacer.now),
+			isAvailable:  r.sources.isReady(depot.ID, r.pacer.now) && r.pacer.admitsCopy(outbound, pace),
+			inFlight:     r.pacer.getLinkState(outbound).inFlight,
+		}
 	}
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	return slices.MinFunc(sources, func(a, b int) int {
-		return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)),
-			cmp.Compare(r.pacer.getLinkState(getLink(a)).inFlight, r.pacer.getLinkState(getLink(b)).inFlight))
-	}), true
+	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
+	return options
 }
 
 func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {
