@@ -19,10 +19,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/statistics"
 	"github.com/suvela/depotfs/internal/units"
 )
 
@@ -128,9 +128,9 @@ func (o options) timePhase(transfer func(index int) error) error {
 	if err := transfers.Wait(); err != nil {
 		return fmt.Errorf("%s: %w", o.phase, err)
 	}
-	slowest := measure.Percentile(seconds, 100)
+	slowest := statistics.Percentile(seconds, 100)
 	return json.NewEncoder(os.Stdout).Encode(report{
 		Phase: o.phase, MegabytesPerSecond: float64(o.count) * float64(o.size) / 1e6 / slowest,
-		SlowestToMedian: measure.Percentile(seconds, 50) / slowest, ClientSeconds: seconds,
+		SlowestToMedian: statistics.Percentile(seconds, 50) / slowest, ClientSeconds: seconds,
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // depotCluster is a local cluster with the default settings. The first writer is at its first site.
@@ -68,7 +69,7 @@ func (c *depotCluster) measureRangeReads(ctx context.Context, d delivery, figure
 	if err != nil {
 		return err
 	}
-	figures.addValue("range read p50, ms", measure.Percentile(latencies, 50).Seconds()*1000)
-	figures.addValue("range read p99, ms", measure.Percentile(latencies, 99).Seconds()*1000)
+	figures.addValue("range read p50, ms", statistics.Percentile(latencies, 50).Seconds()*1000)
+	figures.addValue("range read p99, ms", statistics.Percentile(latencies, 99).Seconds()*1000)
 	return nil
 }

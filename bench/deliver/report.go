@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // figure is one quantity's value in each run.
@@ -49,12 +49,12 @@ func (r *report) addFairness(phase string, clients []clientRun) {
 	for _, run := range clients {
 		seconds = append(seconds, run.elapsed.Seconds())
 	}
-	r.addValue(phase+" slowest/median, %", 100*measure.Percentile(seconds, 50)/slices.Max(seconds))
+	r.addValue(phase+" slowest/median, %", 100*statistics.Percentile(seconds, 50)/slices.Max(seconds))
 }
 
 func (r *report) printSummary(systemName string) {
 	fmt.Printf("%-24s %10s %10s %10s\n", systemName, "median", "minimum", "maximum")
 	for _, f := range *r {
-		fmt.Printf("  %-22s %10.2f %10.2f %10.2f\n", f.name, measure.Percentile(f.values, 50), slices.Min(f.values), slices.Max(f.values))
+		fmt.Printf("  %-22s %10.2f %10.2f %10.2f\n", f.name, statistics.Percentile(f.values, 50), slices.Min(f.values), slices.Max(f.values))
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/rangeread"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 const rangeFileCount = 16
@@ -66,7 +66,7 @@ func (b *benchmark) printLatencies(ctx context.Context, label string, reader *cl
 		return err
 	}
 	getPercentile := func(percent float64) time.Duration {
-		return measure.Percentile(latencies, percent).Round(time.Millisecond)
+		return statistics.Percentile(latencies, percent).Round(time.Millisecond)
 	}
 	fmt.Printf("%-12s p50 %-6v p99 %-6v max %v\n", label, getPercentile(50), getPercentile(99), getPercentile(100))
 	return nil

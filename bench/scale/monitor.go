@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/statistics"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -71,7 +71,7 @@ func newLeaseMonitor(ctx context.Context, cluster *testbed.Target) (*leaseMonito
 			monitor.samples = append(monitor.samples, sample{depot, sampledKeys})
 		}
 	}
-	log.Printf("allocations per depot: minimum %d, median %d, maximum %d", slices.Min(counts), measure.Percentile(counts, 50), slices.Max(counts))
+	log.Printf("allocations per depot: minimum %d, median %d, maximum %d", slices.Min(counts), statistics.Percentile(counts, 50), slices.Max(counts))
 	return monitor, nil
 }
 
@@ -93,7 +93,7 @@ func (m *leaseMonitor) watchLeases(ctx context.Context, duration time.Duration) 
 	}
 	group.Wait()
 	log.Printf("  least lease left, probed on %d depots: %.2f L on the worst, %.2f L on the median",
-		len(margins), slices.Min(margins), measure.Percentile(margins, 50))
+		len(margins), slices.Min(margins), statistics.Percentile(margins, 50))
 	if slices.Min(margins) == 0 {
 		return errors.New("a sampled allocation expired")
 	}

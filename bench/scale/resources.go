@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/statistics"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -59,7 +60,7 @@ func reportMemory(cluster *localcluster.Cluster) error {
 		return err
 	}
 	log.Printf("  private memory per depot: median %.1f MiB, maximum %.1f MiB; peak resident memory of a manager: %d MiB",
-		float64(measure.Percentile(depotBytes, 50))/(1<<20), float64(slices.Max(depotBytes))/(1<<20), slices.Max(managerBytes)>>20)
+		float64(statistics.Percentile(depotBytes, 50))/(1<<20), float64(slices.Max(depotBytes))/(1<<20), slices.Max(managerBytes)>>20)
 	return nil
 }
 

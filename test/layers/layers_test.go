@@ -44,7 +44,7 @@ var layers = []layer{
 	{"client", []string{"client", "access"}, []string{"base", "depot protocol", "transfer"}},
 	{"front end", []string{"gateway", "mount", "dashboard", "terminal"}, []string{"base", "client"}},
 	{
-		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "testbinary"},
+		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "statistics", "testbinary"},
 		[]string{"base", "depot", "consensus", "catalog", "maintenance", "manager", "transfer", "client", "front end"},
 	},
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // Latencies collects the duration of each request by operation. The zero value is
@@ -37,5 +39,5 @@ func (l *Latencies) GetPercentile(percent float64, operations ...string) float64
 	for _, operation := range operations {
 		values = append(values, l.milliseconds[operation]...)
 	}
-	return Percentile(values, percent)
+	return statistics.Percentile(values, percent)
 }

@@ -2,8 +2,6 @@
 package measure
 
 import (
-	"cmp"
-	"math"
 	"os"
 	"slices"
 	"sync"
@@ -68,12 +66,6 @@ func ReadProcesses(nodes []localcluster.Node, readValue func(procfs.Proc) (uint6
 func ReadPeakMemory(process procfs.Proc) (uint64, error) {
 	status, err := process.NewStatus()
 	return status.VmHWM, err
-}
-
-// Percentile returns the nearest-rank percentile of values, which must not be empty.
-func Percentile[T cmp.Ordered](values []T, percent float64) T {
-	rank := int(math.Ceil(percent / 100 * float64(len(values))))
-	return slices.Sorted(slices.Values(values))[max(rank, 1)-1]
 }
 
 // WarmMemory touches and releases size bytes. A virtual machine that has

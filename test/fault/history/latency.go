@@ -3,6 +3,8 @@ package history
 import (
 	"slices"
 	"time"
+
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // LatencySummary holds nearest-rank percentiles of the durations of operations.
@@ -19,7 +21,5 @@ func (h *History) SummarizeLatency(kind OperationKind) LatencySummary {
 	if len(durations) == 0 {
 		return LatencySummary{}
 	}
-	slices.Sort(durations)
-	getPercentile := func(percent int) time.Duration { return durations[(len(durations)*percent-1)/100] }
-	return LatencySummary{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return LatencySummary{P50: statistics.Percentile(durations, 50), P99: statistics.Percentile(durations, 99), Max: slices.Max(durations)}
 }
