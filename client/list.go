@@ -61,23 +61,35 @@ type Usage struct {
 	Bytes       int64 `json:"bytes"`
 }
 
-// Usage returns the size of the file or tree at remotePath.
+// Usage returns the size of the file or tree at remotePath. It fails with
+// [ErrConflict] if entries of the tree are moved meanwhile.
 func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
-	remotePath, err := cleanPath(remotePath)
+	return walkTree(ctx, c, remotePath, func(root string) (usage Usage, _ error) {
+		for request := (&pb.GetUsageRequest{Path: []byte(root)}); ; {
+			page, err := c.files.GetUsage(ctx, request)
+			if err != nil {
+				return Usage{}, err
+			}
+			usage.Files += page.GetFiles()
+			usage.Directories += page.GetDirectories()
+			usage.Bytes += page.GetBytes()
+			if request.Cursor = page.GetNextCursor(); len(request.Cursor) == 0 {
+				return usage, nil
+			}
+		}
+	})
+}
+
+// walkTree calls walk with the canonical form of remotePath. Every operation that reads a tree
+// in pages goes through it or through FailOnMove, so that none succeeds on a part of the tree.
+func walkTree[Result any](ctx context.Context, c *Client, remotePath string, walk func(root string) (Result, error)) (result Result, err error) {
+	root, err := cleanPath(remotePath)
 	if err != nil {
-		return Usage{}, err
+		return result, err
 	}
-	var usage Usage
-	for request := (&pb.GetUsageRequest{Path: []byte(remotePath)}); ; {
-		page, err := c.files.GetUsage(ctx, request)
-		if err != nil {
-			return Usage{}, classifyError(err)
-		}
-		usage.Files += page.GetFiles()
-		usage.Directories += page.GetDirectories()
-		usage.Bytes += page.GetBytes()
-		if request.Cursor = page.GetNextCursor(); len(request.Cursor) == 0 {
-			return usage, nil
-		}
-	}
+	err = listing.Reader{Files: c.files}.GuardWalk(ctx, root, func() (err error) {
+		result, err = walk(root)
+		return err
+	})
+	return result, classifyError(err)
 }

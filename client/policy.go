@@ -43,25 +43,25 @@ type PolicyResult struct {
 
 // Augment adds replicas to a file or tree by depot-to-depot copy, and waits
 // for them. It fails with [ErrRefused] if there are too few sites or too little
-// space, and with [ErrConflict] if a concurrent change supersedes it. Once
+// space, and with [ErrConflict] if a concurrent change or move supersedes it. Once
 // accepted, the change continues even if the call stops waiting. Extents with
 // no readable replica are named by a [*MissingExtentsError] after the others are done.
 func (c *Client) Augment(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
-	return c.changePolicy(ctx, remotePath, &pb.PolicyChange{}, options)
+	return walkTree(ctx, c, remotePath, func(root string) (PolicyResult, error) {
+		return c.changePolicy(ctx, root, &pb.PolicyChange{}, options)
+	})
 }
 
 // Trim removes replicas from a file or tree, and waits until they are gone. A
 // replica that is needed for k is moved to another site instead. It fails with
-// [ErrConflict] if the target is below k or a concurrent change supersedes it.
+// [ErrConflict] if the target is below k or a concurrent change or move supersedes it.
 func (c *Client) Trim(ctx context.Context, remotePath string, options PolicyOptions) (PolicyResult, error) {
-	return c.changePolicy(ctx, remotePath, &pb.PolicyChange{Trim: true}, options)
+	return walkTree(ctx, c, remotePath, func(root string) (PolicyResult, error) {
+		return c.changePolicy(ctx, root, &pb.PolicyChange{Trim: true}, options)
+	})
 }
 
 func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb.PolicyChange, options PolicyOptions) (PolicyResult, error) {
-	remotePath, err := cleanPath(remotePath)
-	if err != nil {
-		return PolicyResult{}, err
-	}
 	if options.Replicas < 0 || options.Replicas > math.MaxInt32 {
 		return PolicyResult{}, fmt.Errorf("%w: replica count %d is out of range", ErrInvalid, options.Replicas)
 	}
@@ -75,7 +75,7 @@ func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb
 
 	// The dry run keeps a tree from being changed in part when a later page would be refused.
 	var progress PolicyProgress
-	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}, func(page *pb.ChangePolicyResponse) {
+	err := c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}, func(page *pb.ChangePolicyResponse) {
 		progress.TotalFiles += page.GetFiles()
 		progress.TotalBytes += page.GetBytes()
 		options.OnProgress(progress)

@@ -24,28 +24,30 @@ type CheckResult struct {
 // Verify has every replica of a file or tree re-read on its depot. Damaged
 // replicas are then replaced in the background. If an extent has no good
 // replica, the result is complete and the error is a [*MissingExtentsError].
+// If entries of the tree are moved meanwhile, the error is [ErrConflict].
 // onProgress, if set, receives the running totals.
 func (c *Client) Verify(ctx context.Context, remotePath string, onProgress func(CheckResult)) (CheckResult, error) {
-	return checkFiles(ctx, c.maintenance.VerifyFiles, remotePath, onProgress)
+	return walkTree(ctx, c, remotePath, func(root string) (CheckResult, error) {
+		return checkFiles(ctx, c.maintenance.VerifyFiles, root, onProgress)
+	})
 }
 
 // Refresh renews every lease of a file or tree now, which managers also do
 // automatically. It reports like [Client.Verify], but no replica is re-read.
 func (c *Client) Refresh(ctx context.Context, remotePath string, onProgress func(CheckResult)) (CheckResult, error) {
-	return checkFiles(ctx, c.maintenance.RefreshFiles, remotePath, onProgress)
+	return walkTree(ctx, c, remotePath, func(root string) (CheckResult, error) {
+		return checkFiles(ctx, c.maintenance.RefreshFiles, root, onProgress)
+	})
 }
 
 type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 
 func checkFiles(ctx context.Context, checkPage checkPageFunc, remotePath string, onProgress func(CheckResult)) (result CheckResult, err error) {
-	if remotePath, err = cleanPath(remotePath); err != nil {
-		return result, err
-	}
 	var lost []*pb.LostExtent
 	for cursor := (&pb.ExtentCursor{}); cursor != nil; {
 		page, err := checkPage(managerclient.WithServerTime(ctx, checkPageTime), &pb.CheckFilesRequest{Path: []byte(remotePath), Cursor: cursor})
 		if err != nil {
-			return result, classifyError(err)
+			return result, err
 		}
 		result.addPage(page)
 		lost = append(lost, page.GetLostExtents()...)

@@ -22,7 +22,7 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 	if err != nil {
 		return nil, err
 	}
-	t.recordMove(batch.entries)
+	t.recordMove(batch.entries, root.Path, destination)
 	for _, entry := range batch.entries {
 		// A tree merges into an existing one, so that an interrupted move can be
 		// repeated, but only a file that is moved by itself replaces another.

@@ -28,7 +28,7 @@ func (t *transaction) ensureParents(child Entry) error {
 		if err := t.ensureParents(parent); err != nil {
 			return err
 		}
-		t.writeEntry(parent)
+		t.linkEntry(parent)
 	}
 	t.knownDirectories[directory] = true
 	return nil
@@ -90,7 +90,10 @@ func (t *transaction) getReplacedEntry(entry Entry) (*Entry, error) {
 func (t *transaction) replaceEntry(existing *Entry, entry Entry) (err error) {
 	switch {
 	case existing == nil:
-		err = t.ensureParents(entry)
+		if err = t.ensureParents(entry); err == nil {
+			t.linkEntry(entry)
+		}
+		return err
 	case !existing.IsDirectory():
 		err = t.deleteEntry(*existing)
 	case existing.Path == rootPath || !t.mayModify(existing.Owner):

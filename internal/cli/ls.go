@@ -49,7 +49,7 @@ func getPathOrRoot(arguments []string) string {
 
 func (a *app) writeListing(ctx context.Context, c *client.Client, output io.Writer, root string, options listOptions) error {
 	prefix := exnode.DirectoryPrefix(path.Clean(root))
-	for entry, err := range c.List(ctx, root, client.ListOptions{Recursive: options.recursive}) {
+	for entry, err := range c.List(ctx, root, client.ListOptions{Recursive: options.recursive, FailOnMove: true}) {
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (a *app) newStatCommand() *cobra.Command {
 func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath string, recursive bool) (err error) {
 	entries := func(yield func(client.Entry, error) bool) { yield(c.Stat(ctx, remotePath)) }
 	if recursive {
-		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true})
+		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true, FailOnMove: true})
 	}
 	writeExNode := writeExNodeText
 	if a.json {

@@ -4,7 +4,6 @@ package listing
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -74,25 +73,27 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		readPage := r.prepareEntryPage(ctx, request, false)
-		var firstRevision, lastMoveRevision uint64
-		for isFirstPage := true; readPage != nil; isFirstPage = false {
+		var first, last *pb.ListResponse
+		for readPage != nil {
 			page, err := readPage()
+			if options.FailOnMove && first != nil && connect.CodeOf(err) == connect.CodeNotFound {
+				err = newMoveError(path)
+			}
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			firstRevision, lastMoveRevision = cmp.Or(firstRevision, page.GetRevision()), page.GetLastMoveRevision()
+			first, last = cmp.Or(first, page.ListResponse), page.ListResponse
 			readPage = nil
 			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
 				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
 			}
-			isDirectory := page.GetRoot().GetAttributes().GetType() == pb.FileType_FILE_TYPE_DIRECTORY
-			if !page.yieldEntries(yield, isFirstPage && (options.IncludeRoot || !isDirectory)) {
+			if !page.yieldEntries(yield, last == first && (options.IncludeRoot || !isDirectoryPage(first))) {
 				return
 			}
 		}
-		if options.FailOnMove && lastMoveRevision > firstRevision {
-			yield(Entry{}, connect.NewError(connect.CodeAborted, fmt.Errorf("entries of %q were moved while it was being listed, so the result may be incomplete", path)))
+		if options.FailOnMove && hasMoveBetween(first, last) {
+			yield(Entry{}, newMoveError(path))
 		}
 	}
 }
