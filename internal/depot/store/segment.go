@@ -60,11 +60,12 @@ func (t *segmentTable) acquire() (number uint32, size int64) {
 }
 
 // release ends a write, and reports whether the segment has space to reclaim.
-// Only a segment whose name and content are synced is appended to again.
+// Only a segment whose name and content are synced is appended to again. An empty
+// one is not, because a writer at offset zero creates the file.
 func (t *segmentTable) release(number uint32, size int64, isSynced bool) (isReclaimable bool) {
 	released := t.byNumber[number]
 	released.size, released.hasWriter = size, false
-	if isSynced && size < fullSegmentSize {
+	if isSynced && size > 0 && size < fullSegmentSize {
 		t.appendable = append(t.appendable, number)
 	}
 	return released.liveBytes == 0 || released.isSparse()

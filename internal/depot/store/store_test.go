@@ -200,3 +200,13 @@ func FuzzApplyFrame(f *testing.F) {
 		require.Equal(t, snapshot, encodeSnapshot(restored.index, restored.stamp))
 	})
 }
+
+func TestSourceFailureBeforeTheFirstByteDoesNotFailTheNextBatch(t *testing.T) {
+	runWithStore(t, func(t *testing.T, s *testStore) {
+		synctest.Wait() // maintenance now pauses, so it does not delete the empty segment
+		batch := s.buildBatch()
+		require.ErrorIs(t, batch.Add(s.generateAllocations(1, 1)[0].id, 1, &memorySource{}), io.ErrUnexpectedEOF)
+		batch.Commit(0)
+		s.requireReadable(s.storeAllocations(1, 100, 0)...)
+	})
+}
