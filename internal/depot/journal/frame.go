@@ -20,13 +20,21 @@ func encodeHeader(generation uint64) []byte {
 	return binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 }
 
-// parseHeader returns the generation in headerSize bytes, or zero if they are not a header.
+// parseHeader returns the generation in header, or zero if header is not valid.
 func parseHeader(header []byte) uint64 {
 	generation := binary.BigEndian.Uint64(header[len(magic):])
 	if !bytes.HasPrefix(header, encodeHeader(generation)) {
 		return 0
 	}
 	return generation
+}
+
+// parseFrameGeneration returns the generation of the frame at the start of content, or zero if it is damaged.
+func parseFrameGeneration(content []byte) uint64 {
+	if payload, _ := cutPayload(content[min(generationSize, len(content)):]); len(payload) == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(content)
 }
 
 func appendFrame(buffer []byte, generation uint64, payload []byte) []byte {

@@ -17,6 +17,7 @@
 package journal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ import (
 
 var fileNames = [2]string{"journal.0", "journal.1"}
 
-// ErrNoSnapshot means that neither file has a valid header.
+// ErrNoSnapshot means that neither file has a committed snapshot.
 var ErrNoSnapshot = errors.New("neither journal file has a valid header")
 
 // Journal is not safe for concurrent use.
@@ -66,22 +67,41 @@ func Open(directory string) (*Journal, error) {
 // the number of damaged frames that it skipped. A torn last frame is one of them.
 func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, err error) {
 	for index, file := range j.files {
-		header := make([]byte, headerSize)
-		if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		generation, err := readGeneration(file)
+		if err != nil {
 			return 0, err
 		}
-		if generation := parseHeader(header); generation > j.generation {
+		if generation > j.generation {
 			j.active, j.generation = index, generation
 		}
 	}
 	if j.generation == 0 {
 		return 0, ErrNoSnapshot
 	}
+	// A process that was killed may have left the header unsynced, and the next Rewrite erases the other one.
+	if err := platform.SyncData(j.files[j.active]); err != nil {
+		return 0, err
+	}
 	content, err := os.ReadFile(j.files[j.active].Name())
 	if err != nil {
 		return 0, err
 	}
 	return scanFrames(content[min(headerSize, len(content)):], j.generation, apply)
+}
+
+// readGeneration returns the generation of the snapshot that file has committed, or zero if it has none.
+func readGeneration(file *os.File) (uint64, error) {
+	header := make([]byte, len(encodeHeader(0)))
+	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	isErased := bytes.Equal(header, make([]byte, len(header)))
+	if generation := parseHeader(header); generation != 0 || isErased {
+		return generation, nil
+	}
+	// The header was written and then damaged. Ignoring the file would undo every change since the previous snapshot.
+	content, err := os.ReadFile(file.Name())
+	return parseFrameGeneration(content[min(headerSize, len(content)):]), err
 }
 
 // GetSize returns the size of each file.

@@ -107,6 +107,22 @@ func TestDamagedFrameCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestDamagedHeaderDoesNotRestoreThePreviousGeneration(t *testing.T) {
+	directory := t.TempDir()
+	journal := createJournal(t, directory, []byte("old"))
+	require.NoError(t, journal.Rewrite([][]byte{[]byte("new")}))
+	require.NoError(t, journal.Append([]byte("appended")))
+	image := readImage(t, directory)
+	for _, content := range image {
+		for offset := range encodeHeader(0) {
+			content[offset] ^= 0x10
+			payloads, _ := replayImage(t, image)
+			require.Equal(t, []string{"new", "appended"}, payloads)
+			content[offset] ^= 0x10
+		}
+	}
+}
+
 func TestFailedAppendRequiresRewrite(t *testing.T) {
 	directory := t.TempDir()
 	journal := createJournal(t, directory, []byte("old"))
