@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -107,6 +108,9 @@ func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	if excessCount > 0 { // as in /proc
 		return 0, fmt.Errorf("%s has more than its stated %d bytes; save it from standard input", e.Path, e.Size())
+	}
+	if errors.Is(readErr, io.EOF) && offset+int64(byteCount) < e.Size() { // as in /sys
+		return 0, fmt.Errorf("%s has fewer than its stated %d bytes; save it from standard input", e.Path, e.Size())
 	}
 	return byteCount, readErr
 }

@@ -79,3 +79,12 @@ func TestFileLongerThanItsStatedSizeIsRejected(t *testing.T) {
 	}
 	require.Error(t, tree.Root.CheckUnchanged())
 }
+
+func TestFileShorterThanItsStatedSizeIsRejected(t *testing.T) {
+	tree, err := OpenTree("/sys/devices/system/cpu/online")
+	if err != nil || tree.Root.Size() < 4096 {
+		t.Skip("this system has no sysfs")
+	}
+	_, err = tree.Root.ReadAt(make([]byte, tree.Root.Size()), 0)
+	require.ErrorContains(t, err, "/sys/devices/system/cpu/online has fewer than its stated")
+}
