@@ -29,20 +29,23 @@ func classifyResult(err error) exnode.ReplicaState {
 }
 
 // newVerifyQuery returns the query in which a depot re-reads its own disk.
-func (a *Auditor) newVerifyQuery(background bool) query {
+func (a *Auditor) newVerifyQuery(background bool, maxAge time.Duration) query {
 	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
 		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
 			keys := make([]exnode.ReadKey, len(batch))
 			for index, pending := range batch {
 				keys[index] = pending.stored.Key.ReadKey()
 			}
-			allocations, err := a.config.Depots.Verify(ctx, depot, keys, depotclient.CallOptions{Background: background, StallTimeout: timeout})
+			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, keys, maxAge, depotclient.CallOptions{Background: background, StallTimeout: timeout})
 			if err != nil {
 				return err
 			}
 			for index, allocation := range allocations {
-				extent := batch[index].extent
-				batch[index].state, batch[index].deadline = classifyResult(allocation.Check(extent.Length, extent.Digest)), allocation.Deadline
+				answered := batch[index]
+				answered.state, answered.deadline = classifyResult(allocation.Check(answered.extent.Length, answered.extent.Digest)), allocation.Deadline
+				if maxAge > 0 && answered.state == exnode.StateVerified {
+					answered.state = answered.stored.State // the depot may have read nothing, which clears no suspicion
+				}
 			}
 		}
 		return nil

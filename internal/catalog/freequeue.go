@@ -34,12 +34,16 @@ func (r *reader) ScanFreeQueue(depot DepotNumber) Scan[FreeBatch] {
 
 // ListDepotsWithFrees returns the depots whose free queue is not empty, or none while IsHeld.
 func (r *reader) ListDepotsWithFrees() ([]DepotNumber, error) {
+	return r.listQueuedDepots(tableFreeQueue)
+}
+
+func (r *reader) listQueuedDepots(table byte) ([]DepotNumber, error) {
 	if isHeld, err := r.IsHeld(); isHeld || err != nil {
 		return nil, err
 	}
 	var depots []DepotNumber
 	for next := DepotNumber(0); ; {
-		keys := withPrefix(newKey(tableFreeQueue)).startAt(encodeFreeBatchKey(next, 0))
+		keys := withPrefix(newKey(table)).startAt(newKey(table).withDepot(next))
 		depot, found, err := getFirstRow(r, keys, func(suffix, _ []byte) (DepotNumber, error) { return decodeDepotNumber(suffix), nil })
 		if !found {
 			return depots, err
@@ -62,5 +66,8 @@ func (t *transaction) flushFrees() {
 func (t *transaction) dequeueFrees(command *pb.DequeueFreesCommand) {
 	for _, batch := range command.GetBatches() {
 		t.deleteRow(encodeFreeBatchKey(DepotNumber(batch.GetDepotNumber()), Revision(batch.GetRevision())))
+	}
+	for _, batch := range command.GetOrphanBatches() {
+		t.deleteRow(encodeOrphanKey(DepotNumber(batch.GetDepotNumber()), batch.GetRevision()))
 	}
 }

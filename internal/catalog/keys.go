@@ -27,6 +27,7 @@ const (
 	tableRegistration = 'k' // upload epoch, path, offset, digest -> key prefixes
 	tableState        = 'm' // -> StateRecord
 	tablePending      = 'n' // upload, path -> content
+	tableOrphanQueue  = 'o' // depot, upload epoch
 	tableEntry        = 'p' // sort key -> EntryRecord
 	tableResult       = 'r' // period, caller, request ID -> CommandResult
 	tableUnsettled    = 's' // content, offset

@@ -10,8 +10,8 @@ import (
 func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
 	root, err := t.RequireEntry(string(request.GetPath()))
 	if connect.CodeOf(err) == connect.CodeNotFound {
-		// An interrupted upload can hold space at a path that has no entry yet.
-		if droppedCount, err := t.abandonUploads(request); err != nil || droppedCount > 0 {
+		// An upload can hold space at a path that has no entry yet.
+		if removedCount, err := t.abandonUploads(request); err != nil || removedCount > 0 {
 			return &pb.RemoveResponse{}, err
 		}
 	}

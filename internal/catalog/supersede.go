@@ -28,17 +28,21 @@ func (t *transaction) supersedeUploads(completed Upload) error {
 }
 
 // abandonUploads handles the uploads at or below a path that the caller removes. A recursive
-// removal also drops the interrupted ones, which returns their space.
-func (t *transaction) abandonUploads(request *pb.RemoveRequest) (droppedCount int, err error) {
+// removal also drops them, which returns their space: an interrupted one at once, and an
+// active one if its client, which may have just been killed, sends no further request.
+func (t *transaction) abandonUploads(request *pb.RemoveRequest) (removedCount int, err error) {
 	err = t.visitUploadsWithin(string(request.GetPath()), func(upload Upload) error {
-		if upload.Interrupted && request.GetRecursive() && t.mayModify(upload.Owner) {
-			droppedCount++
-			return t.dropUpload(upload)
+		if request.GetRecursive() && t.mayModify(upload.Owner) {
+			removedCount++
+			if upload.Interrupted {
+				return t.abortUpload(upload)
+			}
+			upload.RootRemoved = true
 		}
 		t.markSuperseded(upload)
 		return nil
 	})
-	return droppedCount, err
+	return removedCount, err
 }
 
 func (t *transaction) visitUploadsWithin(root string, visit func(Upload) error) error {

@@ -39,6 +39,7 @@ type Upload struct {
 	LastHeartbeat  Time
 	Interrupted    bool
 	Superseded     bool // followers do not wait for it to be resumed
+	RootRemoved    bool // since the last heartbeat; it is dropped instead of becoming interrupted
 	WriterSite     exnode.Site
 }
 
@@ -72,6 +73,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		LastHeartbeat:  Time(record.GetHeartbeatTime()),
 		Interrupted:    record.GetInterrupted(),
 		Superseded:     record.GetSuperseded(),
+		RootRemoved:    record.GetRootRemoved(),
 		WriterSite:     exnode.Site(record.GetWriterSite()),
 	}, err
 }
@@ -91,6 +93,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		HeartbeatTime:  int64(upload.LastHeartbeat),
 		Interrupted:    upload.Interrupted,
 		Superseded:     upload.Superseded,
+		RootRemoved:    upload.RootRemoved,
 		WriterSite:     string(upload.WriterSite),
 	})
 }
@@ -147,6 +150,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {
 		upload.ID = previous.ID
+		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	}
 	if err := cmp.Or(err, t.admitUpload(upload, command.GetSpace()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
@@ -218,9 +222,15 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
-	switch {
-	case connect.CodeOf(err) == connect.CodeAborted:
+	if connect.CodeOf(err) == connect.CodeAborted {
 		return nil // this epoch has already ended
+	}
+	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {
+		t.enqueueOrphansOn(request.GetOrphanDepotNumbers(), upload.Epoch)
+		err = t.deleteRegistrations(upload.Epoch)
+		upload.Epoch = uint64(t.revision) // rejects the client's requests that are still in transit
+	}
+	switch {
 	case err != nil:
 		return err
 	case request.GetKeepResumable():
@@ -237,7 +247,7 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 }
 
 func (t *transaction) recordHeartbeat(upload Upload) {
-	upload.LastHeartbeat, upload.Superseded = t.time, false
+	upload.LastHeartbeat, upload.Superseded, upload.RootRemoved = t.time, false, false
 	t.setInterrupted(upload, false)
 }
 
@@ -269,12 +279,18 @@ func (t *transaction) dropUpload(upload Upload) error {
 	return t.deleteRegistrations(upload.Epoch)
 }
 
+// abortUpload drops an upload without its client, which may have died with allocations in flight.
+func (t *transaction) abortUpload(upload Upload) error {
+	t.enqueueOrphans(upload.Epoch)
+	return t.dropUpload(upload)
+}
+
 func (t *transaction) expireUploads() error {
 	for upload, err := range t.ScanUploads() {
 		switch silence := t.time.Sub(upload.LastHeartbeat); {
 		case err != nil:
-		case silence > upload.getDropTimeout(t.settings):
-			err = t.dropUpload(upload)
+		case silence > upload.getDropTimeout(t.settings), silence > interruptTimeout && upload.RootRemoved:
+			err = t.abortUpload(upload)
 		case silence > interruptTimeout && !upload.Interrupted:
 			t.setInterrupted(upload, true)
 		}

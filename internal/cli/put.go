@@ -43,7 +43,7 @@ command again sends only what is new or changed, and resumes incomplete files.`,
 	}
 	flags.register(command)
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
-	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, not only the first 8 GiB")
+	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, even one that they verified recently")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
 	return command
 }

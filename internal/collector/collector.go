@@ -1,6 +1,6 @@
 // Package collector returns the space of removed data. On the leader, it
 // removes files whose retention has ended, deletes the extents of removed files
-// in bounded batches, and frees delisted allocations on their depots.
+// in bounded batches, and frees delisted and orphaned allocations on their depots.
 //
 // It acts only on committed removals, so a deposed leader that keeps running
 // can do no harm. If it stops, lease expiry still returns delisted allocations.
@@ -21,32 +21,40 @@ import (
 // passInterval is the pause between passes. It batches the removals of a busy cluster.
 const passInterval = 200 * time.Millisecond
 
-// Freer frees allocations. [depotclient.Client] implements it.
-type Freer interface {
+// DepotClient is the part of [depotclient.Client] that a Collector uses.
+type DepotClient interface {
 	Free(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey) error
+	FenceTags(ctx context.Context, depot exnode.Depot, tags []uint64) ([]exnode.AllocationID, error)
+	FreeAllocations(ctx context.Context, depot exnode.Depot, ids []exnode.AllocationID) error
 }
 
 // Collector is one manager's garbage collector.
 type Collector struct {
 	catalog *catalog.Catalog
-	depots  Freer
+	depots  DepotClient
 	logger  *slog.Logger
+
+	// indexScanMutex keeps the search for orphans on many depots from taking more than one core from renewal.
+	indexScanMutex sync.Mutex
 }
 
 // New returns a Collector. The caller must call Run.
-func New(replicated *catalog.Catalog, depots Freer, logger *slog.Logger) *Collector {
+func New(replicated *catalog.Catalog, depots DepotClient, logger *slog.Logger) *Collector {
 	return &Collector{catalog: replicated, depots: depots, logger: logger}
 }
 
 // Run collects garbage whenever this manager leads, until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	frees := newFreeScheduler(c)
+	frees := newFreeScheduler(c, (*catalog.View).ListDepotsWithFrees, c.planDelistedJob)
+	orphans := newFreeScheduler(c, (*catalog.View).ListDepotsWithOrphans, c.planOrphanJob)
 	var loops sync.WaitGroup
 	loops.Go(func() { c.repeatPass(ctx, "expire files", c.expireFiles) })
 	loops.Go(func() { c.repeatPass(ctx, "delete extents", c.deleteExtents) })
 	loops.Go(func() { c.repeatPass(ctx, "free allocations", frees.runPass) })
+	loops.Go(func() { c.repeatPass(ctx, "free orphans", orphans.runPass) })
 	loops.Wait()
 	frees.workers.Wait()
+	orphans.workers.Wait()
 }
 
 func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(context.Context, *catalog.View) error) {

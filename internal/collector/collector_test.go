@@ -20,6 +20,7 @@ import (
 
 // fakeDepots counts freed allocations. The depot at site-03 stalls until stalledUntil.
 type fakeDepots struct {
+	DepotClient  // no test here leaves orphans
 	t            *testing.T
 	fixture      *catalogtest.Fixture
 	stalledUntil time.Time

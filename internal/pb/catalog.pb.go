@@ -1008,10 +1008,11 @@ func (x *ExpireFilesCommand) GetContents() []uint64 {
 	return nil
 }
 
-// DequeueFreesCommand deletes batches from the free queue.
+// DequeueFreesCommand deletes batches from the free queue and the orphan queue.
 type DequeueFreesCommand struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
 	Batches       []*DequeueFreesCommand_Batch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	OrphanBatches []*DequeueFreesCommand_Batch `protobuf:"bytes,2,rep,name=orphan_batches,json=orphanBatches,proto3" json:"orphan_batches,omitempty"` // revision is the upload epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1050,13 @@ func (*DequeueFreesCommand) Descriptor() ([]byte, []int) {
 func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
 	if x != nil {
 		return x.Batches
+	}
+	return nil
+}
+
+func (x *DequeueFreesCommand) GetOrphanBatches() []*DequeueFreesCommand_Batch {
+	if x != nil {
+		return x.OrphanBatches
 	}
 	return nil
 }
@@ -1764,6 +1772,7 @@ type UploadRecord struct {
 	Interrupted    bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	WriterSite     string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
 	Superseded     bool                   `protobuf:"varint,10,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	RootRemoved    bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1864,6 +1873,13 @@ func (x *UploadRecord) GetWriterSite() string {
 func (x *UploadRecord) GetSuperseded() bool {
 	if x != nil {
 		return x.Superseded
+	}
+	return false
+}
+
+func (x *UploadRecord) GetRootRemoved() bool {
+	if x != nil {
+		return x.RootRemoved
 	}
 	return false
 }
@@ -2110,9 +2126,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x14CollectGarbageResult\x12-\n" +
 	"\x12completed_contents\x18\x01 \x01(\rR\x11completedContents\"0\n" +
 	"\x12ExpireFilesCommand\x12\x1a\n" +
-	"\bcontents\x18\x01 \x03(\x04R\bcontents\"\x9e\x01\n" +
+	"\bcontents\x18\x01 \x03(\x04R\bcontents\"\xec\x01\n" +
 	"\x13DequeueFreesCommand\x12?\n" +
-	"\abatches\x18\x01 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\abatches\x1aF\n" +
+	"\abatches\x18\x01 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\abatches\x12L\n" +
+	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc0\x01\n" +
@@ -2185,7 +2202,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"expiryTime\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12\x1b\n" +
-	"\tupload_id\x18\t \x01(\x04R\buploadId\"\xde\x02\n" +
+	"\tupload_id\x18\t \x01(\x04R\buploadId\"\x81\x03\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2200,7 +2217,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\n" +
 	" \x01(\bR\n" +
-	"supersededB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
+	"superseded\x12!\n" +
+	"\froot_removed\x18\v \x01(\bR\vrootRemovedB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_catalog_proto_rawDescOnce sync.Once
@@ -2311,28 +2329,29 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	34, // 35: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	16, // 36: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
 	20, // 37: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	21, // 38: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	47, // 39: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 40: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	48, // 41: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 42: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	22, // 43: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	49, // 44: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	50, // 45: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 46: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	51, // 47: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 48: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	23, // 49: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	52, // 50: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	53, // 51: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	54, // 52: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	49, // 53: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	54, // 54: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	20, // 38: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	21, // 39: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	47, // 40: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 41: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	48, // 42: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 43: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	22, // 44: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	49, // 45: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	50, // 46: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 47: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	51, // 48: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 49: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	23, // 50: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	52, // 51: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	53, // 52: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	54, // 53: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	49, // 54: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	54, // 55: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

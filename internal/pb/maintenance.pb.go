@@ -436,6 +436,7 @@ type CheckFilesRequest struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	ContentIds    []uint64               `protobuf:"varint,2,rep,packed,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	Cursor        *ExtentCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	MaxAgeNanos   int64                  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"` // for VerifyFiles; as in the depot's VerifyRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +490,13 @@ func (x *CheckFilesRequest) GetCursor() *ExtentCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *CheckFilesRequest) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
+	}
+	return 0
 }
 
 // CheckFilesResponse has the totals of one page, from the depots' own answers.
@@ -1446,12 +1454,13 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"z\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x9e\x01\n" +
 	"\x11CheckFilesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vcontent_ids\x18\x02 \x03(\x04R\n" +
 	"contentIds\x120\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\"\x98\x03\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\"\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\x98\x03\n" +
 	"\x12CheckFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +

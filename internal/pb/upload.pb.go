@@ -26,7 +26,7 @@ const (
 type UploadToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // unique in the catalog, and an input of every manage key
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // unique in the catalog, an input of every manage key, and the tag of every allocation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,8 +824,10 @@ type CloseUploadRequest struct {
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	KeepResumable bool                   `protobuf:"varint,2,opt,name=keep_resumable,json=keepResumable,proto3" json:"keep_resumable,omitempty"` // mark it interrupted instead of dropping its pending files
 	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, so followers need not wait for earlier attempts
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Depots on which the client may have left allocations that are neither listed nor freed.
+	OrphanDepotNumbers []uint32 `protobuf:"varint,4,rep,packed,name=orphan_depot_numbers,json=orphanDepotNumbers,proto3" json:"orphan_depot_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CloseUploadRequest) Reset() {
@@ -877,6 +879,13 @@ func (x *CloseUploadRequest) GetCompleted() bool {
 		return x.Completed
 	}
 	return false
+}
+
+func (x *CloseUploadRequest) GetOrphanDepotNumbers() []uint32 {
+	if x != nil {
+		return x.OrphanDepotNumbers
+	}
+	return nil
 }
 
 type CloseUploadResponse struct {
@@ -1152,11 +1161,12 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x11deficient_extents\x18\x03 \x03(\v2\x12.depotfs.v1.ExtentR\x10deficientExtents\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"\x88\x01\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
-	"\tcompleted\x18\x03 \x01(\bR\tcompleted\"\x15\n" +
+	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
+	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
 	"\x13CloseUploadResponse\"\x83\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +

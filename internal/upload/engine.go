@@ -36,8 +36,8 @@ type Options struct {
 	// IfVersion, if set, fails the upload of a single file if the destination's content or policy
 	// has changed after that version. Version zero requires that the destination does not exist.
 	IfVersion *exnode.Version
-	// VerifyAll makes Put have every file that it would skip re-read on its depots. By default only
-	// the first 8 GiB are, and depots confirm the others from their indexes.
+	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
+	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
 	// OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
 	// A notice says why the upload is waiting, or that it left out a special file.
@@ -65,6 +65,11 @@ type Destination struct {
 
 // Engine runs the uploads of one client. It is safe for concurrent use.
 type Engine struct {
+	// RereadBytes is how much of what an upload skips is re-read on the depots even if they have just
+	// verified it. Without a limit, saving a run output by output would re-read all earlier outputs
+	// each time. It must not change while an upload runs.
+	RereadBytes int64
+
 	cluster      session.Cluster
 	reader       listing.Reader
 	cancel       context.CancelFunc
@@ -77,7 +82,7 @@ func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	cluster.Detector = replicate.NewFailureDetector(ctx, cluster.Depots, min(cluster.Timeout/4, 10*time.Second))
 	return &Engine{
-		cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
+		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
 		shared: newSessionPool(ctx, cluster), bufferBudget: semaphore.NewWeighted(sharedBufferBytes),
 	}
 }

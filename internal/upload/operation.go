@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/upload/replicate"
 	"github.com/suvela/depotfs/internal/upload/session"
 )
@@ -40,11 +41,13 @@ type sourceFile struct {
 // they would fail for the same reason.
 type operation struct {
 	reporter
-	root    string
-	session *session.Session
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	commits errgroup.Group
+	root        string
+	reader      listing.Reader
+	rereadBytes int64
+	session     *session.Session
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	commits     errgroup.Group
 
 	resultMutex    sync.Mutex
 	result         Result
@@ -56,7 +59,7 @@ type operation struct {
 
 // runOperation opens a session, lets saveFiles queue its files, and waits for them.
 func (e *Engine) runOperation(ctx context.Context, upload session.Options, options Options, saveFiles func(*operation) error) (Result, error) {
-	o := &operation{reporter: reporter{options: options}, root: upload.Root}
+	o := &operation{reporter: reporter{options: options}, root: upload.Root, reader: e.reader, rereadBytes: e.RereadBytes}
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	defer o.cancel(nil)
 	o.commits.SetLimit(maxFilesInFlight)

@@ -9,10 +9,7 @@ import (
 	"path"
 	"path/filepath"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/upload/localsource"
 	"github.com/suvela/depotfs/internal/upload/session"
 )
@@ -20,14 +17,12 @@ import (
 // treeUpload is the state of one Put.
 type treeUpload struct {
 	*operation
-	reader  listing.Reader
 	tree    *localsource.Tree
 	saved   map[entryKey]savedEntry // what the destination already has
 	resumed map[string]resumedFile  // by relative path
 
-	totals       Progress
-	unsentBytes  int64
-	rereadBudget *semaphore.Weighted
+	totals      Progress
+	unsentBytes int64
 }
 
 // Put saves a local file or tree. It sends only what the destination lacks, and continues an
@@ -42,7 +37,7 @@ func (e *Engine) Put(ctx context.Context, localPath string, destination Destinat
 		return Result{}, err
 	}
 	upload := session.Options{Root: root, Source: identifySource(localPath)}
-	u := &treeUpload{reader: e.reader, tree: tree, rereadBudget: semaphore.NewWeighted(maxRereadBytes)}
+	u := &treeUpload{tree: tree}
 	if !exists {
 		u.measureTree(ctx)
 		upload.ExpectedBytes = u.unsentBytes
@@ -79,7 +74,7 @@ func (u *treeUpload) measureTree(ctx context.Context) {
 
 func (u *treeUpload) saveTree(destinationExists bool) (err error) {
 	if destinationExists {
-		if u.saved, err = u.findSavedEntries(); err != nil {
+		if u.saved, err = u.findSavedEntries(u.compareEntry); err != nil {
 			return err
 		}
 	}
@@ -137,13 +132,11 @@ func (u *treeUpload) saveEntry(entry *localsource.Entry) error {
 		source.extents = listLocalExtents(entry, unsent, u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
 		u.addBytes(entry.Size() - sumLengths(unsent))
 	}
-	saved, isSaved := u.saved[newEntryKey(entry)]
-	if isSaved && !saved.needsCommit {
-		u.recordSaved(source, saved.Saved)
-		return nil
+	if saved, isSaved := u.saved[newEntryKey(entry)]; isSaved {
+		u.keepSavedEntry(source, saved)
+	} else {
+		u.saveFile(source)
 	}
-	source.keptContent = saved.Content
-	u.saveFile(source)
 	return nil
 }
 

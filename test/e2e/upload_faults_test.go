@@ -46,8 +46,8 @@ func (u interceptedUploads) SaveFiles(ctx context.Context, request *pb.SaveFiles
 	return response, err
 }
 
-// putIntercepted saves the file at localPath as /file.
-func putIntercepted(t *testing.T, cluster *harness.Cluster, localPath string, onCommit func(send func() error) error) error {
+// newInterceptedEngine returns an engine whose commits pass through onCommit.
+func newInterceptedEngine(t *testing.T, cluster *harness.Cluster, onCommit func(send func() error) error) *upload.Engine {
 	connection, err := cluster.Connect("site-01")
 	require.NoError(t, err)
 	engine := upload.NewEngine(session.Cluster{
@@ -56,8 +56,13 @@ func putIntercepted(t *testing.T, cluster *harness.Cluster, localPath string, on
 		Maintenance: managerclient.NewService(connection.Managers, pbconnect.NewMaintenanceServiceClient),
 		Depots:      depotclient.New(connection.Dialer), Site: "site-01", Timeout: 5 * time.Second,
 	})
-	defer engine.Close()
-	_, err = engine.Put(t.Context(), localPath, upload.Destination{Path: "/file"}, upload.Options{})
+	t.Cleanup(engine.Close)
+	return engine
+}
+
+// putIntercepted saves the file at localPath as /file.
+func putIntercepted(t *testing.T, cluster *harness.Cluster, localPath string, onCommit func(send func() error) error) error {
+	_, err := newInterceptedEngine(t, cluster, onCommit).Put(t.Context(), localPath, upload.Destination{Path: "/file"}, upload.Options{})
 	return err
 }
 

@@ -25,7 +25,7 @@ func (s *Service) VerifyFiles(ctx context.Context, request *pb.CheckFilesRequest
 		return nil, err
 	}
 	return s.observePage(ctx, page, func(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent) []exnode.Extent {
-		return s.config.Auditor.VerifyExtents(ctx, depots, extents, false)
+		return s.config.Auditor.VerifyOlderThan(ctx, depots, extents, max(0, time.Duration(request.GetMaxAgeNanos())))
 	})
 }
 

@@ -21,9 +21,10 @@ type leaseKeeper struct {
 	detector *FailureDetector
 	requests sync.WaitGroup
 
-	mutex     sync.Mutex
-	held      map[exnode.Depot]*heldLeases
-	discarded map[exnode.Depot][]exnode.ManageKey
+	mutex      sync.Mutex
+	held       map[exnode.Depot]*heldLeases
+	discarded  map[exnode.Depot][]exnode.ManageKey
+	hasOrphans map[exnode.DepotID]bool // allocations that may be neither listed nor freed
 }
 
 // heldLeases are the unregistered allocations on one depot, which are refreshed together.
@@ -36,7 +37,7 @@ type heldLeases struct {
 func newLeaseKeeper(client DepotClient, detector *FailureDetector) *leaseKeeper {
 	return &leaseKeeper{
 		client: client, detector: detector,
-		held: map[exnode.Depot]*heldLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{},
+		held: map[exnode.Depot]*heldLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
 	}
 }
 
@@ -102,7 +103,11 @@ func (k *leaseKeeper) freeDiscardedLocked() {
 	for depot, keys := range k.discarded {
 		if k.detector.isUsable(depot.ID) {
 			delete(k.discarded, depot)
-			k.startRequest(context.Background(), freeTimeout, func(ctx context.Context) { _ = k.client.Free(ctx, depot, keys) })
+			k.startRequest(context.Background(), freeTimeout, func(ctx context.Context) {
+				if k.client.Free(ctx, depot, keys) != nil {
+					k.recordOrphans(depot.ID)
+				}
+			})
 		}
 	}
 }
@@ -115,10 +120,25 @@ func (k *leaseKeeper) startRequest(ctx context.Context, timeout time.Duration, s
 	})
 }
 
+func (k *leaseKeeper) recordOrphans(id exnode.DepotID) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.hasOrphans[id] = true
+}
+
 // close frees what has been discarded, and waits for all requests.
 func (k *leaseKeeper) close() {
 	k.mutex.Lock()
 	k.freeDiscardedLocked()
 	k.mutex.Unlock()
 	k.requests.Wait()
+}
+
+func (k *leaseKeeper) listOrphanDepots() []exnode.DepotID {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for depot := range k.discarded {
+		k.hasOrphans[depot.ID] = true
+	}
+	return slices.Collect(maps.Keys(k.hasOrphans))
 }

@@ -33,7 +33,7 @@ type Config struct {
 	Candidates []placement.Candidate
 	Policy     exnode.Policy
 	WriterSite exnode.Site
-	// Epoch is the upload's epoch, an input of the manage keys.
+	// Epoch is the upload's epoch: an input of the manage keys, and the tag of the allocations.
 	Epoch uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
@@ -83,6 +83,16 @@ func (s *Scheduler) Close() {
 	s.leases.close()
 }
 
+// ListOrphanDepots returns, after Close, the numbers of the depots with allocations that may be neither listed nor freed.
+func (s *Scheduler) ListOrphanDepots() (numbers []uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.leases.listOrphanDepots() {
+		numbers = append(numbers, s.chains.numbers[id])
+	}
+	return numbers
+}
+
 // Submit queues a job. Extents are sent in the order of submission, after those being retried.
 // The caller bounds the number of outstanding jobs, and must call Wait.
 func (s *Scheduler) Submit(job *Job) {
@@ -120,6 +130,15 @@ func (s *Scheduler) Wait(ctx context.Context, job *Job) error {
 func (s *Scheduler) Release(job *Job) {
 	for _, extent := range job.Extents {
 		s.leases.stopRefreshing(extent.Replicas)
+	}
+}
+
+// Abandon has Close report the depots of a released job whose registration failed or has an unknown outcome.
+func (s *Scheduler) Abandon(job *Job) {
+	for _, extent := range job.Extents {
+		for _, replica := range extent.Replicas {
+			s.leases.recordOrphans(replica.Depot.ID)
+		}
 	}
 }
 

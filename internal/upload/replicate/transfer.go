@@ -69,17 +69,17 @@ func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseKee
 		outcomes[index].replicas = replicas
 	}
 	if t.route.method == methodStore {
-		t.storeExtents(ctx, client, outcomes)
+		t.storeExtents(ctx, client, epoch, outcomes)
 	} else {
-		t.copyExtents(ctx, client, outcomes)
+		t.copyExtents(ctx, client, epoch, outcomes)
 	}
 	return outcomes
 }
 
-func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcomes []outcome) {
+func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uint64, outcomes []outcome) {
 	request := depotclient.StoreRequest{
 		Items: make([]depotclient.StoreItem, len(t.extents)),
-		Lease: depotclient.LongestLease, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
+		Lease: depotclient.LongestLease, Tag: tag, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
 	}
 	for _, depot := range t.chain.depots {
 		request.Chain = append(request.Chain, depot.Depot)
@@ -108,8 +108,8 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, outcome
 	}
 }
 
-func (t *transfer) copyExtents(ctx context.Context, client DepotClient, outcomes []outcome) {
-	request := depotclient.CopyRequest{Source: t.route.source, Target: t.chain.depots[0].Depot, Lease: depotclient.LongestLease}
+func (t *transfer) copyExtents(ctx context.Context, client DepotClient, tag uint64, outcomes []outcome) {
+	request := depotclient.CopyRequest{Source: t.route.source, Target: t.chain.depots[0].Depot, Lease: depotclient.LongestLease, Tag: tag}
 	request.StallTimeout = t.stallTimeout
 	request.OnProgress = func(processedBytes int64) { t.recordProgress(depotclient.HopProgress{ReceivedBytes: processedBytes}) }
 	for index, extent := range t.extents {

@@ -51,18 +51,30 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 
 // FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
 func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return checkContents(ctx, s.cluster.Maintenance.RefreshFiles, contents)
+	return checkContents(ctx, s.cluster.Maintenance.RefreshFiles, &pb.CheckFilesRequest{}, contents)
 }
 
 // FindDamaged is like FindUnsaved, but has the replicas re-read instead of renewed.
 func (s *Session) FindDamaged(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return checkContents(managerclient.WithServerTime(ctx, verifyPageTime), s.cluster.Maintenance.VerifyFiles, contents)
+	return s.verifyContents(ctx, contents, 0)
+}
+
+// FindDamagedIfDue is like FindDamaged, but of a replica that its depot wrote or re-read in the last
+// half repair window, only the file's size and mtime are checked. To miss the loss of an extent, it
+// takes silent damage at k sites within that time, which is more than the cluster promises to survive.
+func (s *Session) FindDamagedIfDue(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
+	return s.verifyContents(ctx, contents, s.repairWindow/2)
+}
+
+func (s *Session) verifyContents(ctx context.Context, contents []exnode.ContentID, maxAge time.Duration) (map[exnode.ContentID]bool, error) {
+	ctx = managerclient.WithServerTime(ctx, verifyPageTime)
+	return checkContents(ctx, s.cluster.Maintenance.VerifyFiles, &pb.CheckFilesRequest{MaxAgeNanos: int64(maxAge)}, contents)
 }
 
 type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 
-func checkContents(ctx context.Context, checkPage checkPageFunc, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	request, unsaved := &pb.CheckFilesRequest{}, map[exnode.ContentID]bool{}
+func checkContents(ctx context.Context, checkPage checkPageFunc, request *pb.CheckFilesRequest, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
+	unsaved := map[exnode.ContentID]bool{}
 	for _, content := range contents {
 		request.ContentIds = append(request.ContentIds, uint64(content))
 	}

@@ -23,9 +23,12 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	for attempt := 0; ; attempt++ {
 		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
 		reply, err := s.saveUpdate(f.ctx, update, attempt)
-		// Even after an error the replicas may be listed, so they must not be freed.
+		// Even after an error the replicas may be listed, so only a manager may free them.
 		s.scheduler.Release(job)
 		if err != nil {
+			if reply.GetContentId() == 0 { // not known to be registered
+				s.scheduler.Abandon(job)
+			}
 			return saveReply{}, err
 		}
 		deficient, err := reply.depots.DecodeExtents(reply.GetDeficientExtents())

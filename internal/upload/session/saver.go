@@ -63,7 +63,7 @@ func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt
 	select {
 	case reply := <-queued.reply:
 		if code := reply.GetErrorCode(); code != 0 {
-			return saveReply{}, connect.NewError(connect.Code(code), errors.New(reply.GetErrorMessage()))
+			return reply, connect.NewError(connect.Code(code), errors.New(reply.GetErrorMessage()))
 		}
 		return reply, nil
 	case <-ctx.Done():

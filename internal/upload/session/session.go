@@ -60,11 +60,12 @@ type Session struct {
 	// Policy has the cluster's defaults filled in.
 	Policy exnode.Policy
 
-	cluster   Cluster
-	options   Options
-	token     *pb.UploadToken
-	isResumed bool
-	minLease  time.Duration
+	cluster      Cluster
+	options      Options
+	token        *pb.UploadToken
+	isResumed    bool
+	minLease     time.Duration
+	repairWindow time.Duration
 
 	ctx        context.Context // ends with the session, or with the reason that it cannot go on
 	cancel     context.CancelCauseFunc
@@ -101,6 +102,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 
 	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
+	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.scheduler = replicate.Start(s.ctx, replicate.Config{
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
@@ -149,7 +151,9 @@ func (s *Session) Close(outcome Outcome) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
 	defer cancel()
 	keepResumable := outcome == Incomplete && (s.isResumed || s.isAdmitted.Load())
-	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed})
+	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
+		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: s.scheduler.ListOrphanDepots(),
+	})
 }
 
 // Err returns the reason why the session can save no more files, or nil.

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// An orphan is an allocation that an upload stored, and that is not listed after
+// the upload's epoch has ended. Freeing one is safe:
+//
+//   - A client tags its allocations with its epoch, and derives their keys from it.
+//     Only a SaveFiles command with that epoch can therefore list them.
+//   - The command that puts an epoch in the orphan queue also ends it, and epochs are
+//     never reused. A request with an unknown outcome has either taken effect before
+//     that command, or is rejected.
+//
+// So a view that has the queue's row has every listing of the epoch that there will ever be.
+
+func encodeOrphanKey(depot DepotNumber, epoch uint64) key {
+	return newKey(tableOrphanQueue).withDepot(depot).withUint64(epoch)
+}
+
+// enqueueOrphans has every depot searched for the orphans of an epoch that the current command ends.
+func (t *transaction) enqueueOrphans(epoch uint64) {
+	for _, depot := range t.depots.List() {
+		t.setRow(encodeOrphanKey(depot.Number, epoch), nil)
+	}
+}
+
+// enqueueOrphansOn is enqueueOrphans for the depots that a client names. It ignores unknown ones.
+func (t *transaction) enqueueOrphansOn(depotNumbers []uint32, epoch uint64) {
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(depotNumbers))) {
+		if depot, isKnown := t.depots.Get(DepotNumber(number)); isKnown {
+			t.setRow(encodeOrphanKey(depot.Number, epoch), nil)
+		}
+	}
+}
+
+// ListDepotsWithOrphans returns the depots whose orphan queue is not empty, or none while IsHeld.
+func (r *reader) ListDepotsWithOrphans() ([]DepotNumber, error) {
+	return r.listQueuedDepots(tableOrphanQueue)
+}
+
+// ScanOrphanQueue iterates over the ended epochs that may have left orphans on a depot.
+func (r *reader) ScanOrphanQueue(depot DepotNumber) Scan[uint64] {
+	return scanRows(r, withPrefix(newKey(tableOrphanQueue).withDepot(depot)), func(suffix, _ []byte) (uint64, error) {
+		return uint64(decodeInt64(suffix[depotNumberSize:])), nil
+	})
+}
+
+// FindOrphans returns the unlisted allocations among tagged, which a depot holds with
+// one of epochs as their tag. It returns none unless this view proves that they can
+// never be listed: it has all the epochs in the depot's queue, and is not held.
+func (r *reader) FindOrphans(depot DepotNumber, epochs []uint64, tagged []exnode.AllocationID) ([]exnode.AllocationID, error) {
+	if isHeld, err := r.IsHeld(); isHeld || err != nil {
+		return nil, err
+	}
+	for _, epoch := range epochs {
+		if _, isQueued, err := getRow(r, encodeOrphanKey(depot, epoch), decodeKeySuffix); !isQueued {
+			return nil, err
+		}
+	}
+	orphans := make(map[exnode.AllocationID]struct{}, len(tagged))
+	for _, id := range tagged {
+		orphans[id] = struct{}{}
+	}
+	for row, err := range r.ScanDepotIndex(depot, IndexRow{}) {
+		if err != nil {
+			return nil, err
+		}
+		delete(orphans, row.Key.AllocationID())
+	}
+	return slices.Collect(maps.Keys(orphans)), nil
+}

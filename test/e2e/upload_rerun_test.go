@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/upload"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// listAllocationFiles returns the files of the allocations that are too large for a segment.
+func listAllocationFiles(t *testing.T, cluster *harness.Cluster) (paths []string) {
+	for _, depot := range cluster.Depots() {
+		matches, err := filepath.Glob(depot.DataDirectory() + "/allocations/*")
+		require.NoError(t, err)
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+func TestUnregisteredAllocationsAreFreed(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Capacity: 3 << 20}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 2<<20) // one batch, which only the commit registers
+
+	// Each put needs the space of the one before. The first cannot tell whether its commit took effect.
+	require.ErrorIs(t, putIntercepted(t, cluster, source, func(func() error) error { return errInjectedOutage }), errInjectedOutage)
+	// The second is paused before its commit, and so frees nothing, as if it had been killed.
+	paused, resumed, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	pauseCommit := func(send func() error) error {
+		paused <- struct{}{}
+		<-resumed
+		return send()
+	}
+	harness.WaitUntil(t, "the second put reaches its commit", func() bool {
+		go func() { results <- putIntercepted(t, cluster, source, pauseCommit) }()
+		select {
+		case <-paused:
+			return true
+		case err := <-results:
+			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
+			return false
+		}
+	})
+	cluster.Kill(cluster.Depots()[0])
+	cluster.Start(cluster.Depots()[0])
+	runPut(cluster.User, source, "/file")
+	close(resumed)
+	require.Equal(t, connect.CodeAborted, connect.CodeOf(<-results))
+	cluster.MustRun("verify", "/file")
+	requireRemoteContent(t, cluster.User, "/file", data)
+}
+
+func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 1<<20)
+	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return send() })
+	engine.RereadBytes = 0
+	isSent := func() bool {
+		result, err := engine.Put(t.Context(), source, upload.Destination{Path: "/file"}, upload.Options{})
+		require.NoError(t, err)
+		return result.TransferredBytes > 0
+	}
+	overwriteReplicas := func(modTime time.Time) {
+		for _, path := range listAllocationFiles(t, cluster) {
+			require.NoError(t, os.WriteFile(path, make([]byte, 2<<20), 0o600))
+			_ = os.Chtimes(path, time.Time{}, modTime) // a replica of the previous content may have just been freed
+		}
+	}
+	require.True(t, isSent())
+	require.False(t, isSent())
+	overwriteReplicas(time.Now())
+	require.True(t, isSent())
+
+	// This damage leaves no trace in the file system. A restart makes every replica due, as age does.
+	cluster.Kill(cluster.Depots()...)
+	overwriteReplicas(time.Now().Add(-time.Hour))
+	cluster.Start(cluster.Depots()...)
+	cluster.WaitUntilReady()
+	require.True(t, isSent())
+	requireRemoteContent(t, cluster.User, "/file", data)
+}
