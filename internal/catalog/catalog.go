@@ -98,6 +98,12 @@ func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 	if err := c.log.ReadBarrier(ctx); err != nil {
 		return nil, wrapUnavailable(err)
 	}
+	return c.OpenStaleView(ctx)
+}
+
+// OpenStaleView is [Catalog.OpenLocalView] on behalf of the authenticated peer
+// of ctx. It fails if the view includes that peer's revocation.
+func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 	view := c.store.OpenView()
 	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
 		view.Close()

@@ -65,6 +65,13 @@ func (f *Fixture) MustPropose(ctx context.Context, command *pb.Command) *pb.Comm
 	return result
 }
 
+// RevokeUser adds a user to the catalog and revokes it.
+func (f *Fixture) RevokeUser(name string) {
+	ctx := WithUser(f.t.Context(), "admin")
+	f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: name, Role: "user", Site: "site-01"}}})
+	f.MustPropose(ctx, &pb.Command{Operation: &pb.Command_RevokePrincipal{RevokePrincipal: &pb.RevokePrincipalRequest{Name: name, ExpectedRoles: []string{"user"}}}})
+}
+
 // AdvanceTime adds to the catalog time.
 func (f *Fixture) AdvanceTime(duration time.Duration) {
 	tick := &pb.AdvanceTimeCommand{Time: int64(f.GetView().Time().Add(duration))}

@@ -29,7 +29,10 @@ func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesReques
 		after = s.waitForChange(ctx, root, after, min(time.Duration(request.GetWaitNanos()), maxChangeWait))
 	}
 
-	page := &page{view: s.Catalog.OpenLocalView(), resolver: s.Resolver}
+	if view, err = s.Catalog.OpenStaleView(ctx); err != nil {
+		return nil, err
+	}
+	page := &page{view: view, resolver: s.Resolver}
 	defer page.view.Close()
 	changes, known := page.view.ListChanges(after)
 	response := &pb.ListChangesResponse{Revision: uint64(page.view.Revision()), ResyncRequired: after == 0 || !known}
@@ -44,13 +47,16 @@ func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesReques
 	return response, nil
 }
 
-// waitForChange waits for a change in a tree after a revision. It returns a
-// revision, no earlier than after, up to which there was none.
+// waitForChange waits for a change in a tree after a revision, or for the caller's
+// revocation. It returns a revision, no earlier than after, up to which there was none.
 func (s *Service) waitForChange(ctx context.Context, root string, after catalog.Revision, timeout time.Duration) catalog.Revision {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		view := s.Catalog.OpenLocalView()
+		view, err := s.Catalog.OpenStaleView(ctx)
+		if err != nil {
+			return after
+		}
 		changes, known := view.ListChanges(after)
 		revision, superseded := view.Revision(), view.Superseded()
 		view.Close()

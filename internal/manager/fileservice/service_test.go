@@ -108,13 +108,13 @@ func TestListMatchesASortedList(t *testing.T) {
 func TestExtentPagesBelongToOneContent(t *testing.T) {
 	f := newFixture(t)
 	f.saveFile(catalogtest.NewFile("/file", maxPageExtents+1))
-	stat, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte("/file"), IncludeExtents: true})
+	stat, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte("/file"), IncludeExtents: true, SkipLeaseWait: true})
 	require.NoError(t, err)
 	require.Less(t, int64(len(stat.GetFile().GetExtents())), stat.GetFile().GetExtentCount())
 	require.Len(t, stat.GetDepots(), 3)
 
 	const lastOffset = maxPageExtents * catalogtest.ExtentLength
-	request := &pb.ListExtentsRequest{ContentId: stat.GetFile().GetContentId(), Limit: 1}
+	request := &pb.ListExtentsRequest{ContentId: stat.GetFile().GetContentId(), Limit: 1, SkipLeaseWait: true}
 	for offset, expectedOffset := range map[int64]int64{0: 0, 99: 0, 100: 100, 101: 100, lastOffset + 99: lastOffset} {
 		request.Offset = offset
 		response, err := f.service.ListExtents(f.ctx, request)
@@ -190,6 +190,18 @@ func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 	})
 }
 
+func TestRevocationEndsAWaitingListChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		request := &pb.ListChangesRequest{Path: []byte("/run"), AfterRevision: f.listChanges("/run", 0, 0).GetRevision(), WaitNanos: int64(time.Minute)}
+		time.AfterFunc(time.Second, func() { f.RevokeUser("bob") })
+		start := time.Now()
+		_, err := f.service.ListChanges(catalogtest.WithUser(t.Context(), "bob"), request)
+		require.ErrorContains(t, err, "bob is revoked")
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}
+
 func TestListChangesReportsNoEndBeforeItsLastPage(t *testing.T) {
 	f := newFixture(t)
 	revision := f.listChanges("/", 0, 0).GetRevision()
@@ -217,7 +229,7 @@ func BenchmarkListWithExtents(b *testing.B) {
 		f.SaveFiles(f.ctx, f.token, updates...)
 	}
 	for b.Loop() {
-		require.Len(b, f.listSortKeys(&pb.ListRequest{Path: []byte("/"), Recursive: true, IncludeExtents: true}), batchCount*batchSize)
+		require.Len(b, f.listSortKeys(&pb.ListRequest{Path: []byte("/"), Recursive: true, IncludeExtents: true, SkipLeaseWait: true}), batchCount*batchSize)
 	}
 	b.ReportMetric(float64(b.N*batchCount*batchSize)/b.Elapsed().Seconds(), "files/s")
 }

@@ -109,3 +109,13 @@ func TestDrainingNeedsAnAdmin(t *testing.T) {
 	_, err := service.SetDraining(catalogtest.WithUser(t.Context(), "alice"), &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-01"}, Draining: true})
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 }
+
+func TestStaleStatusRefusesARevokedUser(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	ctx, request := catalogtest.WithUser(t.Context(), "bob"), &pb.GetStatusRequest{AllowStale: true}
+	_, err := service.GetStatus(ctx, request)
+	require.NoError(t, err)
+	c.Catalog.RevokeUser("bob")
+	_, err = service.GetStatus(ctx, request)
+	require.ErrorContains(t, err, "bob is revoked")
+}

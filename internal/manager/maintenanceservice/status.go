@@ -5,9 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/reconcile"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 // A survey that took longer than minCachedSurveyTime is reused for
@@ -16,6 +19,9 @@ const (
 	minCachedSurveyTime = 250 * time.Millisecond
 	surveyReuseFactor   = 3
 )
+
+// staleBarrierTimeout is how long a request that allows stale data waits for a quorum.
+const staleBarrierTimeout = 500 * time.Millisecond
 
 type surveyCache struct {
 	mutex     sync.Mutex
@@ -67,11 +73,20 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	return status, err
 }
 
+// openView gives a user a stale view only if no linearizable one is available,
+// so that allowStale does not bypass a revocation that this manager has yet to apply.
 func (s *Service) openView(ctx context.Context, allowStale bool) (*catalog.View, error) {
-	if allowStale {
-		return s.config.Catalog.OpenLocalView(), nil
+	if !allowStale {
+		return s.config.Catalog.OpenView(ctx)
 	}
-	return s.config.Catalog.OpenView(ctx)
+	if transport.GetPeer(ctx).Name != "" {
+		barrierCtx, cancel := context.WithTimeout(ctx, staleBarrierTimeout)
+		defer cancel()
+		if view, err := s.config.Catalog.OpenView(barrierCtx); connect.CodeOf(err) != connect.CodeUnavailable {
+			return view, err
+		}
+	}
+	return s.config.Catalog.OpenStaleView(ctx)
 }
 
 func addDepot(status *pb.GetStatusResponse, depot *pb.DepotInfo) {

@@ -34,7 +34,7 @@ func (s *Service) WaitForPolicy(ctx context.Context, request *pb.WaitForPolicyRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	for ; ; view = s.config.Catalog.OpenLocalView() {
+	for {
 		isLastPass := ctx.Err() != nil
 		err := wait.advanceCursor(view, isLastPass)
 		view.Close()
@@ -44,6 +44,9 @@ func (s *Service) WaitForPolicy(ctx context.Context, request *pb.WaitForPolicyRe
 		select {
 		case <-view.Superseded():
 		case <-ctx.Done():
+		}
+		if view, err = s.config.Catalog.OpenStaleView(ctx); err != nil {
+			return nil, err
 		}
 	}
 }
