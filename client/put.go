@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/upload"
 )
 
@@ -46,7 +47,8 @@ func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath stri
 // [Client.List], at exactly remotePath. The bytes go from depot to depot.
 func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, options PutOptions) (PutResult, error) {
 	return runUpload(remotePath, func(destination upload.Destination) (PutResult, error) {
-		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: c.Extents(ctx, source)}, destination.Path, options)
+		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, source))
+		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options)
 	})
 }
 

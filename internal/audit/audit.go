@@ -146,7 +146,7 @@ func (a *Auditor) queryDepot(ctx context.Context, depot exnode.Depot, checks []*
 // recordChanges commits the answers that differ from the catalog. If that
 // fails, the next audit of the replica repeats it.
 func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks []*check) {
-	command := &pb.MarkReplicasCommand{}
+	command, lapses := &pb.MarkReplicasCommand{}, a.findLapses(ctx, depot, checks)
 	for _, answered := range checks {
 		a.results.WithLabelValues(string(answered.state)).Inc()
 		if answered.state == exnode.StateUnreachable || answered.state == answered.stored.State {
@@ -155,7 +155,7 @@ func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks 
 		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
 			Replica: answered.extent.EncodeReplicaReference(answered.stored.Depot, answered.stored.Key),
 			State:   pbconv.EncodeReplicaState(answered.state),
-			Lapsed:  answered.state == exnode.StateAbsent && a.hasKnownLeaseEnded(answered),
+			Lapsed:  lapses[answered.stored],
 		})
 	}
 	if len(command.Marks) == 0 {
@@ -166,7 +166,17 @@ func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks 
 		"first_state", pbconv.DecodeReplicaState(command.Marks[0].GetState()), "commit_error", err)
 }
 
-func (a *Auditor) hasKnownLeaseEnded(answered *check) bool {
-	deadline := a.config.Resolver.ImproveDeadline(a.config.Catalog, answered.extent.ExtentID, answered.stored, time.Time{})
-	return !deadline.IsZero() && time.Now().After(deadline)
+// findLapses returns the set of the replicas that are absent because their lease ended.
+func (a *Auditor) findLapses(ctx context.Context, depot exnode.Depot, checks []*check) map[catalog.Replica]bool {
+	var absent []catalog.Replica
+	for _, answered := range checks {
+		if answered.state == exnode.StateAbsent {
+			absent = append(absent, answered.stored)
+		}
+	}
+	lapses := make(map[catalog.Replica]bool)
+	for index, lapsed := range a.config.Resolver.FindLapses(ctx, depot, absent) {
+		lapses[absent[index]] = lapsed
+	}
+	return lapses
 }

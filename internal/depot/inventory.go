@@ -50,6 +50,18 @@ func (s inventoryService) FreeAllocations(_ context.Context, request *pb.FreeAll
 	return &pb.FreeAllocationsResponse{}, nil
 }
 
+func (s inventoryService) FindExpired(_ context.Context, request *pb.FindExpiredRequest) (*pb.FindExpiredResponse, error) {
+	ids, err := wire.UnpackKeys[exnode.AllocationID](request.GetIds())
+	if err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	expired, err := s.store.FindExpired(ids)
+	if err != nil {
+		return nil, s.reportStoreFailure(err)
+	}
+	return &pb.FindExpiredResponse{Expired: expired}, nil
+}
+
 // resolveCopySource returns the allocation that item names by its read key or, for a manager, by its ID.
 func resolveCopySource(ctx context.Context, item *pb.CopyRequest_Item) (exnode.AllocationID, error) {
 	if len(item.GetAllocationId()) > 0 && transport.GetPeer(ctx).Role == identity.RoleManager {

@@ -27,6 +27,8 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	_, err = f.client.FenceTags(t.Context(), depot, []uint64{1})
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.FreeAllocations(t.Context(), depot, []exnode.AllocationID{stored.ID})))
+	_, err = f.client.FindExpired(t.Context(), depot, []exnode.AllocationID{stored.ID})
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 	_, err = f.client.Copy(t.Context(), copyRequest)
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 

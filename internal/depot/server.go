@@ -54,7 +54,7 @@ type Server struct {
 
 // Open opens the depot's directory. An empty or missing one becomes a new depot with a new ID.
 func Open(config Config) (*Server, error) {
-	// After a reboot the wall clock decides which leases have ended, and a date far ahead would end them all.
+	// Every TLS handshake would fail, with an error that does not name the remedy.
 	if now, notAfter := clock.Wall(), config.Dialer.Credentials.Certificate().Leaf.NotAfter; now.After(notAfter) {
 		return nil, fmt.Errorf("the system time %s is after the expiry of the depot's certificate at %s; correct the clock or join the cluster again",
 			now.Format(time.RFC3339), notAfter.Format(time.RFC3339))

@@ -85,13 +85,14 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.resolver = &renewal.Resolver{
 		Directory: directory.New(logger),
 		Leases:    m.leases,
+		Depots:    m.depots,
 		Gossip: renewal.NewGossip(renewal.GossipConfig{
 			Leases: m.leases, Catalog: m.catalog, ListPeers: listPeers, Client: config.Dialer.NewClient(identity.RoleManager), Logger: logger,
 		}),
 	}
 	m.renewer = renewal.New(renewal.Config{
 		Name: name, ListPeers: listPeers, Catalog: m.catalog, ReadLogTail: m.node.UnappliedEntries,
-		Directory: m.resolver.Directory, Leases: m.leases, Depots: m.depots, Logger: logger, Registerer: registry,
+		Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry,
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
 	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}

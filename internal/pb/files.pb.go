@@ -25,8 +25,8 @@ type StatRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	IncludeExtents bool                   `protobuf:"varint,2,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
-	// Report a lease as unknown instead of asking the manager that has just
-	// confirmed it, which may be down. A reader needs no lease times.
+	// Report a lease as unknown instead of asking the other managers and
+	// the depot, which may be down. A reader needs no lease times.
 	SkipLeaseWait bool `protobuf:"varint,3,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

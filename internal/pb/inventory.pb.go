@@ -373,6 +373,94 @@ func (*FreeAllocationsResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{7}
 }
 
+type FindExpiredRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // concatenated allocation IDs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindExpiredRequest) Reset() {
+	*x = FindExpiredRequest{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindExpiredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindExpiredRequest) ProtoMessage() {}
+
+func (x *FindExpiredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindExpiredRequest.ProtoReflect.Descriptor instead.
+func (*FindExpiredRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindExpiredRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FindExpiredResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expired       []bool                 `protobuf:"varint,1,rep,packed,name=expired,proto3" json:"expired,omitempty"` // for each ID
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindExpiredResponse) Reset() {
+	*x = FindExpiredResponse{}
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindExpiredResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindExpiredResponse) ProtoMessage() {}
+
+func (x *FindExpiredResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindExpiredResponse.ProtoReflect.Descriptor instead.
+func (*FindExpiredResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindExpiredResponse) GetExpired() []bool {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
 type ListAllocationsResponse_Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -384,7 +472,7 @@ type ListAllocationsResponse_Item struct {
 
 func (x *ListAllocationsResponse_Item) Reset() {
 	*x = ListAllocationsResponse_Item{}
-	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +484,7 @@ func (x *ListAllocationsResponse_Item) String() string {
 func (*ListAllocationsResponse_Item) ProtoMessage() {}
 
 func (x *ListAllocationsResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_inventory_proto_msgTypes[8]
+	mi := &file_depotfs_v1_inventory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,13 +548,18 @@ const file_depotfs_v1_inventory_proto_rawDesc = "" +
 	"nextCursor\"*\n" +
 	"\x16FreeAllocationsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"\x19\n" +
-	"\x17FreeAllocationsResponse2\xe1\x02\n" +
+	"\x17FreeAllocationsResponse\"&\n" +
+	"\x12FindExpiredRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"/\n" +
+	"\x13FindExpiredResponse\x12\x18\n" +
+	"\aexpired\x18\x01 \x03(\bR\aexpired2\xb1\x03\n" +
 	"\x10InventoryService\x12Z\n" +
 	"\x0fListAllocations\x12\".depotfs.v1.ListAllocationsRequest\x1a#.depotfs.v1.ListAllocationsResponse\x12K\n" +
 	"\n" +
 	"RefreshAll\x12\x1d.depotfs.v1.RefreshAllRequest\x1a\x1e.depotfs.v1.RefreshAllResponse\x12H\n" +
 	"\tFenceTags\x12\x1c.depotfs.v1.FenceTagsRequest\x1a\x1d.depotfs.v1.FenceTagsResponse\x12Z\n" +
-	"\x0fFreeAllocations\x12\".depotfs.v1.FreeAllocationsRequest\x1a#.depotfs.v1.FreeAllocationsResponseB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
+	"\x0fFreeAllocations\x12\".depotfs.v1.FreeAllocationsRequest\x1a#.depotfs.v1.FreeAllocationsResponse\x12N\n" +
+	"\vFindExpired\x12\x1e.depotfs.v1.FindExpiredRequest\x1a\x1f.depotfs.v1.FindExpiredResponseB'Z%github.com/suvela/depotfs/internal/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_inventory_proto_rawDescOnce sync.Once
@@ -480,7 +573,7 @@ func file_depotfs_v1_inventory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_inventory_proto_rawDescData
 }
 
-var file_depotfs_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_depotfs_v1_inventory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_depotfs_v1_inventory_proto_goTypes = []any{
 	(*ListAllocationsRequest)(nil),       // 0: depotfs.v1.ListAllocationsRequest
 	(*ListAllocationsResponse)(nil),      // 1: depotfs.v1.ListAllocationsResponse
@@ -490,23 +583,27 @@ var file_depotfs_v1_inventory_proto_goTypes = []any{
 	(*FenceTagsResponse)(nil),            // 5: depotfs.v1.FenceTagsResponse
 	(*FreeAllocationsRequest)(nil),       // 6: depotfs.v1.FreeAllocationsRequest
 	(*FreeAllocationsResponse)(nil),      // 7: depotfs.v1.FreeAllocationsResponse
-	(*ListAllocationsResponse_Item)(nil), // 8: depotfs.v1.ListAllocationsResponse.Item
+	(*FindExpiredRequest)(nil),           // 8: depotfs.v1.FindExpiredRequest
+	(*FindExpiredResponse)(nil),          // 9: depotfs.v1.FindExpiredResponse
+	(*ListAllocationsResponse_Item)(nil), // 10: depotfs.v1.ListAllocationsResponse.Item
 }
 var file_depotfs_v1_inventory_proto_depIdxs = []int32{
-	8, // 0: depotfs.v1.ListAllocationsResponse.items:type_name -> depotfs.v1.ListAllocationsResponse.Item
-	0, // 1: depotfs.v1.InventoryService.ListAllocations:input_type -> depotfs.v1.ListAllocationsRequest
-	2, // 2: depotfs.v1.InventoryService.RefreshAll:input_type -> depotfs.v1.RefreshAllRequest
-	4, // 3: depotfs.v1.InventoryService.FenceTags:input_type -> depotfs.v1.FenceTagsRequest
-	6, // 4: depotfs.v1.InventoryService.FreeAllocations:input_type -> depotfs.v1.FreeAllocationsRequest
-	1, // 5: depotfs.v1.InventoryService.ListAllocations:output_type -> depotfs.v1.ListAllocationsResponse
-	3, // 6: depotfs.v1.InventoryService.RefreshAll:output_type -> depotfs.v1.RefreshAllResponse
-	5, // 7: depotfs.v1.InventoryService.FenceTags:output_type -> depotfs.v1.FenceTagsResponse
-	7, // 8: depotfs.v1.InventoryService.FreeAllocations:output_type -> depotfs.v1.FreeAllocationsResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	10, // 0: depotfs.v1.ListAllocationsResponse.items:type_name -> depotfs.v1.ListAllocationsResponse.Item
+	0,  // 1: depotfs.v1.InventoryService.ListAllocations:input_type -> depotfs.v1.ListAllocationsRequest
+	2,  // 2: depotfs.v1.InventoryService.RefreshAll:input_type -> depotfs.v1.RefreshAllRequest
+	4,  // 3: depotfs.v1.InventoryService.FenceTags:input_type -> depotfs.v1.FenceTagsRequest
+	6,  // 4: depotfs.v1.InventoryService.FreeAllocations:input_type -> depotfs.v1.FreeAllocationsRequest
+	8,  // 5: depotfs.v1.InventoryService.FindExpired:input_type -> depotfs.v1.FindExpiredRequest
+	1,  // 6: depotfs.v1.InventoryService.ListAllocations:output_type -> depotfs.v1.ListAllocationsResponse
+	3,  // 7: depotfs.v1.InventoryService.RefreshAll:output_type -> depotfs.v1.RefreshAllResponse
+	5,  // 8: depotfs.v1.InventoryService.FenceTags:output_type -> depotfs.v1.FenceTagsResponse
+	7,  // 9: depotfs.v1.InventoryService.FreeAllocations:output_type -> depotfs.v1.FreeAllocationsResponse
+	9,  // 10: depotfs.v1.InventoryService.FindExpired:output_type -> depotfs.v1.FindExpiredResponse
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_inventory_proto_init() }
@@ -520,7 +617,7 @@ func file_depotfs_v1_inventory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_inventory_proto_rawDesc), len(file_depotfs_v1_inventory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

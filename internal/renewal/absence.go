@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/pb"
 )
@@ -15,8 +13,7 @@ import (
 // absence is a listed replica that its depot no longer holds.
 type absence struct {
 	catalog.IndexRow
-	// lapsed means that no known lease rules out expiry as the cause.
-	lapsed bool
+	lapsed bool // the cause is the end of its lease
 }
 
 // absenceQueue holds the absences that the catalog has not recorded yet. A later
@@ -26,28 +23,28 @@ type absenceQueue struct {
 }
 
 // queueAbsences classifies and queues the rows that a sweep found absent.
-func (r *Renewer) queueAbsences(depot catalog.Depot, rows []catalog.IndexRow) error {
+func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, rows []catalog.IndexRow) error {
 	// The current view omits most replicas that were delisted and freed during the sweep.
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	var absences []absence
+	var replicas []catalog.Replica
 	for _, row := range rows {
 		_, extent, _, err := view.GetLiveExtent(row.ExtentID)
 		if err != nil {
 			return fmt.Errorf("read the extent of an absent replica: %w", err)
 		}
-		index := extent.FindReplica(depot.Number, row.Key)
-		if index < 0 {
-			continue
+		if index := extent.FindReplica(depot.Number, row.Key); index >= 0 {
+			absences, replicas = append(absences, absence{IndexRow: row}), append(replicas, extent.Replicas[index])
 		}
-		replica := extent.Replicas[index]
-		status := getLeaseStatus(r.config.Leases, view, replica)
-		lapsed := replica.State == exnode.StateVerified && !status.Deadline.After(time.Now())
-		absences = append(absences, absence{row, lapsed})
 	}
-	if len(absences) > 0 {
-		r.absences.byDepot.Store(depot.Number, &absences)
+	if len(absences) == 0 {
+		return nil
 	}
+	for index, lapsed := range r.config.Resolver.FindLapses(ctx, depot.Depot, replicas) {
+		absences[index].lapsed = lapsed
+	}
+	r.absences.byDepot.Store(depot.Number, &absences)
 	return nil
 }
 

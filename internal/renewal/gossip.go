@@ -18,7 +18,7 @@ import (
 
 const (
 	pollTimeout = 5 * time.Second
-	// minRoundInterval limits the rate of the polls that AwaitLeases requests.
+	// minRoundInterval limits the rate of the polls that FetchExtents requests.
 	minRoundInterval = 5 * time.Millisecond
 )
 

@@ -37,6 +37,11 @@ func (s *LeaseService) PollLeases(_ context.Context, request *pb.PollLeasesReque
 	if request.GetCursor().GetIncarnation() == s.incarnation {
 		response.Cursor.Sequence = request.GetCursor().GetSequence()
 	}
+	if request.GetCursor() == nil {
+		for _, observation := range s.leases.ListMergedSweeps() {
+			response.Observations = append(response.Observations, encodeObservation(observation))
+		}
+	}
 	itemCount := 0
 	for _, observation := range s.leases.ListObservations(response.Cursor.Sequence) {
 		if itemCount >= maxPageItems {

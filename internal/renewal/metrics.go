@@ -35,7 +35,7 @@ func computeLeaseMargin(config Config) float64 {
 	defer view.Close()
 	margin := 1.0
 	for _, depot := range view.Depots().List() {
-		if remaining, known := getLeaseRemaining(config.Leases, view, depot); known && config.Directory.Get(depot.ID).Online {
+		if remaining, known := getLeaseRemaining(config.Resolver.Leases, view, depot); known && config.Resolver.Directory.Get(depot.ID).Online {
 			margin = min(margin, remaining.Seconds()/depot.MaxLease.Seconds())
 		}
 	}

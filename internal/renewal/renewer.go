@@ -25,7 +25,6 @@ import (
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/directory"
-	"github.com/suvela/depotfs/internal/renewal/lease"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -42,8 +41,7 @@ type Config struct {
 	Catalog   *catalog.Catalog
 	// ReadLogTail returns the entries of the local log after an index, committed or not.
 	ReadLogTail func(afterIndex uint64) ([]consensus.Entry, error)
-	Directory   *directory.Directory
-	Leases      *lease.Table
+	Resolver    *Resolver
 	Depots      Refresher
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -82,11 +80,11 @@ type dueSweep struct {
 
 // New returns a Renewer. The caller must call Run.
 func New(config Config) *Renewer {
-	config.Leases.SetLeaseObserver(func(id exnode.DepotID, deadline time.Time) {
+	config.Resolver.Leases.SetLeaseObserver(func(id exnode.DepotID, deadline time.Time) {
 		view := config.Catalog.OpenLocalView()
 		defer view.Close()
 		if depot, found := view.Depots().GetByID(id); found {
-			config.Directory.ReportGrant(id, deadline.Add(-depot.MaxLease))
+			config.Resolver.Directory.ReportGrant(id, deadline.Add(-depot.MaxLease))
 		}
 	})
 	return &Renewer{
@@ -150,11 +148,11 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 	now := time.Now()
 	var due []dueSweep
 	for _, registered := range view.Depots().List() {
-		entry := r.config.Directory.Get(registered.ID)
+		entry := r.config.Resolver.Directory.Get(registered.ID)
 		depot, state := applyHeartbeat(registered, entry), r.ensureState(registered.ID)
 		plan := schedule{
 			timing:         newTiming(view.Settings()),
-			coverage:       r.config.Leases.GetCoverage(depot.ID),
+			coverage:       r.config.Resolver.Leases.GetCoverage(depot.ID),
 			maxLease:       depot.MaxLease,
 			firstSeenAt:    state.firstSeenAt,
 			depotStartedAt: entry.StartedAt,
@@ -164,7 +162,7 @@ func (r *Renewer) listDueSweeps() []dueSweep {
 		}
 		if overdue := state.failureCount > 0 && plan.isOverdue(now); overdue != state.overdue {
 			state.overdue = overdue
-			r.config.Directory.SetRenewalFailing(depot.ID, overdue)
+			r.config.Resolver.Directory.SetRenewalFailing(depot.ID, overdue)
 		}
 		dueTime := plan.getDueTime()
 		if !state.inFlight && !now.Before(dueTime) && plan.mayAttempt(state.attemptedAt, state.failureCount, now) {

@@ -193,18 +193,6 @@ func TestUnknownLeaseAndDepotRestartCauseAPromptSweep(t *testing.T) {
 	}
 }
 
-func TestAwaitLeasesFetchesAnotherManagersConfirmation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := startSimulation(t, 3, 1)
-		s.managers[2].stop()
-		time.Sleep(time.Second)
-		s.saveFile(s.managers[0], s.depots[0], 1)
-		replica := s.managers[1].listReplicas(t)[1]
-		require.Equal(t, exnode.StateVerified, replica.State)
-		require.InDelta(t, testMaxLease, replica.LeaseRemaining, float64(4*minRoundInterval))
-	})
-}
-
 func TestOlderViewDoesNotUseASweepThatSkippedADelistedReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, 2, 1)

@@ -2,24 +2,28 @@ package renewal
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/directory"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/renewal/lease"
 )
 
-// awaitLeasesTimeout bounds AwaitLeases when the manager that knows a lease is down.
-const awaitLeasesTimeout = time.Second
+// Prober asks depots about allocations. [depotclient.Client] implements it.
+type Prober interface {
+	Probe(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error)
+	FindExpired(ctx context.Context, depot exnode.Depot, ids []exnode.AllocationID) ([]bool, error)
+}
 
 // Resolver joins catalog records with this manager's soft state: the
 // reachability of depots and the leases of replicas.
 type Resolver struct {
 	Directory *directory.Directory
 	Leases    *lease.Table
+	Depots    Prober
 	// Gossip may be nil if there are no other managers.
 	Gossip *Gossip
 }
@@ -80,42 +84,6 @@ func resolveState(stored exnode.ReplicaState, entry directory.Entry, status leas
 	default:
 		return exnode.StateUnknown
 	}
-}
-
-// AwaitLeases fetches from the other managers any lease of the extents that
-// this one does not know yet, such as one confirmed a moment ago. It usually
-// returns at once, and otherwise within awaitLeasesTimeout.
-func (r *Resolver) AwaitLeases(ctx context.Context, view *catalog.View, extents ...catalog.Extent) {
-	var timeout <-chan time.Time
-	for r.Gossip != nil {
-		index := slices.IndexFunc(extents, func(extent catalog.Extent) bool { return r.hasUnknownLease(view, extent) })
-		if index < 0 {
-			return
-		}
-		extents = extents[index:]
-		if timeout == nil {
-			timeout = time.After(awaitLeasesTimeout)
-		}
-		select {
-		case <-r.Gossip.requestPoll():
-		case <-timeout:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (r *Resolver) hasUnknownLease(view *catalog.View, extent catalog.Extent) bool {
-	return slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool {
-		depot, _ := view.Depots().Get(replica.Depot)
-		status := getLeaseStatus(r.Leases, view, replica)
-		if replica.State != exnode.StateVerified || status.IsKnown() {
-			return false
-		}
-		// No sweep will cover an offline depot, but a recent confirmation may still be on its way.
-		return !r.Directory.Get(depot.ID).IsOffline() || time.Since(status.AppliedAt) < 2*maxPollInterval
-	})
 }
 
 // ListDepots describes every registered depot, in order of number.

@@ -94,7 +94,8 @@ func (s schedule) getDueTime() time.Time {
 		dueTimes = append(dueTimes, coverage.SweptAt.Add(urgentDelay))
 	}
 	dueTime := slices.MinFunc(dueTimes, time.Time.Compare)
-	if earliest := s.firstSeenAt.Add(urgentDelay); dueTime.Before(earliest) {
+	// A manager that has just started leaves time for its first poll, which usually covers the depot.
+	if earliest := s.firstSeenAt.Add(max(urgentDelay, s.getPollInterval())); dueTime.Before(earliest) {
 		return earliest
 	}
 	return dueTime

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -31,8 +33,8 @@ import (
 
 const (
 	testMaxLease = time.Minute
-	// refreshLatency is the duration of a simulated refresh request.
-	refreshLatency = 80 * time.Millisecond
+	// requestLatency is the duration of a simulated request to a depot.
+	requestLatency = 80 * time.Millisecond
 )
 
 var testSettings = catalog.Settings{DefaultReplicas: 1, MinLease: testMaxLease / 3, RepairWindow: 4 * testMaxLease}
@@ -97,18 +99,39 @@ func startSimulation(t *testing.T, managerCount, depotCount int) *simulation {
 		s.saveFile(s.managers[0], depot, 1)
 	}
 	for _, manager := range s.managers {
-		ctx, cancel := context.WithCancel(t.Context())
-		var loops sync.WaitGroup
-		loops.Go(func() { manager.renewer.Run(ctx) })
-		loops.Go(func() { manager.resolver.Gossip.Run(ctx) })
-		manager.stop = func() {
-			manager.isolated.Store(true)
-			cancel()
-			loops.Wait()
-		}
-		t.Cleanup(manager.stop)
+		manager.startLoops(t)
 	}
 	return s
+}
+
+func (m *simulatedManager) startLoops(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var loops sync.WaitGroup
+	m.isolated.Store(false)
+	loops.Go(func() { m.renewer.Run(ctx) })
+	loops.Go(func() { m.resolver.Gossip.Run(ctx) })
+	m.stop = func() {
+		m.isolated.Store(true)
+		cancel()
+		loops.Wait()
+	}
+	t.Cleanup(m.stop)
+}
+
+// restartManagers stops managers, calls whileDown, and starts them without their soft state.
+func (s *simulation) restartManagers(managers []*simulatedManager, whileDown func()) {
+	for _, manager := range managers {
+		manager.stop()
+	}
+	whileDown()
+	for _, manager := range managers {
+		resolver := manager.resolver
+		resolver.Leases.ObserveRevision(math.MaxUint64) // a change of epoch empties the table
+		resolver.Leases.ObserveRevision(0)
+		resolver.Directory, resolver.Gossip = directory.New(slog.New(slog.DiscardHandler)), NewGossip(resolver.Gossip.config)
+		manager.renewer = New(manager.renewer.config)
+		manager.startLoops(s.t)
+	}
 }
 
 func (s *simulation) newManager(name string) *simulatedManager {
@@ -126,11 +149,11 @@ func (s *simulation) newManager(name string) *simulatedManager {
 		}
 		return peers
 	}
-	manager.resolver = &Resolver{Directory: directory.New(logger), Leases: leases, Gossip: NewGossip(GossipConfig{
+	manager.resolver = &Resolver{Directory: directory.New(logger), Leases: leases, Depots: s, Gossip: NewGossip(GossipConfig{
 		Leases: leases, Catalog: replicated, ListPeers: listPeers, Client: &http.Client{Transport: peerTransport{s, manager}}, Logger: logger,
 	})}
 	manager.renewer = New(Config{
-		Name: name, ListPeers: listPeers, Catalog: replicated, Directory: manager.resolver.Directory, Leases: leases, Depots: s, Logger: logger,
+		Name: name, ListPeers: listPeers, Catalog: replicated, Resolver: manager.resolver, Depots: s, Logger: logger,
 		ReadLogTail: func(uint64) ([]consensus.Entry, error) { return *manager.tail.Load(), nil },
 	})
 	return manager
@@ -216,18 +239,68 @@ func (s *simulation) saveFile(confirmer *simulatedManager, depot *simulatedDepot
 	}
 }
 
-// Refresh implements Refresher.
-func (s *simulation) Refresh(ctx context.Context, target exnode.Depot, keys []exnode.ManageKey, _ time.Duration) (depotclient.RefreshResult, error) {
+// deliverRequest returns the depot that a request reaches, after its latency and the depot's fault.
+func (s *simulation) deliverRequest(ctx context.Context, target exnode.Depot, keys []exnode.ManageKey) (*simulatedDepot, error) {
 	depot := s.depots[slices.IndexFunc(s.depots, func(depot *simulatedDepot) bool { return depot.ID == target.ID })]
-	result := depotclient.RefreshResult{Deadline: time.Now().Add(testMaxLease)}
-	time.Sleep(refreshLatency)
+	time.Sleep(requestLatency)
 	depot.mutex.Lock()
 	fault := depot.fault
 	depot.mutex.Unlock()
 	if fault != nil {
 		if err := fault(ctx, keys); err != nil {
-			return depotclient.RefreshResult{}, errors.Join(depotclient.ErrUnreachable, err)
+			return nil, errors.Join(depotclient.ErrUnreachable, err)
 		}
+	}
+	return depot, nil
+}
+
+// Probe implements Prober.
+func (s *simulation) Probe(ctx context.Context, target exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
+	depot, err := s.deliverRequest(ctx, target, nil)
+	if err != nil {
+		return nil, err
+	}
+	allocations := make([]depotclient.Allocation, len(keys))
+	for index, key := range keys {
+		if allocations[index].Deadline = depot.getDeadline(key.AllocationID()); !allocations[index].Deadline.After(time.Now()) {
+			allocations[index] = depotclient.Allocation{Err: depotclient.ErrAbsent}
+		}
+	}
+	return allocations, nil
+}
+
+// FindExpired implements Prober.
+func (s *simulation) FindExpired(ctx context.Context, target exnode.Depot, ids []exnode.AllocationID) ([]bool, error) {
+	depot, err := s.deliverRequest(ctx, target, nil)
+	if err != nil {
+		return nil, err
+	}
+	expired := make([]bool, len(ids))
+	for index, id := range ids {
+		deadline := depot.getDeadline(id)
+		expired[index] = !deadline.IsZero() && !deadline.After(time.Now())
+	}
+	return expired, nil
+}
+
+// getDeadline returns the zero time for an allocation of which the depot has no record.
+func (d *simulatedDepot) getDeadline(id exnode.AllocationID) time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, deadline := range d.deadlines {
+		if key.AllocationID() == id {
+			return deadline
+		}
+	}
+	return time.Time{}
+}
+
+// Refresh implements Refresher.
+func (s *simulation) Refresh(ctx context.Context, target exnode.Depot, keys []exnode.ManageKey, _ time.Duration) (depotclient.RefreshResult, error) {
+	result := depotclient.RefreshResult{Deadline: time.Now().Add(testMaxLease)}
+	depot, err := s.deliverRequest(ctx, target, keys)
+	if err != nil {
+		return depotclient.RefreshResult{}, err
 	}
 	depot.mutex.Lock()
 	defer depot.mutex.Unlock()
@@ -254,6 +327,18 @@ func (d *simulatedDepot) deleteAllocations() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clear(d.deadlines)
+}
+
+// takeSnapshot returns a function that rolls the depot back to its present state.
+func (d *simulatedDepot) takeSnapshot() (rollBack func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	deadlines := maps.Clone(d.deadlines)
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.deadlines = deadlines
+	}
 }
 
 func listRefreshTimes(depots ...*simulatedDepot) (times []time.Time) {
@@ -286,8 +371,7 @@ func (m *simulatedManager) listReplicas(t *testing.T) (replicas []exnode.Replica
 		require.NoError(t, err)
 		extent, _, err := view.GetExtent(row.ExtentID)
 		require.NoError(t, err)
-		m.resolver.AwaitLeases(t.Context(), view, extent)
-		replicas = append(replicas, m.resolver.ResolveExtent(view, extent).Replicas...)
+		replicas = append(replicas, m.resolver.FetchExtents(t.Context(), view, []catalog.Extent{extent})[0].Replicas...)
 	}
 	return replicas
 }

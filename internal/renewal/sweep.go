@@ -52,8 +52,10 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 		}
 	}
 	// Classifying an absence needs the previous bound, which RecordSweep replaces.
-	err := r.queueAbsences(depot, absentRows)
-	r.config.Leases.RecordSweep(depot.ID, sweep)
+	queueCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err := r.queueAbsences(queueCtx, depot, absentRows)
+	r.config.Resolver.Leases.RecordSweep(depot.ID, sweep)
 	r.metrics.sweepDuration.Observe(time.Since(sweep.StartedAt).Seconds())
 	return err
 }
@@ -65,7 +67,7 @@ func (r *Renewer) refreshBatch(ctx context.Context, depot exnode.Depot, keys []e
 	if err == nil {
 		r.metrics.renewedLeases.Add(float64(len(keys) - len(result.Exceptions)))
 	} else if errors.Is(err, depotclient.ErrUnreachable) && ctx.Err() == nil {
-		r.config.Directory.ReportUnreachable(depot.ID)
+		r.config.Resolver.Directory.ReportUnreachable(depot.ID)
 	}
 	return result, err
 }

@@ -17,7 +17,7 @@ func (r *Renewer) SweepNow(ctx context.Context, depot catalog.Depot) {
 	view := r.config.Catalog.OpenLocalView()
 	minInterval := time.Duration(view.GetDepotUsage(depot.Number).Replicas) * sweepNowIntervalPerReplica
 	view.Close()
-	if time.Since(r.config.Leases.GetCoverage(depot.ID).SweptAt) >= minInterval && r.scanSlots.Acquire(ctx, 1) == nil {
+	if time.Since(r.config.Resolver.Leases.GetCoverage(depot.ID).SweptAt) >= minInterval && r.scanSlots.Acquire(ctx, 1) == nil {
 		_ = r.sweepDepot(ctx, depot, getRequestTimeout(depot.MaxLease, 0))
 	}
 }

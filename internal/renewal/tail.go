@@ -23,7 +23,7 @@ func (r *Renewer) renewLogTail(ctx context.Context, workers *sync.WaitGroup) {
 		if !found {
 			continue
 		}
-		depot := applyHeartbeat(registered, r.config.Directory.Get(registered.ID))
+		depot := applyHeartbeat(registered, r.config.Resolver.Directory.Get(registered.ID))
 		workers.Go(func() {
 			if _, err := r.refreshBatch(ctx, depot.Depot, keys, maxRequestTimeout); err != nil {
 				r.config.Logger.Debug("refreshing unapplied replicas failed", "depot", depot.ID, "error", err)

@@ -48,9 +48,9 @@ type Cluster struct {
 func Start(t testing.TB, siteCount int, capacity int64) *Cluster {
 	authority := identitytest.NewAuthority(t)
 	c := &Cluster{Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
-	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger), Leases: lease.NewTable()}
 	c.DepotClient = depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")})
 	t.Cleanup(c.DepotClient.Close)
+	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger), Leases: lease.NewTable(), Depots: c.DepotClient}
 	c.Auditor = audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: c.Logger})
 	for index := range siteCount {
 		number := catalog.DepotNumber(index + 1)

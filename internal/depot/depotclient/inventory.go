@@ -73,3 +73,19 @@ func (c *Client) FreeAllocations(ctx context.Context, depot exnode.Depot, ids []
 	}
 	return nil
 }
+
+// FindExpired reports, for each of ids, whether the depot removed it because its lease ended. Only a manager may call it.
+func (c *Client) FindExpired(ctx context.Context, depot exnode.Depot, ids []exnode.AllocationID) ([]bool, error) {
+	var expired []bool
+	for batch := range slices.Chunk(ids, MaxBatchItems) {
+		response, err := callUnary[pb.FindExpiredResponse](ctx, c, depot, pbconnect.InventoryServiceFindExpiredProcedure, &pb.FindExpiredRequest{Ids: wire.PackKeys(batch)})
+		if err != nil {
+			return nil, err
+		}
+		if err := checkResultCount(depot, len(response.GetExpired()), len(batch)); err != nil {
+			return nil, err
+		}
+		expired = append(expired, response.GetExpired()...)
+	}
+	return expired, nil
+}

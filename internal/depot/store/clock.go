@@ -1,14 +1,19 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"github.com/suvela/depotfs/internal/clock"
 	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
-// leaseTime is the time since the store was created, downtime included.
-// Deadlines are stored in it, so they do not depend on the wall clock.
+// clockStampInterval bounds the running time that a reboot can leave uncounted.
+const clockStampInterval = 10 * time.Minute
+
+// leaseTime is the time for which the store's machine has run since the store was
+// created. Deadlines are stored in it, so they do not depend on the wall clock.
 type leaseTime time.Duration
 
 // leaseClock maps leaseTime onto this process's monotonic clock.
@@ -40,12 +45,27 @@ type clockStamp struct {
 	machine machineTime
 }
 
-// extrapolateTime returns the lease time at a later reading. It trusts the wall
-// clock only across a reboot, and never goes backwards.
+// extrapolateTime returns the lease time at a later reading. It counts only time
+// that has certainly passed, because counting too much deletes data.
 func (s clockStamp) extrapolateTime(now machineTime) leaseTime {
-	elapsed := time.Duration(now.wallNanos - s.machine.wallNanos)
-	if now.boot == s.machine.boot && now.boot != (platform.BootID{}) {
-		elapsed = now.uptime - s.machine.uptime
+	elapsed := now.uptime - s.machine.uptime
+	if now.boot != s.machine.boot || now.boot == (platform.BootID{}) {
+		// Neither clock suffices alone: the wall clock may be wrong, and the uptime
+		// began before the stamp if the disk has moved to another machine.
+		elapsed = min(now.uptime, time.Duration(now.wallNanos-s.machine.wallNanos))
 	}
 	return s.lease + leaseTime(max(elapsed, 0))
+}
+
+// runClockStamps saves the lease time periodically. Otherwise each reboot of an
+// idle store would lose all the time since its start, and its leases might never end.
+func (s *Store) runClockStamps(ctx context.Context) {
+	for wait.Sleep(ctx, clockStampInterval) == nil {
+		s.journalMutex.Lock()
+		err := s.writeJournal(false)
+		s.journalMutex.Unlock()
+		if err != nil {
+			s.config.Logger.Error("cannot save the lease time", "error", err)
+		}
+	}
 }

@@ -20,6 +20,7 @@ const (
 
 	manifestName    = "depot.json"
 	lockName        = "depot.lock"
+	expiryLogName   = "expired"
 	allocationsName = "allocations"
 	segmentsName    = "segments"
 )

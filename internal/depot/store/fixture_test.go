@@ -26,13 +26,14 @@ type testStore struct {
 	*Store
 	t          *testing.T
 	boot       platform.BootID
+	bootedAt   time.Time
 	wallOffset time.Duration
 	log        bytes.Buffer
 	random     *rand.ChaCha8
 }
 
 func newTestStore(t *testing.T, directory string, capacity int64) *testStore {
-	s := &testStore{t: t, boot: platform.BootID{1}, random: rand.NewChaCha8([32]byte{1})}
+	s := &testStore{t: t, boot: platform.BootID{1}, bootedAt: time.Unix(0, 0), random: rand.NewChaCha8([32]byte{1})}
 	s.open(Config{Directory: directory, Capacity: capacity, MaxLease: testMaxLease, Logger: slog.New(slog.NewJSONHandler(&s.log, nil))})
 	t.Cleanup(func() { s.Close() })
 	return s
@@ -41,7 +42,7 @@ func newTestStore(t *testing.T, directory string, capacity int64) *testStore {
 func (s *testStore) open(config Config) {
 	var err error
 	s.Store, err = openWithClock(config, func() machineTime {
-		return machineTime{boot: s.boot, uptime: time.Duration(time.Now().UnixNano()), wallNanos: time.Now().Add(s.wallOffset).UnixNano()}
+		return machineTime{boot: s.boot, uptime: time.Since(s.bootedAt), wallNanos: time.Now().Add(s.wallOffset).UnixNano()}
 	})
 	require.NoError(s.t, err)
 }
@@ -51,6 +52,12 @@ func (s *testStore) restart(whileDown func()) {
 	s.Close()
 	whileDown()
 	s.open(s.config)
+}
+
+// rebootMachine starts a new boot that has already lasted for uptime.
+func (s *testStore) rebootMachine(uptime time.Duration) {
+	s.boot[0]++
+	s.bootedAt = time.Now().Add(-uptime)
 }
 
 type testAllocation struct {

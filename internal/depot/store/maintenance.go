@@ -47,6 +47,8 @@ func (s *Store) runMaintenance(ctx context.Context) {
 
 // expireLeases removes the allocations whose lease has ended, and returns when the next may end.
 func (s *Store) expireLeases() leaseTime {
+	s.expiries.mutex.Lock()
+	defer s.expiries.mutex.Unlock()
 	s.mutex.Lock()
 	if now := s.clock.getTime(); s.nextExpiry <= now {
 		var expired []slot
@@ -66,6 +68,9 @@ func (s *Store) expireLeases() leaseTime {
 
 	for ids := range slices.Chunk(expiredIDs, idsPerLogLine) {
 		s.config.Logger.Info("allocations expired", "allocations", ids)
+	}
+	if err := s.expiries.addLocked(expiredIDs); err != nil && len(expiredIDs) > 0 {
+		s.config.Logger.Warn("cannot write the expiry log", "error", err)
 	}
 	return nextExpiry
 }

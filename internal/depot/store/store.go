@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type Store struct {
 	directory       *dataDirectory
 	clock           leaseClock
 	readMachineTime func() machineTime
+	expiries        expiryLog
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
@@ -94,7 +96,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{
-		config: config, readMachineTime: readMachineTime,
+		config: config, readMachineTime: readMachineTime, expiries: expiryLog{path: filepath.Join(config.Directory, expiryLogName)},
 		index: newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
 	}
@@ -108,6 +110,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	s.stopBackground = cancel
 	s.background.Go(func() { s.runMaintenance(ctx) })
 	s.background.Go(func() { s.runCompaction(ctx) })
+	s.background.Go(func() { s.runClockStamps(ctx) })
 	return s, nil
 }
 

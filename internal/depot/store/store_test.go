@@ -30,7 +30,7 @@ func TestLeaseEndsExactlyAndIsLogged(t *testing.T) {
 		s.requireReadable(allocations...)
 		time.Sleep(time.Nanosecond)
 		s.requireReadError(depoterr.ErrAbsent, allocations...)
-		require.Equal(t, emptySize, s.measureDiskUse())
+		require.Equal(t, emptySize+2*idPrefixSize, s.measureDiskUse())
 		synctest.Wait()
 		require.Contains(t, s.log.String(), fmt.Sprintf(`"msg":"allocations expired","allocations":["%s","%s"]`, allocations[0].id, allocations[1].id))
 	})
@@ -38,28 +38,43 @@ func TestLeaseEndsExactlyAndIsLogged(t *testing.T) {
 
 func TestLeaseTimeAcrossRestart(t *testing.T) {
 	const uptime, downtime, year = 5 * time.Minute, 10 * time.Minute, 365 * 24 * time.Hour
+	const lastWrite, bootDuration = time.Minute, 2 * time.Minute
 	for name, test := range map[string]struct {
-		isReboot                   bool
+		newUptime                  time.Duration // zero without a reboot
 		clockStep, expectedElapsed time.Duration
 	}{
-		"restart, clock stepped forward":  {false, year, uptime + downtime},
-		"restart, clock stepped backward": {false, -year, uptime + downtime},
-		"reboot":                          {true, 0, uptime + downtime},
-		"reboot, clock stepped backward":  {true, -year, time.Minute}, // the last journal write
+		"restart, clock stepped forward":  {0, year, uptime + downtime},
+		"restart, clock stepped backward": {0, -year, uptime + downtime},
+		"reboot":                          {bootDuration, 0, lastWrite + bootDuration},
+		"reboot, clock stepped forward":   {bootDuration, year, lastWrite + bootDuration},
+		"reboot, clock stepped backward":  {bootDuration, -year, lastWrite},
+		"disk moved to a running machine": {year, 0, uptime + downtime},
 	} {
 		runWithStore(t, func(t *testing.T, s *testStore) {
-			kept, expired := s.storeAllocations(1, 100, time.Hour), s.storeAllocations(1, 100, time.Minute)
+			kept, expired := s.storeAllocations(1, 100, time.Hour), s.storeAllocations(1, 100, lastWrite)
 			time.Sleep(uptime)
 			s.restart(func() {
 				time.Sleep(downtime)
-				if s.wallOffset = test.clockStep; test.isReboot {
-					s.boot[0]++
+				if s.wallOffset = test.clockStep; test.newUptime > 0 {
+					s.rebootMachine(test.newUptime)
 				}
 			})
 			require.Equal(t, time.Hour-test.expectedElapsed, time.Until(s.Describe(collectIDs(kept))[0].Deadline), name)
 			s.requireReadError(depoterr.ErrAbsent, expired...)
 		})
 	}
+}
+
+func TestIdleStoreForgetsDespiteRepeatedReboots(t *testing.T) {
+	runWithStore(t, func(_ *testing.T, s *testStore) {
+		allocations := s.storeAllocations(1, 100, testMaxLease)
+		for range 3 {
+			s.requireReadable(allocations...)
+			time.Sleep(testMaxLease/3 + time.Minute)
+			s.restart(func() { s.rebootMachine(0) })
+		}
+		s.requireReadError(depoterr.ErrAbsent, allocations...)
+	})
 }
 
 func TestSparseSegmentsAreCompacted(t *testing.T) {

@@ -30,7 +30,7 @@ func (s *Service) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRe
 		return nil, err
 	}
 	if !request.GetSkipLeaseWait() {
-		page.awaitLeases(ctx)
+		page.fetchLeases(ctx)
 	}
 	return &pb.StatResponse{File: file, Depots: page.encodeExtents()}, nil
 }
@@ -58,7 +58,7 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 		return nil, err
 	}
 	if !request.GetSkipLeaseWait() {
-		page.awaitLeases(ctx)
+		page.fetchLeases(ctx)
 	}
 	response.Depots = page.encodeExtents()
 	return response, nil
@@ -113,7 +113,7 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 		return nil, err
 	}
 	if !request.GetSkipLeaseWait() && !content.IsPending() {
-		page.awaitLeases(ctx)
+		page.fetchLeases(ctx)
 	}
 	response.Depots = page.encodeExtents()
 	return response, nil

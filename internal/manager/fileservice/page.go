@@ -26,7 +26,8 @@ type page struct {
 
 	fileCount, fileBytes int
 	extents              []catalog.Extent
-	fields               []extentField // which encodeExtents fills, in the order of extents
+	resolved             []exnode.Extent // of extents; nil without fetchLeases
+	fields               []extentField   // which encodeExtents fills, in the order of extents
 }
 
 // extentField is a field of the response, and the number of extents that belong in it.
@@ -101,22 +102,31 @@ func (p *page) addExtents(field *[]*pb.Extent, extents ...catalog.Extent) {
 	p.fields = append(p.fields, extentField{messages: field, count: len(extents)})
 }
 
-// awaitLeases fetches the leases that another manager has just confirmed, so
-// that a file shows them from the moment that it is saved.
-func (p *page) awaitLeases(ctx context.Context) { p.resolver.AwaitLeases(ctx, p.view, p.extents...) }
+// fetchLeases asks other nodes for the leases that this manager does not know,
+// so that a file shows them from the moment that it is saved. No extent may be added afterwards.
+func (p *page) fetchLeases(ctx context.Context) {
+	p.resolved = p.resolver.FetchExtents(ctx, p.view, p.extents)
+}
 
 // encodeExtents fills in every added extent with its current states and
 // leases, and returns the depots that they refer to.
 func (p *page) encodeExtents() []*pb.Depot {
 	messages := make([]*pb.Extent, len(p.extents))
 	for index, extent := range p.extents {
-		messages[index] = catalog.EncodeExtent(extent, p.resolver.ResolveExtent(p.view, extent).Replicas)
+		messages[index] = catalog.EncodeExtent(extent, p.resolveReplicas(index))
 	}
 	remaining := messages
 	for _, field := range p.fields {
 		*field.messages, remaining = append(*field.messages, remaining[:field.count]...), remaining[field.count:]
 	}
 	return p.view.Depots().EncodeReferenced(messages)
+}
+
+func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {
+	if p.resolved != nil {
+		return p.resolved[extentIndex].Replicas
+	}
+	return p.resolver.ResolveExtent(p.view, p.extents[extentIndex]).Replicas
 }
 
 // clampLimit returns a request's limit, or maximum if that is zero or larger.

@@ -45,6 +45,9 @@ const (
 	// InventoryServiceFreeAllocationsProcedure is the fully-qualified name of the InventoryService's
 	// FreeAllocations RPC.
 	InventoryServiceFreeAllocationsProcedure = "/depotfs.v1.InventoryService/FreeAllocations"
+	// InventoryServiceFindExpiredProcedure is the fully-qualified name of the InventoryService's
+	// FindExpired RPC.
+	InventoryServiceFindExpiredProcedure = "/depotfs.v1.InventoryService/FindExpired"
 )
 
 // InventoryServiceClient is a client for the depotfs.v1.InventoryService service.
@@ -58,6 +61,8 @@ type InventoryServiceClient interface {
 	FenceTags(context.Context, *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error)
 	// FreeAllocations removes allocations. An absent one is not an error.
 	FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error)
+	// FindExpired tells allocations whose lease ended from those that are absent for another reason.
+	FindExpired(context.Context, *pb.FindExpiredRequest) (*pb.FindExpiredResponse, error)
 }
 
 // NewInventoryServiceClient constructs a client for the depotfs.v1.InventoryService service. By
@@ -95,6 +100,12 @@ func NewInventoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(inventoryServiceMethods.ByName("FreeAllocations")),
 			connect.WithClientOptions(opts...),
 		),
+		findExpired: connect.NewClient[pb.FindExpiredRequest, pb.FindExpiredResponse](
+			httpClient,
+			baseURL+InventoryServiceFindExpiredProcedure,
+			connect.WithSchema(inventoryServiceMethods.ByName("FindExpired")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -104,6 +115,7 @@ type inventoryServiceClient struct {
 	refreshAll      *connect.Client[pb.RefreshAllRequest, pb.RefreshAllResponse]
 	fenceTags       *connect.Client[pb.FenceTagsRequest, pb.FenceTagsResponse]
 	freeAllocations *connect.Client[pb.FreeAllocationsRequest, pb.FreeAllocationsResponse]
+	findExpired     *connect.Client[pb.FindExpiredRequest, pb.FindExpiredResponse]
 }
 
 // ListAllocations calls depotfs.v1.InventoryService.ListAllocations.
@@ -142,6 +154,15 @@ func (c *inventoryServiceClient) FreeAllocations(ctx context.Context, req *pb.Fr
 	return nil, err
 }
 
+// FindExpired calls depotfs.v1.InventoryService.FindExpired.
+func (c *inventoryServiceClient) FindExpired(ctx context.Context, req *pb.FindExpiredRequest) (*pb.FindExpiredResponse, error) {
+	response, err := c.findExpired.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InventoryServiceHandler is an implementation of the depotfs.v1.InventoryService service.
 type InventoryServiceHandler interface {
 	// ListAllocations pages through the stored allocations.
@@ -153,6 +174,8 @@ type InventoryServiceHandler interface {
 	FenceTags(context.Context, *pb.FenceTagsRequest) (*pb.FenceTagsResponse, error)
 	// FreeAllocations removes allocations. An absent one is not an error.
 	FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error)
+	// FindExpired tells allocations whose lease ended from those that are absent for another reason.
+	FindExpired(context.Context, *pb.FindExpiredRequest) (*pb.FindExpiredResponse, error)
 }
 
 // NewInventoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -186,6 +209,12 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(inventoryServiceMethods.ByName("FreeAllocations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	inventoryServiceFindExpiredHandler := connect.NewUnaryHandlerSimple(
+		InventoryServiceFindExpiredProcedure,
+		svc.FindExpired,
+		connect.WithSchema(inventoryServiceMethods.ByName("FindExpired")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.InventoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case InventoryServiceListAllocationsProcedure:
@@ -196,6 +225,8 @@ func NewInventoryServiceHandler(svc InventoryServiceHandler, opts ...connect.Han
 			inventoryServiceFenceTagsHandler.ServeHTTP(w, r)
 		case InventoryServiceFreeAllocationsProcedure:
 			inventoryServiceFreeAllocationsHandler.ServeHTTP(w, r)
+		case InventoryServiceFindExpiredProcedure:
+			inventoryServiceFindExpiredHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -219,4 +250,8 @@ func (UnimplementedInventoryServiceHandler) FenceTags(context.Context, *pb.Fence
 
 func (UnimplementedInventoryServiceHandler) FreeAllocations(context.Context, *pb.FreeAllocationsRequest) (*pb.FreeAllocationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.InventoryService.FreeAllocations is not implemented"))
+}
+
+func (UnimplementedInventoryServiceHandler) FindExpired(context.Context, *pb.FindExpiredRequest) (*pb.FindExpiredResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.InventoryService.FindExpired is not implemented"))
 }

@@ -20,7 +20,7 @@ type Observation struct {
 
 // ListObservations returns, in sequence order, this manager's own observations
 // after afterSequence that no later sweep has superseded. Merged observations
-// are not passed on, so a deadline is aged by at most one round trip.
+// are not among them, so a deadline is aged by at most one round trip.
 func (t *Table) ListObservations(afterSequence uint64) []Observation {
 	var observations []Observation
 	t.mutex.RLock()
@@ -31,6 +31,21 @@ func (t *Table) ListObservations(afterSequence uint64) []Observation {
 	}
 	t.mutex.RUnlock()
 	slices.SortFunc(observations, func(a, b Observation) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return observations
+}
+
+// ListMergedSweeps returns the other managers' sweeps, for a manager that has
+// restarted and lost its own. It omits those with absences, whose size has no bound.
+func (t *Table) ListMergedSweeps() (observations []Observation) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for depot, leases := range t.depots {
+		for _, sweep := range leases.sweeps {
+			if sweep.sequence == 0 && len(sweep.Absent) == 0 {
+				observations = append(observations, Observation{Depot: depot, Sweep: sweep.Sweep})
+			}
+		}
+	}
 	return observations
 }
 

@@ -9,6 +9,7 @@ package lease
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -149,6 +150,18 @@ func (t *Table) GetStatus(depot exnode.DepotID, replica Replica) Status {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.findDepot(depot).getStatus(replica)
+}
+
+// GetLastDeadline returns the last known deadline of a replica that is still
+// listed, even if the latest sweep found it absent. It is zero if there is none.
+func (t *Table) GetLastDeadline(depot exnode.DepotID, key exnode.ManageKey, added exnode.Version) time.Time {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	leases, replica := t.findDepot(depot), Replica{Key: key, Added: added, ListedAt: math.MaxUint64}
+	if status := leases.getStatus(replica); !status.Absent {
+		return status.Deadline
+	}
+	return leases.previous.getStatus(replica).Deadline
 }
 
 // GetCoverage summarises the leases on depot.

@@ -1,0 +1,52 @@
+package renewal
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+func TestFetchExtentsGetsAnotherManagersConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 3, 1)
+		s.managers[2].stop()
+		time.Sleep(10 * time.Second)
+		s.saveFile(s.managers[0], s.depots[0], 1)
+		replica := s.managers[1].listReplicas(t)[1]
+		require.Equal(t, exnode.StateVerified, replica.State)
+		require.InDelta(t, testMaxLease, replica.LeaseRemaining, float64(4*minRoundInterval))
+	})
+}
+
+func TestFetchExtentsAsksTheDepotAfterEveryManagerRestarted(t *testing.T) {
+	for expected, damageDepot := range map[exnode.ReplicaState]func(*simulatedDepot){
+		exnode.StateVerified:    func(*simulatedDepot) {},
+		exnode.StateAbsent:      (*simulatedDepot).deleteAllocations,
+		exnode.StateUnreachable: func(depot *simulatedDepot) { depot.setFault(stallRequest) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startSimulation(t, 3, 1)
+			s.restartManagers(s.managers, func() { damageDepot(s.depots[0]) })
+			start := time.Now()
+			replica := s.managers[0].listReplicas(t)[0]
+			require.LessOrEqual(t, time.Since(start), peerWaitTimeout+probeTimeout)
+			require.Equal(t, expected, replica.State)
+			require.Equal(t, expected == exnode.StateVerified, replica.LeaseRemaining >= testSettings.MinLease, expected)
+		})
+	}
+}
+
+func TestFetchExtentsReplacesTheOutdatedBoundOfAPausedManager(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		s.managers[0].stop()
+		time.Sleep(2 * testMaxLease)
+		replica := s.managers[0].listReplicas(t)[0]
+		require.Equal(t, exnode.StateVerified, replica.State)
+		require.GreaterOrEqual(t, replica.LeaseRemaining, testSettings.MinLease)
+	})
+}
