@@ -131,7 +131,7 @@ func runExternalScenario(ctx context.Context, o options, record *history.History
 	if err != nil {
 		return err
 	}
-	record.Start = time.Now()
+	record.Start, record.HasUnrecordedFaults = time.Now(), true
 	load, err := newWorkload(o, record, []client.Config{config}, config)
 	if err != nil {
 		return err

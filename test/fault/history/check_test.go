@@ -94,6 +94,19 @@ func TestCorruptReplicaFailsUnlessItsDepotWasDamagedSinceItsCreation(t *testing.
 	require.Equal(t, []string{notIntact}, listFailedChecks(h))
 }
 
+func TestSilentDepotCountsAsSavedOnlyWhileAFaultStopsIt(t *testing.T) {
+	h := newValidHistory()
+	h.Observations[0].Extents[0].Replicas[0].Answer = Unreachable
+	h.Faults = []Fault{
+		{Interval: Interval{0, 1}, StoppedAddresses: []string{"x"}},
+		{Interval: Interval{2, 3}, StoppedAddresses: []string{"y"}, DamagedAddresses: []string{"x"}},
+	}
+	require.Equal(t, []string{"saved means k sites with T left"}, listFailedChecks(h))
+
+	h.Faults[0].To = 2
+	require.Empty(t, listFailedChecks(h))
+}
+
 func TestPutMustRaiseTheVersion(t *testing.T) {
 	h := newValidHistory()
 	h.Operations = append(h.Operations, Operation{

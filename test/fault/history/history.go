@@ -16,6 +16,8 @@ type History struct {
 	MinLease     time.Duration // T
 	MaxLease     time.Duration // L
 	RepairWindow time.Duration // W
+	// HasUnrecordedFaults means that another program injected the faults, so any depot may have been stopped.
+	HasUnrecordedFaults bool
 
 	mutex        sync.Mutex
 	Operations   []Operation
@@ -26,6 +28,8 @@ type History struct {
 
 // Interval is a span of time, measured from History.Start.
 type Interval struct{ From, To time.Duration }
+
+func (i Interval) overlaps(other Interval) bool { return i.From <= other.To && other.From <= i.To }
 
 // OperationKind is the kind of a client's request.
 type OperationKind string
@@ -131,6 +135,8 @@ type ObservedReplica struct {
 	Answer     Answer
 	// ClaimedExpiry is a lower bound of what the manager reported, and ActualExpiry an upper bound of what the depot did.
 	ClaimedExpiry, ActualExpiry time.Duration
+	// RetriedUntil is the end of a second request to a depot that did not answer the first.
+	RetriedUntil time.Duration `json:",omitempty"`
 }
 
 // Fault is one injected fault.
@@ -139,6 +145,8 @@ type Fault struct {
 	Description string
 	// DamagedAddresses lists the depots that may have lost replicas to the fault.
 	DamagedAddresses []string
+	// StoppedAddresses lists the depots whose process was killed or paused, and so could not answer the observer.
+	StoppedAddresses []string
 }
 
 // Expiry is a depot's own record that a lease ended.

@@ -45,7 +45,14 @@ func isPresent(replica ObservedReplica) bool { return replica.Answer == Present 
 // wasDamaged reports whether a fault during the interval may have cost the depot its replicas.
 func (h *History) wasDamaged(address string, during Interval) bool {
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
-		return fault.From <= during.To && during.From <= fault.To && slices.Contains(fault.DamagedAddresses, address)
+		return fault.overlaps(during) && slices.Contains(fault.DamagedAddresses, address)
+	})
+}
+
+// wasStopped reports whether a fault during the interval may have kept the depot from answering.
+func (h *History) wasStopped(address string, during Interval) bool {
+	return h.HasUnrecordedFaults || slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return fault.overlaps(during) && slices.Contains(fault.StoppedAddresses, address)
 	})
 }
 
@@ -61,6 +68,7 @@ func (h *History) indexUploadTimes() map[int64]time.Duration {
 }
 
 // checkSavedFiles accepts a replica whose depot failed between its confirmation and the observation.
+// A depot that no fault had stopped must answer.
 func (h *History) checkSavedFiles(result *Result) {
 	uploadTimes := h.indexUploadTimes()
 	for observation, extent := range h.listExtents(AfterPut) {
@@ -68,8 +76,9 @@ func (h *History) checkSavedFiles(result *Result) {
 			if replica.Answer == Present {
 				return replica.ActualExpiry >= observation.From+h.MinLease
 			}
-			return replica.Answer == Unreachable || replica.IsDelisted ||
-				h.wasDamaged(replica.Address, Interval{uploadTimes[observation.Size], observation.To})
+			during := Interval{observation.From, max(observation.To, replica.RetriedUntil)}
+			return replica.IsDelisted || replica.Answer == Unreachable && h.wasStopped(replica.Address, during) ||
+				replica.Answer != Unreachable && h.wasDamaged(replica.Address, Interval{uploadTimes[observation.Size], during.To})
 		})
 		result.require(siteCount >= h.MinReplicas, "%s at %v: %+v", observation.Path, observation.From, extent)
 	}
@@ -121,7 +130,7 @@ func (h *History) checkListedReplicas(result *Result) {
 	for observation, extent := range h.listExtents() {
 		for _, replica := range extent.Replicas {
 			isLost := (replica.Answer == Absent || replica.Answer == Corrupt) && !replica.IsDelisted
-			result.require(!isLost || h.wasDamaged(replica.Address, Interval{creationTimes[replica.Allocation], observation.To}),
+			result.require(!isLost || h.wasDamaged(replica.Address, Interval{creationTimes[replica.Allocation], max(observation.To, replica.RetriedUntil)}),
 				"%s at %v: %+v", observation.Path, observation.From, replica)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -53,9 +54,12 @@ func (i Injector) RunTracks(ctx context.Context, tracks []Track) error {
 func (i Injector) RecordFault(step Step, run func() error) error {
 	fault := history.Fault{Interval: history.Interval{From: i.History.Now()}, Description: step.String()}
 	fmt.Printf("%6.1fs %v\n", fault.From.Seconds(), step)
-	if step.IsDamaging {
-		for _, depot := range filterRole(step.Nodes, identity.RoleDepot) {
+	for _, depot := range filterRole(step.Nodes, identity.RoleDepot) {
+		if step.IsDamaging {
 			fault.DamagedAddresses = append(fault.DamagedAddresses, depot.Address)
+		}
+		if slices.Contains(stoppingKinds, step.Kind) {
+			fault.StoppedAddresses = append(fault.StoppedAddresses, depot.Address)
 		}
 	}
 	err := run()

@@ -31,6 +31,9 @@ const (
 )
 
 var (
+	// stoppingKinds kill or pause a process. No other kind hides a node from the observer, which partitions spare.
+	stoppingKinds = []Kind{Kill, Pause, Slow, Wipe, RollBack}
+
 	outageKinds  = []Kind{Kill, Pause, Partition, BlockInbound, BlockOutbound}
 	managerKinds = slices.Concat(outageKinds, []Kind{Slow, Wipe, RollBack, StepClockBack, StepClockForward})
 	siteKinds    = slices.Concat(managerKinds, []Kind{Corrupt, Corrupt, Fill})

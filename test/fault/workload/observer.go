@@ -25,6 +25,7 @@ type Observer struct {
 	depots  *depotclient.Client
 	history *history.History
 	root    string
+	retries sync.WaitGroup // of retryDepot
 }
 
 func newObserver(record *history.History, config client.Config, root string) (*Observer, error) {
@@ -87,9 +88,13 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 		observations = append(observations, observation)
 	}
 
+	ask, timeout := o.depots.Probe, probeTimeout
+	if occasion == history.AfterRepair || occasion == history.PastPromise {
+		ask, timeout = o.verifyAllocations, verifyTimeout
+	}
 	var group sync.WaitGroup
 	for depot, depotQuestions := range questions {
-		group.Go(func() { o.askDepot(ctx, depot, depotQuestions, occasion) })
+		group.Go(func() { o.askDepot(ctx, depot, depotQuestions, ask, timeout) })
 	}
 	group.Wait()
 	if err := o.markDelisted(ctx, path, questions); err != nil {
@@ -99,20 +104,36 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 		observations[index].Interval = history.Interval{From: from, To: o.history.Now()}
 	}
 	history.Append(o.history, &o.history.Observations, observations...)
+	for depot, depotQuestions := range questions {
+		if occasion == history.AfterPut && depotQuestions[0].record.Answer == history.Unreachable {
+			o.retries.Go(func() { o.retryDepot(ctx, path, depot, depotQuestions) })
+		}
+	}
 	return observations, nil
 }
 
-func (o *Observer) askDepot(ctx context.Context, depot exnode.Depot, questions []question, occasion history.Occasion) {
+// retryDepot tells a slow depot from a silent one. It runs in the background, so that it delays no client.
+func (o *Observer) retryDepot(ctx context.Context, path string, depot exnode.Depot, questions []question) {
+	o.askDepot(ctx, depot, questions, o.depots.Probe, verifyTimeout)
+	// As in the first attempt, an answer counts only if the exNode can be read after it.
+	isValid := questions[0].record.Answer != history.Unreachable && o.markDelisted(ctx, path, map[exnode.Depot][]question{depot: questions}) == nil
+	for _, question := range questions {
+		if question.record.RetriedUntil = o.history.Now(); !isValid {
+			question.record.Answer = history.Unreachable
+		}
+	}
+}
+
+type askFunc func(context.Context, exnode.Depot, []exnode.ReadKey) ([]depotclient.Allocation, error)
+
+func (o *Observer) verifyAllocations(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
+	return o.depots.Verify(ctx, depot, keys, depotclient.CallOptions{})
+}
+
+func (o *Observer) askDepot(ctx context.Context, depot exnode.Depot, questions []question, ask askFunc, timeout time.Duration) {
 	keys := make([]exnode.ReadKey, len(questions))
 	for index, question := range questions {
 		keys[index] = question.key
-	}
-	ask, timeout := o.depots.Probe, probeTimeout
-	if occasion == history.AfterRepair || occasion == history.PastPromise {
-		timeout = verifyTimeout
-		ask = func(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
-			return o.depots.Verify(ctx, depot, keys, depotclient.CallOptions{})
-		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

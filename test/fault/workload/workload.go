@@ -69,6 +69,7 @@ func New(record *history.History, options Options) (*Workload, error) {
 
 // RunDuring sends requests and observes until scenario returns, then lets the requests in progress finish.
 func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
+	defer w.retries.Wait()
 	running, stop := context.WithCancel(ctx)
 	var group errgroup.Group
 	group.Go(func() error {
