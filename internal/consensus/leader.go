@@ -141,6 +141,17 @@ func (l *eventLoop) resetProgress(memberID uint64) {
 	applyChange(raftpb.ConfChangeRemoveNode, placeholderID)
 }
 
+// TransferLeadership asks a voter to take over. It has no effect unless this
+// node leads and the voter is caught up, and Raft abandons it after electionTicks.
+func (n *Node) TransferLeadership(name string) {
+	_ = n.postEvent(func(l *eventLoop) { // a stopped node does not lead
+		id := deriveMemberID(name)
+		if peer := l.peers[id]; l.isLeader() && peer != nil && l.isCaughtUp(peer) {
+			l.raft.TransferLeader(id)
+		}
+	})
+}
+
 // transferLeadership starts a transfer to the caught-up voter with the longest log, and reports whether there is one.
 func (l *eventLoop) transferLeadership() bool {
 	var bestID, bestMatch uint64

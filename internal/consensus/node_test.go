@@ -90,6 +90,21 @@ func TestLeaderWithStalledDiskResigns(t *testing.T) {
 	})
 }
 
+func TestOnlyTheLeaderTransfersLeadershipAndOnlyToAVoter(t *testing.T) {
+	runGroup(t, 4, 3, func(t *testing.T, group *testGroup) {
+		leader, voter, standby := group.findLeader(), group.members[2], group.members[3]
+		leader.getNode().TransferLeadership(standby.config.Self.Name)
+		leader.getNode().TransferLeadership("unknown")
+		voter.getNode().TransferLeadership(group.members[1].config.Self.Name)
+		time.Sleep(testOutage)
+		require.Same(t, leader, group.findLeader())
+
+		leader.getNode().TransferLeadership(voter.config.Self.Name)
+		leader.commitCommand("during the transfer")
+		require.Same(t, voter, group.findLeader())
+	})
+}
+
 func TestElectionSucceedsWhenSyncsOutlastTheElectionTimeout(t *testing.T) {
 	runGroup(t, 3, 3, func(_ *testing.T, group *testGroup) {
 		for _, member := range group.members {

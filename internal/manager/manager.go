@@ -25,6 +25,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/clustermetrics"
 	"github.com/suvela/depotfs/internal/manager/maintenanceservice"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/reachability"
 	"github.com/suvela/depotfs/internal/reconcile"
 	"github.com/suvela/depotfs/internal/renewal"
 	"github.com/suvela/depotfs/internal/transport"
@@ -55,6 +56,7 @@ type manager struct {
 	renewer     *renewal.Renewer
 	auditor     *audit.Auditor
 	keeper      inventory.Keeper
+	prober      reachability.Service
 	access      *accessservice.Service
 	maintenance *maintenanceservice.Service
 	// requests is read-locked by each request that may use the catalog.
@@ -96,6 +98,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
 	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
+	m.prober = reachability.Service{Catalog: m.catalog, Depots: m.depots}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: &identity.Revocations{}, Logger: logger,
 	}
@@ -117,6 +120,11 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
 	})
+	peerClient := config.Dialer.NewClient(identity.RoleManager)
+	monitor := reachability.Monitor{
+		Group: m.node, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
+		GetProber: func(peer consensus.Member) reachability.Prober { return reachability.NewRemoteProber(peerClient, peer) },
+	}
 	metrics := clustermetrics.New(clustermetrics.Config{GetStatus: m.maintenance.GetStatus, ListDepots: m.listDepots, Logger: logger})
 	m.registry.MustRegister(metrics)
 	group, ctx := errgroup.WithContext(ctx)
@@ -144,6 +152,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		collector.New(m.catalog, m.depots, logger).Run,
 		m.auditor.Run,
 		reconciler.Run,
+		monitor.Run,
 		m.keeper.Run,
 		metrics.Run,
 	} {

@@ -47,6 +47,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Revocations: m.access.Revocations, Stopping: stopping,
 	}, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
+	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))
 	mountFor(identity.RoleManager)(m.node.Handler())
 
 	// The methods of these two services narrow the roles further.

@@ -36,7 +36,7 @@ var layers = []layer{
 	{"consensus", []string{"consensus"}, []string{"base"}},
 	{"catalog", []string{"catalog"}, []string{"base", "policy", "consensus"}},
 	{
-		"maintenance", []string{"directory", "renewal", "audit", "reconcile", "collector", "inventory", "groupclient"},
+		"maintenance", []string{"directory", "renewal", "audit", "reconcile", "reachability", "collector", "inventory", "groupclient"},
 		[]string{"base", "depot protocol", "policy", "consensus", "catalog"},
 	},
 	{"manager", []string{"manager"}, []string{"base", "depot protocol", "policy", "consensus", "catalog", "maintenance"}},
