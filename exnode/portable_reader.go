@@ -21,6 +21,11 @@ const maxRecordSize = 1 << 20
 // so its memory does not grow with the number of entries or extents.
 type Portable struct {
 	PortableHeader
+	// IsTree reports whether the root is a directory.
+	IsTree bool
+	// FileCount and ByteCount are the number of regular files and the sum of their sizes.
+	FileCount, ByteCount int64
+
 	input      io.ReaderAt
 	bodyOffset int64
 }
@@ -85,6 +90,9 @@ func (p *Portable) validateBody(scanner *recordScanner) error {
 		file := record.Entry.decode()
 		if err := tree.validateNext(ExNode{File: file, Extents: scanner.readExtents(file.ExtentCount)}); err != nil {
 			return fmt.Errorf("entry %q: %w", file.Path, err)
+		}
+		if p.IsTree = p.IsTree || file.Type == TypeDirectory; file.Type == TypeFile {
+			p.FileCount, p.ByteCount = p.FileCount+1, p.ByteCount+file.Size
 		}
 	}
 }

@@ -808,7 +808,8 @@ type CopyRequest struct {
 	LeaseNanos        int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Background        bool                   `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	StallTimeoutNanos int64                  `protobuf:"varint,6,opt,name=stall_timeout_nanos,json=stallTimeoutNanos,proto3" json:"stall_timeout_nanos,omitempty"`
-	Tag               uint64                 `protobuf:"varint,7,opt,name=tag,proto3" json:"tag,omitempty"` // of the new allocations; see InventoryService.FenceTags
+	Tag               uint64                 `protobuf:"varint,7,opt,name=tag,proto3" json:"tag,omitempty"`  // of the new allocations; see InventoryService.FenceTags
+	Next              []*CopyRequest_Target  `protobuf:"bytes,8,rep,name=next,proto3" json:"next,omitempty"` // the target forwards to these, as in a store
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -892,12 +893,22 @@ func (x *CopyRequest) GetTag() uint64 {
 	return 0
 }
 
+func (x *CopyRequest) GetNext() []*CopyRequest_Target {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // The last message has the results; the others have progress.
 type CopyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *DepotProgress         `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	Results       []*CopyResponse_Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	TargetFailure *DepotFailure          `protobuf:"bytes,3,opt,name=target_failure,json=targetFailure,proto3" json:"target_failure,omitempty"` // why the target did not answer
+	// One for each of the request's next, without source outcomes. An item that has neither
+	// an outcome nor a target_failure there has an unknown result, because the chain broke earlier.
+	Next          []*CopyResponse `protobuf:"bytes,4,rep,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +960,13 @@ func (x *CopyResponse) GetResults() []*CopyResponse_Result {
 func (x *CopyResponse) GetTargetFailure() *DepotFailure {
 	if x != nil {
 		return x.TargetFailure
+	}
+	return nil
+}
+
+func (x *CopyResponse) GetNext() []*CopyResponse {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -1268,7 +1286,8 @@ type CopyRequest_Item struct {
 	ReadKey       []byte                 `protobuf:"bytes,1,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`    // on the source
 	WriteKey      []byte                 `protobuf:"bytes,2,opt,name=write_key,json=writeKey,proto3" json:"write_key,omitempty"` // on the target
 	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	AllocationId  []byte                 `protobuf:"bytes,4,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"` // from a manager only; replaces read_key
+	AllocationId  []byte                 `protobuf:"bytes,4,opt,name=allocation_id,json=allocationId,proto3" json:"allocation_id,omitempty"`      // from a manager only; replaces read_key
+	NextWriteKeys []byte                 `protobuf:"bytes,5,opt,name=next_write_keys,json=nextWriteKeys,proto3" json:"next_write_keys,omitempty"` // one for each of next
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1350,65 @@ func (x *CopyRequest_Item) GetAllocationId() []byte {
 	return nil
 }
 
+func (x *CopyRequest_Item) GetNextWriteKeys() []byte {
+	if x != nil {
+		return x.NextWriteKeys
+	}
+	return nil
+}
+
+type CopyRequest_Target struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRequest_Target) Reset() {
+	*x = CopyRequest_Target{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRequest_Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRequest_Target) ProtoMessage() {}
+
+func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRequest_Target.ProtoReflect.Descriptor instead.
+func (*CopyRequest_Target) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{13, 1}
+}
+
+func (x *CopyRequest_Target) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *CopyRequest_Target) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type CopyResponse_Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        ItemOutcome            `protobuf:"varint,1,opt,name=source,proto3,enum=depotfs.v1.ItemOutcome" json:"source,omitempty"`
@@ -1342,7 +1420,7 @@ type CopyResponse_Result struct {
 
 func (x *CopyResponse_Result) Reset() {
 	*x = CopyResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1432,7 @@ func (x *CopyResponse_Result) String() string {
 func (*CopyResponse_Result) ProtoMessage() {}
 
 func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1526,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\vFreeRequest\x12\x1f\n" +
 	"\vmanage_keys\x18\x01 \x01(\fR\n" +
 	"manageKeys\"\x0e\n" +
-	"\fFreeResponse\"\x85\x03\n" +
+	"\fFreeResponse\"\x96\x04\n" +
 	"\vCopyRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.CopyRequest.ItemR\x05items\x12\x1b\n" +
 	"\ttarget_id\x18\x02 \x01(\fR\btargetId\x12%\n" +
@@ -1459,16 +1537,22 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12.\n" +
 	"\x13stall_timeout_nanos\x18\x06 \x01(\x03R\x11stallTimeoutNanos\x12\x10\n" +
-	"\x03tag\x18\a \x01(\x04R\x03tag\x1a{\n" +
+	"\x03tag\x18\a \x01(\x04R\x03tag\x122\n" +
+	"\x04next\x18\b \x03(\v2\x1e.depotfs.v1.CopyRequest.TargetR\x04next\x1a\xa3\x01\n" +
 	"\x04Item\x12\x19\n" +
 	"\bread_key\x18\x01 \x01(\fR\areadKey\x12\x1b\n" +
 	"\twrite_key\x18\x02 \x01(\fR\bwriteKey\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12#\n" +
-	"\rallocation_id\x18\x04 \x01(\fR\fallocationId\"\xcf\x02\n" +
+	"\rallocation_id\x18\x04 \x01(\fR\fallocationId\x12&\n" +
+	"\x0fnext_write_keys\x18\x05 \x01(\fR\rnextWriteKeys\x1a2\n" +
+	"\x06Target\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfd\x02\n" +
 	"\fCopyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
 	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.CopyResponse.ResultR\aresults\x12?\n" +
-	"\x0etarget_failure\x18\x03 \x01(\v2\x18.depotfs.v1.DepotFailureR\rtargetFailure\x1a\x8b\x01\n" +
+	"\x0etarget_failure\x18\x03 \x01(\v2\x18.depotfs.v1.DepotFailureR\rtargetFailure\x12,\n" +
+	"\x04next\x18\x04 \x03(\v2\x18.depotfs.v1.CopyResponseR\x04next\x1a\x8b\x01\n" +
 	"\x06Result\x12/\n" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
@@ -1530,7 +1614,7 @@ func file_depotfs_v1_depot_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_depot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_depotfs_v1_depot_proto_goTypes = []any{
 	(ItemOutcome)(0),                  // 0: depotfs.v1.ItemOutcome
 	(DepotActivity)(0),                // 1: depotfs.v1.DepotActivity
@@ -1555,7 +1639,8 @@ var file_depotfs_v1_depot_proto_goTypes = []any{
 	(*AllocateRequest_Item)(nil),      // 20: depotfs.v1.AllocateRequest.Item
 	(*RefreshResponse_Exception)(nil), // 21: depotfs.v1.RefreshResponse.Exception
 	(*CopyRequest_Item)(nil),          // 22: depotfs.v1.CopyRequest.Item
-	(*CopyResponse_Result)(nil),       // 23: depotfs.v1.CopyResponse.Result
+	(*CopyRequest_Target)(nil),        // 23: depotfs.v1.CopyRequest.Target
+	(*CopyResponse_Result)(nil),       // 24: depotfs.v1.CopyResponse.Result
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	1,  // 0: depotfs.v1.DepotProgress.activity:type_name -> depotfs.v1.DepotActivity
@@ -1567,34 +1652,36 @@ var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	2,  // 6: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
 	4,  // 7: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
 	22, // 8: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
-	2,  // 9: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	23, // 10: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
-	3,  // 11: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
-	2,  // 12: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 13: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	3,  // 14: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 15: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 16: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 17: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	5,  // 18: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	7,  // 19: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	9,  // 20: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	11, // 21: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	13, // 22: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	15, // 23: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	17, // 24: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	6,  // 25: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	8,  // 26: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	10, // 27: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	12, // 28: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	14, // 29: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	16, // 30: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	18, // 31: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 9: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
+	2,  // 10: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
+	24, // 11: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
+	3,  // 12: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
+	16, // 13: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
+	2,  // 14: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 15: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	3,  // 16: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	0,  // 17: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 18: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 19: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	5,  // 20: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	7,  // 21: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	9,  // 22: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	11, // 23: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	13, // 24: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	15, // 25: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	17, // 26: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	6,  // 27: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	8,  // 28: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	10, // 29: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	12, // 30: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	14, // 31: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	16, // 32: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	18, // 33: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
@@ -1608,7 +1695,7 @@ func file_depotfs_v1_depot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_depot_proto_rawDesc), len(file_depotfs_v1_depot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,12 +1,7 @@
 package upload
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"iter"
-	"path"
-	"strings"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/managerclient"
@@ -22,67 +17,35 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 		return Result{}, err
 	}
 	return e.runOperation(ctx, session.Options{Root: remotePath, ExpectedBytes: source.Size}, options, func(o *operation) error {
-		nodes := func(yield func(exnode.ExNode, error) bool) { yield(source, nil) }
-		return o.copyExNodes(nodes, source.Path, Progress{TotalFiles: 1, TotalBytes: source.Size})
+		o.addProgress(Progress{TotalFiles: 1, TotalBytes: source.Size})
+		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
+			return err
+		}
+		o.saveFile(newCopiedFile(source, remotePath, nil))
+		return nil
 	})
 }
 
-// Import is Copy for the file or tree in a portable exNode.
-func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destination Destination, options Options) (Result, error) {
-	var totals Progress
-	isTree := false
-	for node, err := range portable.ExNodes() {
-		if err != nil {
-			return Result{}, err
-		}
-		if isTree = isTree || node.Type == exnode.TypeDirectory; node.Type == exnode.TypeFile {
-			totals.TotalFiles++
-			totals.TotalBytes += node.Size
-		}
+// newCopiedFile returns the copy of node at remotePath, without the extents at the offsets in registered.
+func newCopiedFile(node exnode.ExNode, remotePath string, registered map[int64]exnode.Digest) sourceFile {
+	source := sourceFile{path: remotePath, attributes: node.Attributes}
+	// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
+	source.attributes.SourceFingerprint = nil
+	if node.Type != exnode.TypeFile {
+		return source
 	}
-	root, _, err := e.resolveRoot(ctx, destination, path.Base(portable.Root), isTree, options)
-	if err != nil {
-		return Result{}, err
-	}
-	// The source makes followers notice an incomplete import. A repeated one starts afresh.
-	source := sha256.Sum256([]byte(portable.Root))
-	upload := session.Options{Root: root, Source: source[:], ExpectedBytes: totals.TotalBytes}
-	return e.runOperation(ctx, upload, options, func(o *operation) error {
-		if err := o.session.FilterPendingFiles(o.ctx, func(string, exnode.ContentID) (bool, error) { return false, nil }); err != nil {
-			return err
-		}
-		return o.copyExNodes(portable.ExNodes(), portable.Root, totals)
-	})
-}
-
-func (o *operation) copyExNodes(nodes iter.Seq2[exnode.ExNode, error], sourceRoot string, totals Progress) error {
-	o.addProgress(totals)
-	if err := o.session.Reserve(o.ctx, totals.TotalBytes); err != nil {
-		return err
-	}
-	for node, err := range nodes {
-		if err := cmp.Or(err, o.session.Err()); err != nil {
-			return err
-		}
-		source := sourceFile{path: path.Join(o.root, strings.TrimPrefix(node.Path, sourceRoot)), attributes: node.Attributes}
-		// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
-		source.attributes.SourceFingerprint = nil
-		if node.Type == exnode.TypeFile {
-			source.size, source.extents = node.Size, listCopiedExtents(node)
-		}
-		o.saveFile(source)
-	}
-	return nil
-}
-
-func listCopiedExtents(node exnode.ExNode) iter.Seq2[*replicate.Extent, error] {
-	return func(yield func(*replicate.Extent, error) bool) {
+	source.size = node.Size
+	source.extents = func(yield func(*replicate.Extent, error) bool) {
 		for extent, err := range node.CheckedExtents() {
+			if _, isRegistered := registered[extent.Offset]; isRegistered && err == nil {
+				continue
+			}
 			if !yield(&replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}, err) {
 				return
 			}
 		}
 	}
+	return source
 }
 
 // Concatenate atomically replaces the saved files parts by one file that has their bytes, in

@@ -80,7 +80,9 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
 	}
 	if len(o.missing) > 0 {
-		slices.SortFunc(o.missing, func(a, b exnode.MissingExtent) int { return cmp.Compare(a.Path, b.Path) })
+		slices.SortFunc(o.missing, func(a, b exnode.MissingExtent) int {
+			return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset))
+		})
 		o.errs = append(o.errs, &exnode.MissingExtentsError{Extents: o.missing})
 	}
 	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
@@ -151,7 +153,7 @@ func (o *operation) recordSaved(source sourceFile, saved session.Saved) {
 	}
 }
 
-// recordFileError records why a file was not saved. Of a file with missing extents it names the first found.
+// recordFileError records why a file was not saved.
 func (o *operation) recordFileError(path string, err error) {
 	missing, isMissing := errors.AsType[*replicate.NoSourceError](err)
 	if !isMissing {
@@ -160,7 +162,7 @@ func (o *operation) recordFileError(path string, err error) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
 	if isMissing {
-		o.missing = append(o.missing, exnode.MissingExtent{Path: path, Offset: missing.Offset, Length: missing.Length})
+		o.missing = append(o.missing, missing.Extents...)
 	}
 	if path == o.root && isWriteConflict(err) {
 		o.isRootRejected = true

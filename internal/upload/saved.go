@@ -136,7 +136,7 @@ func satisfiesPolicy(actual, requested exnode.Policy) bool {
 // keepSavedEntry is saveFile for a source whose content the destination already has.
 func (o *operation) keepSavedEntry(source sourceFile, saved savedEntry) {
 	if saved.needsCommit {
-		source.keptContent = saved.Content
+		source.keptContent, source.extents = saved.Content, nil
 		o.saveFile(source)
 	} else {
 		o.recordSaved(source, saved.Saved)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/sampledata"
 	"github.com/suvela/depotfs/internal/upload"
 	"github.com/suvela/depotfs/test/harness"
 )
@@ -86,4 +90,54 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 	cluster.WaitUntilReady()
 	require.True(t, isSent())
 	requireRemoteContent(t, cluster.User, "/file", data)
+}
+
+func TestImportResumesSkipsAndNamesEveryMissingExtent(t *testing.T) {
+	t.Parallel()
+	cluster, source, exported := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1}), t.TempDir()+"/file", t.TempDir()+"/exnode"
+	c := cluster.NewClient("site-01")
+	exportData := func(data []byte) *exnode.Portable {
+		require.NoError(t, os.WriteFile(source, data, 0o644))
+		runPut(cluster.User, source, "/file", "--extent-size", "1MiB")
+		cluster.MustRun("export", "/file", exported)
+		encoded, err := os.ReadFile(exported)
+		require.NoError(t, err)
+		portable, err := exnode.OpenPortable(bytes.NewReader(encoded))
+		require.NoError(t, err)
+		return portable
+	}
+	interruptImport := func(portable *exnode.Portable) {
+		engine := newInterceptedEngine(t, cluster, func(func() error) error { return errInjectedOutage })
+		_, err := engine.Import(t.Context(), portable, upload.Destination{Path: "/copy"}, upload.Options{})
+		require.ErrorIs(t, err, errInjectedOutage)
+	}
+	requireImport := func(portable *exnode.Portable, expected []byte, expectedSkippedBytes int) {
+		var reports []client.PutProgress
+		_, err := c.Import(t.Context(), portable, "/copy", client.PutOptions{OnProgress: func(p client.PutProgress) { reports = append(reports, p) }})
+		require.NoError(t, err)
+		require.EqualValues(t, expectedSkippedBytes, reports[0].Bytes)
+		requireRemoteContent(t, cluster.User, "/copy", expected)
+	}
+
+	data := sampledata.GenerateBytes("first", 9<<20)
+	portable := exportData(data)
+	interruptImport(portable)
+	requireImport(portable, data, 8<<20)
+	requireImport(portable, data, len(data))
+
+	interruptImport(exportData(sampledata.GenerateBytes("abandoned", 5<<20)))
+	data[0]++
+	requireImport(exportData(data), data, 0)
+
+	for _, path := range listAllocationFiles(t, cluster) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	var expected []exnode.MissingExtent
+	for index := range int64(9) {
+		expected = append(expected, exnode.MissingExtent{Path: "/copy", Offset: index << 20, Length: 1 << 20})
+	}
+	failure := harness.DecodeLastLine[struct {
+		Extents []exnode.MissingExtent `json:"missing_extents"`
+	}](cluster.Run("import", "--json", exported, "/copy").RequireExitCode(5))
+	require.Equal(t, expected, failure.Extents)
 }

@@ -113,8 +113,8 @@ func (p *chainPool) chooseChain(r route, heldSites []exnode.Site, byteCount int6
 			return nil, err
 		}
 	}
-	if r.method == methodCopy {
-		chosen.depots = chosen.depots[:1] // a copy has one target
+	if r.method == methodCopy && r.isRetry {
+		chosen.depots = chosen.depots[:1] // a copy reports no progress per hop, so a chain would hide which target is slow
 	}
 	for _, depot := range chosen.depots {
 		chosen.reusableBytes = min(chosen.reusableBytes, depot.FreeBytes/chainSpaceDivisor)

@@ -172,17 +172,30 @@ func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) 
 	if _, err := f.connect(ctx, request.Source, request.StallTimeout); err != nil {
 		return nil, err
 	}
-	target, targetErr := f.connect(ctx, request.Target, request.StallTimeout)
-	if err := sleep(ctx, transferTime+target.slowness); err != nil {
-		return nil, err
+	chain := append([]exnode.Depot{request.Target}, request.Next...)
+	hopErrors := slices.Repeat([]error{depotclient.ErrUnknown}, len(chain))
+	for hop, depot := range chain {
+		target, targetErr := f.connect(ctx, depot, request.StallTimeout)
+		if err := sleep(ctx, transferTime+target.slowness); err != nil {
+			return nil, err
+		}
+		if hopErrors[hop] = cmp.Or(targetErr, target.itemErr); targetErr != nil {
+			break
+		}
 	}
 	results := make([]depotclient.CopyResult, len(request.Items))
 	for index, item := range request.Items {
-		if result := &results[index]; !f.hasAllocation(request.Source, item.SourceKey, item.Digest) {
-			result.SourceErr = depotclient.ErrAbsent
-		} else if result.TargetErr = cmp.Or(targetErr, target.itemErr); result.TargetErr == nil {
-			result.Deadline = f.writeAllocation(request.Target, item.TargetKey, item.Digest)
+		if !f.hasAllocation(request.Source, item.SourceKey, item.Digest) {
+			results[index].SourceErr = depotclient.ErrAbsent
+			continue
 		}
+		hops := make([]depotclient.HopResult, len(chain))
+		for hop, key := range append([]exnode.WriteKey{item.TargetKey}, item.NextKeys...) {
+			if hops[hop].Err = hopErrors[hop]; hops[hop].Err == nil {
+				hops[hop].Deadline = f.writeAllocation(chain[hop], key, item.Digest)
+			}
+		}
+		results[index] = depotclient.CopyResult{TargetErr: hops[0].Err, Deadline: hops[0].Deadline, Next: hops[1:]}
 	}
 	return results, nil
 }

@@ -17,13 +17,14 @@ import (
 // ErrDataChanged reports that two reads of an extent's Data returned different bytes.
 var ErrDataChanged = errors.New("source changed during the upload")
 
-// NoSourceError reports an extent that has no Data and none of whose Sources can be read.
+// NoSourceError reports the extents that have no Data and none of whose Sources can be read.
+// A job fails with it only once its other extents are stored, so it names them all.
 type NoSourceError struct {
-	Offset, Length int64
+	Extents []exnode.MissingExtent
 }
 
 func (e *NoSourceError) Error() string {
-	return fmt.Sprintf("no readable replica of the extent at offset %d, length %d", e.Offset, e.Length)
+	return fmt.Sprintf("%d extents have no readable replica, including the one at offset %d", len(e.Extents), e.Extents[0].Offset)
 }
 
 // Extent is a byte range that needs replicas. It belongs to the scheduler from Submit until Wait
@@ -65,6 +66,7 @@ type Job struct {
 	FailFast bool
 
 	remainingCount int
+	missing        []exnode.MissingExtent
 	err            error
 	done           chan struct{}
 }

@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -207,16 +208,25 @@ func (s *Scheduler) advanceExtent(extent *Extent) {
 	switch {
 	case job.err != nil:
 	case len(extent.Sites) >= s.config.Policy.MinReplicas:
-		if job.remainingCount--; job.remainingCount == 0 {
-			close(job.done)
-		}
-	case extent.Data == nil && len(extent.Sources) == 0:
-		s.failJob(job, &NoSourceError{Offset: extent.Offset, Length: extent.Length})
+		s.finishExtent(job)
+	case extent.Data == nil && len(extent.Sources) == 0,
+		extent.Data == nil && extent.blockedTime > s.config.Timeout && errors.Is(extent.lastErr, errSourcesUnreachable):
+		job.missing = append(job.missing, exnode.MissingExtent{Path: job.Path, Offset: extent.Offset, Length: extent.Length})
+		s.finishExtent(job)
 	case extent.blockedTime > s.config.Timeout:
 		s.failJob(job, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v with replicas at %d of %d sites: %w",
 			s.config.Timeout, len(extent.Sites), s.config.Policy.MinReplicas, extent.lastErr)))
 	default:
 		s.queue.push(s.chooseRoute(extent), extent)
+	}
+}
+
+// finishExtent counts an extent of job that is stored or missing.
+func (s *Scheduler) finishExtent(job *Job) {
+	if job.remainingCount == 1 && len(job.missing) > 0 {
+		s.failJob(job, &NoSourceError{Extents: job.missing})
+	} else if job.remainingCount--; job.remainingCount == 0 {
+		close(job.done)
 	}
 }
 
@@ -248,7 +258,7 @@ func (s *Scheduler) retryBlockedExtents() {
 		for _, extent := range group.extents {
 			extent.lastErr = group.blockedErr
 			if !s.isSourceUsable(group.route) {
-				extent.lastErr = &NoSourceError{Offset: extent.Offset, Length: extent.Length}
+				extent.lastErr = errSourcesUnreachable
 			}
 			if extent.job.FailFast {
 				s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, extent.lastErr))

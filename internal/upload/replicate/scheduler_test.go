@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -193,11 +194,12 @@ func TestCopyTriesEverySource(t *testing.T) {
 		depots.mustRunJob(t, scheduler, newCopyJob(0, 1, 2))
 		require.Zero(t, depots.sentBytes.Load())
 
-		for _, job := range []*Job{newCopyJob(2, 3), newCopyJob(1, 2)} {
-			_, err := runJob(t, scheduler, job)
-			missing, _ := errors.AsType[*NoSourceError](err)
-			require.Equal(t, &NoSourceError{Offset: 8, Length: 4}, missing)
+		job := &Job{Path: "/copy", Extents: slices.Concat(newCopyJob(2, 3).Extents, newCopyJob(0).Extents, newCopyJob(1, 2).Extents)}
+		for index, extent := range job.Extents {
+			extent.Offset = int64(index) * extent.Length
 		}
+		_, err := runJob(t, scheduler, job)
+		require.Equal(t, &NoSourceError{Extents: []exnode.MissingExtent{{Path: "/copy", Length: 4}, {Path: "/copy", Offset: 8, Length: 4}}}, err)
 	})
 }
 

@@ -86,11 +86,7 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uin
 	}
 	bodies := newBodyReaders(t.extents, outcomes)
 	for index, extent := range t.extents {
-		keys := make([]exnode.WriteKey, len(request.Chain))
-		for hop, replica := range outcomes[index].replicas {
-			keys[hop] = replica.Key.WriteKey()
-		}
-		request.Items[index] = depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest}
+		request.Items[index] = depotclient.StoreItem{Keys: outcomes[index].listWriteKeys(), Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest}
 	}
 	var results []depotclient.StoreResult
 	if t.fansOut {
@@ -111,10 +107,18 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uin
 func (t *transfer) copyExtents(ctx context.Context, client DepotClient, tag uint64, outcomes []outcome) {
 	request := depotclient.CopyRequest{Source: t.route.source, Target: t.chain.depots[0].Depot, Lease: depotclient.LongestLease, Tag: tag}
 	request.StallTimeout = t.stallTimeout
-	request.OnProgress = func(processedBytes int64) { t.recordProgress(depotclient.HopProgress{ReceivedBytes: processedBytes}) }
+	request.OnProgress = func(processedBytes int64) {
+		for hop := range t.chain.depots {
+			t.recordProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: processedBytes})
+		}
+	}
+	for _, depot := range t.chain.depots[1:] {
+		request.Next = append(request.Next, depot.Depot)
+	}
 	for index, extent := range t.extents {
+		keys := outcomes[index].listWriteKeys()
 		request.Items = append(request.Items, depotclient.CopyItem{
-			SourceKey: extent.Sources[t.findSource(extent)].ReadKey, TargetKey: outcomes[index].replicas[0].Key.WriteKey(), Digest: extent.Digest,
+			SourceKey: extent.Sources[t.findSource(extent)].ReadKey, TargetKey: keys[0], NextKeys: keys[1:], Digest: extent.Digest,
 		})
 	}
 	results, err := client.Copy(ctx, request)
@@ -122,13 +126,21 @@ func (t *transfer) copyExtents(ctx context.Context, client DepotClient, tag uint
 		results = slices.Repeat([]depotclient.CopyResult{{SourceErr: err}}, len(outcomes))
 	}
 	for index, result := range results {
-		if result.SourceErr != nil {
-			result.TargetErr = depotclient.ErrUnknown
-		}
 		outcome := &outcomes[index]
 		outcome.digest, outcome.sourceErr = t.extents[index].Digest, result.SourceErr
-		outcome.hops = []depotclient.HopResult{{Err: result.TargetErr, Deadline: result.Deadline}}
+		outcome.hops = append([]depotclient.HopResult{{Err: result.TargetErr, Deadline: result.Deadline}}, result.Next...)
+		if result.SourceErr != nil {
+			outcome.hops = slices.Repeat([]depotclient.HopResult{{Err: depotclient.ErrUnknown}}, len(t.chain.depots))
+		}
 	}
+}
+
+func (o *outcome) listWriteKeys() []exnode.WriteKey {
+	keys := make([]exnode.WriteKey, len(o.replicas))
+	for hop, replica := range o.replicas {
+		keys[hop] = replica.Key.WriteKey()
+	}
+	return keys
 }
 
 // findSource returns the index in extent.Sources of the replica that a copy reads.

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 
@@ -43,6 +44,9 @@ type File struct {
 	cancel        context.CancelCauseFunc
 	registrations sync.WaitGroup
 	last          *submittedBatch
+
+	missingMutex sync.Mutex
+	missing      []exnode.MissingExtent
 }
 
 type submittedBatch struct {
@@ -74,9 +78,7 @@ func (f *File) Add(batch Batch) error {
 		if err == nil {
 			_, err = f.registerBatch(submitted, nil)
 		}
-		if err != nil {
-			f.cancel(err)
-		}
+		f.recordError(err)
 	})
 	return nil
 }
@@ -101,13 +103,11 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 	defer f.session.window.Release(last.weight)
 	if f.last != nil {
 		if err := f.waitUntilStored(last); err != nil {
-			f.cancel(err)
-			f.registrations.Wait()
-			return Saved{}, context.Cause(f.ctx)
+			f.recordError(err)
+			return Saved{}, f.waitForRegistrations()
 		}
 	}
-	f.registrations.Wait()
-	err := context.Cause(f.ctx)
+	err := f.waitForRegistrations()
 	if err == nil && checkSource != nil {
 		err = checkSource()
 	}
@@ -124,6 +124,26 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		err = f.session.checkLateCommit(f.ctx, reply)
 	}
 	return saved, err
+}
+
+// recordError stops the file's other batches, unless err is nil or only names missing extents: the others may have more.
+func (f *File) recordError(err error) {
+	if noSource, isMissing := errors.AsType[*replicate.NoSourceError](err); isMissing {
+		f.missingMutex.Lock()
+		defer f.missingMutex.Unlock()
+		f.missing = append(f.missing, noSource.Extents...)
+	} else if err != nil {
+		f.cancel(err)
+	}
+}
+
+// waitForRegistrations returns the file's error once no batch of Add is in progress.
+func (f *File) waitForRegistrations() error {
+	f.registrations.Wait()
+	if len(f.missing) > 0 {
+		f.cancel(&replicate.NoSourceError{Extents: f.missing})
+	}
+	return context.Cause(f.ctx)
 }
 
 func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
