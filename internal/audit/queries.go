@@ -29,14 +29,16 @@ func classifyResult(err error) exnode.ReplicaState {
 }
 
 // newVerifyQuery returns the query in which a depot re-reads its own disk.
-func (a *Auditor) newVerifyQuery(background bool, maxAge time.Duration) query {
+func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Duration) query {
 	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+		options := options // queries run concurrently
+		options.StallTimeout = timeout
 		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
 			keys := make([]exnode.ReadKey, len(batch))
 			for index, pending := range batch {
 				keys[index] = pending.stored.Key.ReadKey()
 			}
-			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, keys, maxAge, depotclient.CallOptions{Background: background, StallTimeout: timeout})
+			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, keys, maxAge, options)
 			if err != nil {
 				return err
 			}
@@ -49,6 +51,25 @@ func (a *Auditor) newVerifyQuery(background bool, maxAge time.Duration) query {
 			}
 		}
 		return nil
+	}
+}
+
+var errNoReadProgress = errors.New("the depot's re-read made no progress")
+
+// newBoundedVerifyQuery returns a background verify query that fails, and is not
+// repeated, once the depot has read nothing for stallTimeout, whatever it reports as the reason.
+func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, _ time.Duration) error {
+		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, stallTimeout, errNoReadProgress)
+		defer stop()
+		var readBytes int64
+		options := depotclient.CallOptions{Background: true, OnProgress: func(processedBytes int64) {
+			if processedBytes != readBytes {
+				readBytes = processedBytes
+				reportProgress()
+			}
+		}}
+		return a.newVerifyQuery(options, 0)(ctx, depot, checks, 2*stallTimeout)
 	}
 }
 

@@ -24,26 +24,30 @@ type dispatcher struct {
 	backlogBytes atomic.Int64 // of repair, as last scanned
 	jobs         sync.WaitGroup
 
-	queue           taskQueue
-	jobCounts       map[catalog.ExtentID]int // running batches that include the extent
-	removalJobCount int
-	pool            *placement.Pool
-	pacer           *pacer
-	sources         backoffTable
-	sourcePenalties penaltyTable
-	targets         backoffTable
+	queue             taskQueue
+	copyCounts        map[catalog.ExtentID]int  // running copy batches that include the extent
+	hasRemoval        map[catalog.ExtentID]bool // whether a running removal batch does
+	removalJobCounts  [removalClassCount]int
+	pool              *placement.Pool
+	pacer             *pacer
+	sources           backoffTable
+	targets           backoffTable
+	sourcePenalties   penaltyTable
+	survivorPenalties penaltyTable
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
 	return &dispatcher{
-		Reconciler:      r,
-		events:          make(chan func()),
-		jobCounts:       map[catalog.ExtentID]int{},
-		pool:            placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		pacer:           newPacer(),
-		sources:         backoffTable{},
-		sourcePenalties: penaltyTable{},
-		targets:         backoffTable{},
+		Reconciler:        r,
+		events:            make(chan func()),
+		hasRemoval:        map[catalog.ExtentID]bool{},
+		copyCounts:        map[catalog.ExtentID]int{},
+		pool:              placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		pacer:             newPacer(),
+		sources:           backoffTable{},
+		sourcePenalties:   penaltyTable{},
+		survivorPenalties: penaltyTable{},
+		targets:           backoffTable{},
 	}
 }
 
@@ -125,7 +129,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
 			tasks := make([]task, len(batch.items))
 			for index, item := range batch.items {
-				d.releaseExtent(item.task.ExtentID)
+				d.releaseCopy(item.task.ExtentID)
 				tasks[index] = item.task
 			}
 			d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
@@ -134,22 +138,26 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 }
 
 func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, depots *catalog.DepotTable) {
-	d.removalJobCount++
 	d.jobs.Go(func() {
-		if err := d.removeSurplus(ctx, batch, depots); err != nil && ctx.Err() == nil {
+		survivors := d.rereadSurvivors(ctx, batch, depots)
+		if err := d.removeSurplus(ctx, batch, survivors); err != nil && ctx.Err() == nil {
 			d.config.Logger.Warn("cannot remove surplus replicas", "error", err)
 		}
+		unreachable := findUnreachableDepots(survivors)
 		d.postEvent(ctx, func() {
-			d.removalJobCount--
+			d.removalJobCounts[batch.class]--
+			for depot := range unreachable {
+				d.survivorPenalties[depot] = time.Now()
+			}
 			for _, item := range batch.items {
-				d.releaseExtent(item.survivors.ExtentID)
+				delete(d.hasRemoval, item.survivors.ExtentID)
 			}
 		})
 	})
 }
 
-func (d *dispatcher) releaseExtent(id catalog.ExtentID) {
-	if d.jobCounts[id]--; d.jobCounts[id] == 0 {
-		delete(d.jobCounts, id)
+func (d *dispatcher) releaseCopy(id catalog.ExtentID) {
+	if d.copyCounts[id]--; d.copyCounts[id] == 0 {
+		delete(d.copyCounts, id)
 	}
 }

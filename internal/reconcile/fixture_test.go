@@ -41,9 +41,28 @@ func (f *fixture) runRoundToCompletion(d *dispatcher) {
 	}
 	clear(d.sources)
 	clear(d.targets)
-	for d.runRound(f.t.Context()); len(d.jobCounts) > 0; {
-		(<-d.events)()
+	d.runRound(f.t.Context())
+	finished := make(chan struct{})
+	go func() {
+		d.jobs.Wait()
+		close(finished)
+	}()
+	for {
+		select {
+		case event := <-d.events:
+			event()
+		case <-finished:
+			return
+		}
 	}
+}
+
+func (f *fixture) runRoundsUntilReplicaCount(d *dispatcher, path string, replicaCount int) {
+	f.t.Helper()
+	f.WaitUntil("each extent has the expected replica count", func() bool {
+		f.runRoundToCompletion(d)
+		return !slices.ContainsFunc(f.ListExtents(path), func(extent catalog.Extent) bool { return len(extent.Replicas) != replicaCount })
+	})
 }
 
 func (f *fixture) readMetric(name string) int {

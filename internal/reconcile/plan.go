@@ -1,8 +1,10 @@
 package reconcile
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -89,6 +91,10 @@ func (e *extentState) isPinned(index int) bool {
 	return slices.Contains(e.content.Policy.PinnedSites, e.resolved[index].Depot.Site)
 }
 
+func (e *extentState) getSurvivorPenalty(index int) time.Duration {
+	return e.survivorPenalties[e.resolved[index].Depot.ID]
+}
+
 // isAwaited reports whether a replica does not count now, but is expected to count again soon.
 func (e *extentState) isAwaited(index int) bool {
 	stored, state := e.Replicas[index], e.resolved[index].State
@@ -97,7 +103,8 @@ func (e *extentState) isAwaited(index int) bool {
 }
 
 // chooseSurvivors returns up to the target count of the verified replicas, at
-// distinct sites: pinned ones first, then the oldest, and last those that may not stay.
+// distinct sites: pinned ones first and those that may not stay last; within
+// each rank, those with the least penalty, and then the oldest.
 func (e *extentState) chooseSurvivors(verified []int) []int {
 	rankReplica := func(index int) int {
 		switch {
@@ -109,9 +116,12 @@ func (e *extentState) chooseSurvivors(verified []int) []int {
 			return 1
 		}
 	}
+	compareReplicas := func(a, b int) int {
+		return cmp.Or(rankReplica(a)-rankReplica(b), cmp.Compare(e.getSurvivorPenalty(a), e.getSurvivorPenalty(b)))
+	}
 	var survivors []int
 	var sites []exnode.Site
-	for _, index := range slices.SortedStableFunc(slices.Values(verified), func(a, b int) int { return rankReplica(a) - rankReplica(b) }) {
+	for _, index := range slices.SortedStableFunc(slices.Values(verified), compareReplicas) {
 		if site := e.resolved[index].Depot.Site; len(survivors) < e.content.Policy.TargetReplicas && !slices.Contains(sites, site) {
 			survivors, sites = append(survivors, index), append(sites, site)
 		}

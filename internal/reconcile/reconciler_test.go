@@ -219,6 +219,33 @@ func TestTrimRereadsTheSurvivors(t *testing.T) {
 	f.requireGoodCopies("/file", 3)
 }
 
+func TestTrimKeepsAnotherReplicaThanOneWhoseRereadStalls(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.startReconciler()
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
+	f.waitForReplicas("/file", 4)
+	f.Depots[1].Pause() // the directory still lists it as online
+
+	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
+
+	f.waitForReplicas("/file", 3, 1)
+	f.requireGoodCopies("/file", 3)
+}
+
+func TestTrimDoesNotWaitForARunningCopy(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	d := newDispatcher(f.reconciler)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
+	f.runRoundsUntilReplicaCount(d, "/file", 4)
+	d.copyCounts[f.ListExtents("/file")[0].ExtentID]++
+
+	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
+
+	f.runRoundsUntilReplicaCount(d, "/file", 3)
+}
+
 func TestInterruptedCopyIsNotListed(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/file", 4, 1, 2, 3)

@@ -22,21 +22,29 @@ const (
 // round is one pass of the dispatcher over its queue. It gathers tasks into batches.
 type round struct {
 	*dispatcher
-	snapshot    *snapshot
-	onlineSites []exnode.Site
+	snapshot                 *snapshot
+	onlineSites              []exnode.Site
+	currentSurvivorPenalties map[exnode.DepotID]time.Duration
 
 	copiesBySource map[exnode.DepotID][]*copyBatch
 	removals       []*removalBatch
-	requeued       []task // tasks whose priority has fallen
+	openRemovals   [removalClassCount]*removalBatch // the last of each class
+	requeued       []task                           // tasks whose priority has fallen
 }
 
 func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
-	return &round{dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)), copiesBySource: map[exnode.DepotID][]*copyBatch{}}
+	return &round{
+		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
+		currentSurvivorPenalties: d.survivorPenalties.listPenalties(d.pacer.now),
+		copiesBySource:           map[exnode.DepotID][]*copyBatch{},
+	}
 }
 
 // acceptTask plans a task again and adds its work to the round. It returns false if the task must wait.
+// The copies and the removal of one extent do not wait for each other, since either may depend on a slow depot.
 func (r *round) acceptTask(next task) bool {
-	if r.jobCounts[next.ExtentID] > 0 {
+	isCopying, isRemoving := r.copyCounts[next.ExtentID] > 0, r.hasRemoval[next.ExtentID]
+	if isRemoval := next.priority == priorityRemoval; isRemoval && isRemoving || !isRemoval && isCopying {
 		return true
 	}
 	extent, err := r.snapshot.readExtent(next.ExtentID)
@@ -46,17 +54,18 @@ func (r *round) acceptTask(next task) bool {
 	if extent == nil {
 		return true
 	}
+	extent.survivorPenalties = r.currentSurvivorPenalties
 	work := planExtent(extent)
 	if work.priority > next.priority && work.needsWork() {
 		r.requeued = append(r.requeued, task{next.ExtentID, work.priority, next.fileSize})
 		return true
 	}
-	if work.needsCopy() {
+	if work.needsCopy() && !isCopying {
 		if result := r.addCopies(extent, work); result != attemptImpossible {
 			return result == attemptStarted
 		}
 	}
-	return len(work.surplus) == 0 || r.addRemoval(extent, work)
+	return len(work.surplus) == 0 || isRemoving || r.addRemoval(extent, work)
 }
 
 // addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.
@@ -120,7 +129,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	})
 	batch.cost += getCopyCost(extent.Length)
 	batch.byteCount += extent.Length
-	r.jobCounts[extent.ExtentID]++
+	r.copyCounts[extent.ExtentID]++
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
 	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
@@ -173,19 +182,25 @@ func (r *round) ensureBatch(source exnode.Depot, sites []exnode.Site, length int
 
 // addRemoval returns false if too many removals are running.
 func (r *round) addRemoval(extent *extentState, work plan) bool {
-	if len(r.removals) == 0 || r.removals[len(r.removals)-1].isFull() {
-		if r.removalJobCount+len(r.removals) >= maxRemovalJobs {
+	class := removalNormal
+	if slices.ContainsFunc(work.survivors, func(index int) bool { return extent.getSurvivorPenalty(index) > 0 }) {
+		class = removalSlow
+	}
+	batch := r.openRemovals[class]
+	if batch == nil || batch.isFull() {
+		if r.removalJobCounts[class] >= maxRemovalJobs {
 			return false
 		}
-		r.removals = append(r.removals, &removalBatch{})
+		batch = &removalBatch{class: class}
+		r.openRemovals[class], r.removals = batch, append(r.removals, batch)
+		r.removalJobCounts[class]++
 	}
-	batch := r.removals[len(r.removals)-1]
 	batch.items = append(batch.items, removalItem{
 		survivors:     extent.selectReplicas(work.survivors...),
 		surplus:       extent.selectReplicas(work.surplus...).Replicas,
 		policyVersion: extent.content.PolicyVersion,
 	})
 	batch.byteCount += extent.Length
-	r.jobCounts[extent.ExtentID]++
+	r.hasRemoval[extent.ExtentID] = true
 	return true
 }

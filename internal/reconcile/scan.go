@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
@@ -14,6 +15,8 @@ type extentState struct {
 	content    catalog.Content
 	resolved   []exnode.Replica // the effective state of each of Replicas
 	conditions depotConditions
+	// survivorPenalties holds the depots whose re-read has just stalled or failed. Only a round sets it.
+	survivorPenalties map[exnode.DepotID]time.Duration
 }
 
 // snapshot joins a catalog view to the conditions of the depots. It must be closed before the view.

@@ -2,12 +2,8 @@ package reconcile
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
 // sourceOption is a verified replica from which an extent could be copied.
@@ -30,27 +26,4 @@ func chooseSource(options []sourceOption) (replicaIndex int, found bool) {
 		}
 	}
 	return best.replicaIndex, found
-}
-
-// penaltyDuration is how long other depots are preferred to one whose request got no answer.
-const penaltyDuration = time.Minute
-
-// penaltyTable holds the time of each depot's last unanswered request. The fault
-// may be at the other end, so the depot stays usable where there is no alternative.
-type penaltyTable map[exnode.DepotID]time.Time
-
-// getPenalty is zero without a recent failure, and highest for the most recent one.
-func (t penaltyTable) getPenalty(depot exnode.DepotID, now time.Time) time.Duration {
-	return max(0, t[depot].Add(penaltyDuration).Sub(now))
-}
-
-// recordTransfer penalizes a source that was unreachable, or could not reach an
-// online target. Only a delivered copy clears the penalty.
-func (t penaltyTable) recordTransfer(source exnode.DepotID, outcome copyOutcome, isTargetOnline bool, now time.Time) {
-	switch {
-	case errors.Is(outcome.sourceErr, depotclient.ErrUnreachable), isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable):
-		t[source] = now
-	case len(outcome.copied) > 0:
-		delete(t, source)
-	}
 }

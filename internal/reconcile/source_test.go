@@ -82,7 +82,7 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingACutOffSource(t *testing.T) {
 		require.Equal(t, 4, f.readMetric("failed_copies_total"))
 	}
 	workingLink.inFlight -= maxWindow
-	f.runRoundToCompletion(d)
 
+	f.runRoundsUntilReplicaCount(d, "/file", 4)
 	f.requireGoodCopies("/file", 3)
 }
