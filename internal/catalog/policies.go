@@ -22,13 +22,18 @@ type File struct {
 // ScanFiles iterates in path order over the regular files at or below root, starting at firstPath.
 func (r *reader) ScanFiles(root Entry, firstPath string) Scan[File] {
 	return func(yield func(File, error) bool) {
+		contents := rowCursor[Content]{source: r.source, decode: decodeContent}
+		defer contents.close()
 		for entry, err := range scanRows(r, getTreeRange(root).startAt(encodeEntryKey(firstPath)), decodeEntry) {
 			if err == nil && !entry.IsFile() {
 				continue
 			}
 			file := File{EntryRevision: entry.Revision}
 			if err == nil {
-				file.Content, err = r.RequireContent(entry.Content)
+				var found bool
+				if file.Content, found, err = contents.getRow(newKey(tableContent).withContent(entry.Content)); err == nil && !found {
+					err = reject(connect.CodeNotFound, "content %d of %q does not exist", entry.Content, entry.Path)
+				}
 			}
 			if !yield(file, err) || err != nil {
 				return
@@ -76,14 +81,16 @@ func isSamePlacement(a, b exnode.Policy) bool {
 	return a.TargetReplicas == b.TargetReplicas && slices.Equal(a.PinnedSites, b.PinnedSites) && slices.Equal(a.ExcludedSites, b.ExcludedSites)
 }
 
-func (r *reader) derivePolicy(content Content, command *pb.ChangePolicyCommand) (exnode.Policy, error) {
+func (r *reader) derivePolicy(content Content, command *pb.ChangePolicyCommand) (_ exnode.Policy, err error) {
 	message := command.GetRequest().GetChange()
 	if message != nil && message.IfVersion != nil && uint64(content.PolicyVersion) > message.GetIfVersion() {
 		return exnode.Policy{}, reject(connect.CodeAborted, "%q changed at version %d, after version %d", content.Path, content.PolicyVersion, message.GetIfVersion())
 	}
-	usedSites, completeSites, err := r.sampleSites(content.ID)
-	if err != nil {
-		return exnode.Policy{}, err
+	var usedSites, completeSites []exnode.Site
+	if len(message.GetSites()) > 0 {
+		if usedSites, completeSites, err = r.sampleSites(content.ID); err != nil {
+			return exnode.Policy{}, err
+		}
 	}
 	change, onlineSites := DecodePolicyChange(message), pbconv.ConvertStrings[exnode.Site](command.GetOnlineSites())
 	if change.IsTrim {
@@ -118,7 +125,6 @@ func (t *transaction) changePolicy(command *pb.ChangePolicyCommand) (*pb.Command
 	for _, content := range changed {
 		content.Version, content.PolicyVersion = t.revision, t.revision
 		t.writeContent(&content)
-		t.setReassessOffset(ExtentID{Content: content.ID})
 	}
-	return &pb.CommandResult{Value: &pb.CommandResult_ChangePolicy{ChangePolicy: response}}, t.reassessBatch()
+	return &pb.CommandResult{Value: &pb.CommandResult_ChangePolicy{ChangePolicy: response}}, t.reassessChanged(changed)
 }

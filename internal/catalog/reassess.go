@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/suvela/depotfs/internal/pb"
 )
 
@@ -35,11 +38,38 @@ func (t *transaction) reassessExtents(command *pb.ReassessExtentsCommand) error 
 			t.deleteRow(newKey(tableUnsettled).withExtent(id))
 		}
 	}
-	return t.reassessBatch()
+	return t.reassessBatch(policyBatchSize)
 }
 
-func (t *transaction) reassessBatch() error {
+// reassessChanged queues saved contents for reassessment, and runs one batch. The
+// contents that the batch would complete anyway are reassessed without being queued.
+func (t *transaction) reassessChanged(contents []Content) error {
+	isQueued, err := t.NeedsReassessment()
+	if err != nil {
+		return err
+	}
+	extents := t.NewExtentReader()
+	defer extents.Close()
+	slices.SortFunc(contents, func(a, b Content) int { return cmp.Compare(a.ID, b.ID) })
 	budget := policyBatchSize
+	for _, content := range contents {
+		if isQueued = isQueued || content.ExtentCount >= int64(budget); isQueued {
+			t.setReassessOffset(ExtentID{Content: content.ID})
+			continue
+		}
+		budget -= 1 + int(content.ExtentCount)
+		for extent, err := range extents.ScanSavedExtents(content, 0) {
+			if err != nil {
+				return err
+			}
+			t.updateUnsettled(&content, extent)
+		}
+	}
+	return t.reassessBatch(budget)
+}
+
+// reassessBatch reads up to budget queued contents and extents.
+func (t *transaction) reassessBatch(budget int) error {
 	for next, err := range t.scanReassessOffsets() {
 		if err != nil || budget <= 0 {
 			return err

@@ -54,7 +54,7 @@ func TestQueueMatchesASortedSet(t *testing.T) {
 	for range 100 {
 		tasks := make([]task, random.IntN(20))
 		for index := range tasks {
-			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.Int64N(2)}
+			tasks[index] = task{catalog.ExtentID{Offset: random.Int64N(50)}, priority(random.IntN(3)), random.IntN(2)}
 		}
 		expected = append(expected, tasks...)
 		queue.addTasks(tasks)

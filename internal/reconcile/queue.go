@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/suvela/depotfs/internal/catalog"
@@ -18,11 +19,17 @@ const (
 type task struct {
 	catalog.ExtentID
 	priority priority
-	fileSize int64 // small files go first, so that a huge augment does not delay a small one
+	// sizeClass puts small files first, so that a huge augment does not delay a small
+	// one. It is coarse, so that files of similar size are read in the catalog's order.
+	sizeClass int
+}
+
+func newTask(extent *extentState, level priority) task {
+	return task{extent.ExtentID, level, bits.Len64(uint64(extent.content.Size) >> 20)}
 }
 
 func compareTasks(a, b task) int {
-	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.fileSize, b.fileSize), cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
+	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
 }
 
 // taskQueue holds tasks, most urgent first.

@@ -57,7 +57,7 @@ func (r *round) acceptTask(next task) bool {
 	extent.survivorPenalties = r.currentSurvivorPenalties
 	work := planExtent(extent)
 	if work.priority > next.priority && work.needsWork() {
-		r.requeued = append(r.requeued, task{next.ExtentID, work.priority, next.fileSize})
+		r.requeued = append(r.requeued, newTask(extent, work.priority))
 		return true
 	}
 	if work.needsCopy() && !isCopying {
@@ -123,7 +123,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 		return "", attemptDeferred
 	}
 	batch.items = append(batch.items, copyItem{
-		task:      task{extent.ExtentID, pace.priority, extent.content.Size},
+		task:      newTask(extent, pace.priority),
 		source:    extent.selectReplicas(sourceIndex),
 		targetKey: exnode.NewManageKey(),
 	})

@@ -60,7 +60,7 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 	var settled []*pb.ExtentReference
 	err := scan(current, func(extent *extentState) error {
 		if work := planExtent(extent); work.needsWork() {
-			tasks = append(tasks, task{extent.ExtentID, work.priority, extent.content.Size})
+			tasks = append(tasks, newTask(extent, work.priority))
 			if result.foundWork = true; work.priority.isRepair() {
 				result.repairBytes += extent.Length * int64(work.missingCount)
 			}

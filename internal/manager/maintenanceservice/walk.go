@@ -20,6 +20,8 @@ type visitor interface {
 // walkPage visits files, which must start at cursor, and their extents. It
 // returns the cursor of the next page, or nil after the last.
 func walkPage(view *catalog.View, files catalog.Scan[catalog.File], cursor *pb.ExtentCursor, page visitor) (*pb.ExtentCursor, error) {
+	extents := view.NewExtentReader()
+	defer extents.Close()
 	rowCount := 0
 	for file, err := range files {
 		if err != nil {
@@ -37,7 +39,7 @@ func walkPage(view *catalog.View, files catalog.Scan[catalog.File], cursor *pb.E
 		if !includeExtents {
 			continue
 		}
-		for extent, err := range view.ScanExtents(file.ID, next.GetOffset()) {
+		for extent, err := range extents.ScanSavedExtents(file.Content, next.GetOffset()) {
 			if rowCount++; err != nil || rowCount > maxPageRows || !page.visitExtent(&file, extent) {
 				return next, err
 			}
