@@ -33,7 +33,8 @@ type Request struct {
 	SlowSites []exnode.Site
 	// RemainingBytes is what the caller has yet to place, before replication.
 	// When that barely fits, the sites with the most free space are chosen, so
-	// that the free space does not end up at fewer than Count sites.
+	// that the free space does not end up at fewer than Count sites. That takes
+	// precedence over WriterSite and SlowSites.
 	RemainingBytes int64
 	// IsUsable, if set, rejects depots that the caller has found dead.
 	IsUsable func(exnode.DepotID) bool

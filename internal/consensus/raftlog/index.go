@@ -45,13 +45,20 @@ func (x *entryIndex) getCheckpointIndex() uint64 { return x.checkpoint.GetPositi
 
 func (x *entryIndex) getLastIndex() uint64 { return x.getCheckpointIndex() + uint64(len(x.summaries)) }
 
+// checkAppendIndex refuses an entry that would leave a gap or replace a compacted entry.
+func (x *entryIndex) checkAppendIndex(index uint64) error {
+	if index <= x.getCheckpointIndex() || index > x.getLastIndex()+1 {
+		return fmt.Errorf("entry index %d is outside [%d, %d]", index, x.getCheckpointIndex()+1, x.getLastIndex()+1)
+	}
+	return nil
+}
+
 // addEntry makes entry the last one.
 func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
-	firstIndex := x.getCheckpointIndex() + 1
-	if entry.GetIndex() < firstIndex || entry.GetIndex() > x.getLastIndex()+1 {
-		return fmt.Errorf("entry index %d is outside [%d, %d]", entry.GetIndex(), firstIndex, x.getLastIndex()+1)
+	if err := x.checkAppendIndex(entry.GetIndex()); err != nil {
+		return err
 	}
-	x.summaries = x.summaries[:entry.GetIndex()-firstIndex]
+	x.summaries = x.summaries[:entry.GetIndex()-x.getCheckpointIndex()-1]
 	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes}
 	if count := len(x.summaries); count > 0 {
 		summary.endOffset += x.summaries[count-1].endOffset

@@ -98,6 +98,12 @@ func (l *Log) load(appliedIndex uint64) error {
 // Append stores consecutive entries, replacing any from the first one's index
 // on, and hardState unless it is nil. They are durable after Sync.
 func (l *Log) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
+	if len(entries) > 0 {
+		// Once stored, a misplaced entry would make every later Open fail.
+		if err := l.index.checkAppendIndex(entries[0].GetIndex()); err != nil {
+			return err
+		}
+	}
 	batch := l.db.NewBatch()
 	defer batch.Close()
 

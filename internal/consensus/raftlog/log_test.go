@@ -84,6 +84,14 @@ func TestLogMatchesMemoryStorageAcrossPowerLoss(t *testing.T) {
 	}
 }
 
+func TestRefusedAppendStoresNothing(t *testing.T) {
+	log := openTestLog(t)
+	require.ErrorContains(t, log.Append(nil, []*raftpb.Entry{{Index: new(uint64(3))}}), "entry index 3 is outside [1, 1]")
+	require.NoError(t, errors.Join(log.Append(nil, []*raftpb.Entry{{Index: new(uint64(1))}}), log.Sync()))
+	log.reopenAfterPowerLoss(t, 0)
+	require.EqualValues(t, 1, log.LastPosition().GetIndex())
+}
+
 func TestVoteSurvivesPowerLoss(t *testing.T) {
 	log := openTestLog(t)
 	for _, vote := range []uint64{0, 7} {
