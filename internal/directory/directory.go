@@ -48,6 +48,9 @@ type Entry struct {
 	Online bool
 	// OfflineSince is zero unless the depot is offline.
 	OfflineSince time.Time
+	// LastHealthyAt is the time of the last heartbeat. It is zero if there was
+	// none, or if no manager could renew the depot's leases at that time.
+	LastHealthyAt time.Time
 }
 
 // IsOffline reports whether the depot is known to be down.
@@ -197,7 +200,9 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
+	record.LastHealthyAt = time.Time{}
 	if !record.renewalFailing {
+		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
 	}
 	return record.heartbeatCount, d.getHeartbeatInterval()

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/catalog"
@@ -48,4 +49,22 @@ func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Sett
 		return conditionAwaited
 	}
 	return conditionFailed
+}
+
+// getRepairDeadline allows 3/4 of the repair window from the start of the
+// extent's oldest outage, which leaves the rest for retries. Damage of any other
+// kind has an unknown age, so its deadline has already passed.
+func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
+	var outageStarts []time.Time
+	for _, replica := range extent.resolved {
+		// An outage starts at the last proof that the depot worked. This manager may have detected it much later.
+		if entry := s.resolver.Directory.Get(replica.Depot.ID); entry.IsOffline() {
+			proofs := []time.Time{entry.LastHealthyAt, s.resolver.Leases.GetCoverage(replica.Depot.ID).SweptAt}
+			outageStarts = append(outageStarts, slices.MaxFunc(proofs, time.Time.Compare))
+		}
+	}
+	if len(outageStarts) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(outageStarts, time.Time.Compare).Add(s.view.Settings().RepairWindow / 4 * 3)
 }

@@ -71,7 +71,7 @@ func (r *round) acceptTask(next task) bool {
 // addCopies adds a copy for each missing pinned site, and then to any sites until the target is met.
 func (r *round) addCopies(extent *extentState, work plan) attempt {
 	result, usedSites := attemptImpossible, slices.Clone(work.heldSites)
-	pace := urgency{priority: work.priority, deadline: r.getRepairDeadline(extent)}
+	pace := urgency{priority: work.priority, deadline: r.snapshot.getRepairDeadline(extent)}
 	tryCopy := func(sites []exnode.Site) {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
 			return // further copies are less urgent than the first copies of other extents
@@ -95,17 +95,6 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, exnode.AssessHealth(extent.resolved, 0).Sites))
 	}
 	return result
-}
-
-// getRepairDeadline allows 3/4 of the repair window from the start of an outage,
-// which leaves the rest for retries. Damage of any other kind has an
-// unknown age, so its deadline has already passed.
-func (r *round) getRepairDeadline(extent *extentState) time.Time {
-	var damagedAt time.Time
-	if index := extent.findAffectedReplica(); index >= 0 {
-		damagedAt = r.config.Resolver.Directory.Get(extent.resolved[index].Depot.ID).OfflineSince
-	}
-	return damagedAt.Add(r.snapshot.view.Settings().RepairWindow / 4 * 3)
 }
 
 // addCopy adds one copy of an extent to one of sites, which it may reorder.
