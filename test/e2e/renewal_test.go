@@ -36,13 +36,18 @@ func startLeaseFixture(t *testing.T, maxLease time.Duration) leaseFixture {
 	require.NoError(t, err)
 	f.depots = depotclient.New(connection.Dialer)
 	t.Cleanup(f.depots.Close)
-	entry, err := f.admin.Stat(t.Context(), "/file")
-	require.NoError(t, err)
-	for extent, err := range f.admin.Extents(t.Context(), entry) {
-		require.NoError(t, err)
-		f.replicas = extent.Replicas
-	}
+	f.replicas = f.readReplicas()
 	return f
+}
+
+func (f leaseFixture) readReplicas() (replicas []exnode.Replica) {
+	entry, err := f.admin.Stat(f.t.Context(), "/file")
+	require.NoError(f.t, err)
+	for extent, err := range f.admin.Extents(f.t.Context(), entry) {
+		require.NoError(f.t, err)
+		replicas = extent.Replicas
+	}
+	return replicas
 }
 
 // waitUntilReplicas returns once the depot's answer about each replica has satisfied condition.
@@ -82,6 +87,18 @@ func TestRestartedManagerRenewsAloneWithoutQuorum(t *testing.T) {
 	f.Start(managers...)
 	f.MustRun("verify", "/file")
 	require.Zero(t, f.getStatus().LapsedLeases)
+}
+
+func TestFirstStatAfterEveryManagerRestartedShowsTheLeases(t *testing.T) {
+	f := startLeaseFixture(t, time.Hour)
+	f.Kill(f.Managers()...)
+	f.Start(f.Managers()...)
+	replicas := f.readReplicas()
+	require.Len(t, replicas, 3)
+	for _, replica := range replicas {
+		require.Equal(t, exnode.StateVerified, replica.State)
+		require.Greater(t, replica.LeaseRemaining, 30*time.Minute)
+	}
 }
 
 func TestLapsedLeasesAreReported(t *testing.T) {
