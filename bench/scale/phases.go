@@ -11,14 +11,20 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
-// referenceDuration is the length of each measurement on the empty cluster.
-const referenceDuration = 10 * time.Second
+const (
+	// referenceDuration is the length of each measurement on the empty cluster.
+	referenceDuration = 10 * time.Second
+	// settleDuration precedes it, so that it excludes the last connections and first heartbeats of the start.
+	settleDuration = 10 * time.Second
+)
 
 func (s scenario) runPhases(ctx context.Context, cluster *testbed.Target, sourceDirectory string) error {
 	_, err := cluster.Admin.Stat(ctx, loadRoot)
 	if errors.Is(err, client.ErrNotFound) {
+		_ = wait.Sleep(ctx, settleDuration) // the next call checks ctx
 		log.Print("empty cluster:")
 		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.Local)); err != nil || s.fileCount == 0 {
 			return err
@@ -44,7 +50,11 @@ func (s scenario) observeLoadedCluster(ctx context.Context, cluster *testbed.Tar
 		group.Go(func() error { return s.pauseDepots(ctx, cluster.Local) })
 		group.Go(func() error { return s.killManagers(ctx, cluster.Local) })
 	}
-	return errors.Join(group.Wait(), reportMemory(cluster.Local), checkAllocations(ctx, cluster.Admin))
+	if err = group.Wait(); err == nil && !s.hasUsers && !s.hasFaults {
+		log.Print("loaded cluster, without the probes of this benchmark:")
+		err = s.runWorkload(ctx, cluster, s.duration)
+	}
+	return errors.Join(err, reportMemory(cluster.Local), checkAllocations(ctx, cluster.Admin))
 }
 
 func (s scenario) runWorkload(ctx context.Context, cluster *testbed.Target, duration time.Duration) error {

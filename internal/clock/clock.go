@@ -1,6 +1,6 @@
 // Package clock is the one source of wall-clock time. Leases and timeouts run
-// on the monotonic clock; the wall clock only validates certificates and
-// estimates how long a rebooted machine was down.
+// on the monotonic clock, so a wrong wall clock can invalidate certificates
+// but cannot end a lease.
 package clock
 
 import "time"

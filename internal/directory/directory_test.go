@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +107,19 @@ func TestHeartbeatAbandonedDuringAPartitionDoesNotMarkADepotOffline(t *testing.T
 		time.Sleep(5 * time.Second)
 		require.True(t, service.Directory.Get(testID).IsOffline())
 	})
+}
+
+func TestManagersReleaseADepotsHeartbeatsTogetherOncePerInterval(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 1000 {
+		depot, now := exnode.DepotID{byte(random.Uint32())}, time.Unix(0, random.Int64())
+		interval := minHeartbeatInterval + time.Duration(random.IntN(900))*intervalPerDepot
+		holdTime := computeHoldTime(depot, interval, now)
+		require.Positive(t, holdTime)
+		require.LessOrEqual(t, holdTime, interval)
+		require.Equal(t, holdTime-holdTime/2, computeHoldTime(depot, interval, now.Add(holdTime/2)))
+		require.Equal(t, interval, computeHoldTime(depot, interval, now.Add(holdTime)))
+	}
 }
 
 func TestStartTimeChangesOnlyWithTheIncarnation(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/clock"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
@@ -43,7 +44,7 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 		return &pb.HeartbeatResponse{Cluster: cluster}, nil
 	}
 	select {
-	case <-time.After(interval):
+	case <-time.After(computeHoldTime(beat.depot.ID, interval, clock.Wall())):
 		return &pb.HeartbeatResponse{}, nil
 	case <-s.Stopping:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))
@@ -51,6 +52,15 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 		s.Directory.recordDisconnect(beat.depot.ID, number)
 		return nil, ctx.Err()
 	}
+}
+
+// computeHoldTime returns the time, at most interval, until a depot's next heartbeat
+// is due. Waking a process costs more than a heartbeat, so the depots are due in a few
+// groups, and at the same instant at all managers whose clocks agree.
+func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time) time.Duration {
+	const groupCount = 8
+	phase := interval / groupCount * time.Duration(depot[0]%groupCount)
+	return now.Add(-phase).Truncate(interval).Add(phase + interval).Sub(now)
 }
 
 func (s *Service) describeCluster() *pb.ClusterInfo {
