@@ -39,6 +39,9 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := credentials.CheckExpiry(); err != nil {
+		return nil, err
+	}
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 

@@ -80,6 +80,9 @@ func Connect(config client.Config) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := credentials.CheckExpiry(); err != nil {
+		return nil, err
+	}
 	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
 	c.Managers = managerclient.New(c.Dialer, config.Managers, config.Site, config.Timeout)
 	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)

@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const configVariable = "DEPOTFS_CONFIG"
@@ -80,6 +81,13 @@ func (a *app) loadUpdatedConfig(ctx context.Context) (client.Config, error) {
 	return a.loadConfig()
 }
 
+// keepConfigUpdated renews the stored configuration until ctx ends, because a gateway or mount can outlive a certificate.
+func (a *app) keepConfigUpdated(ctx context.Context) {
+	for wait.Sleep(ctx, time.Hour) == nil {
+		_, _ = a.loadUpdatedConfig(ctx) // a failure leaves months for further attempts
+	}
+}
+
 // runFunc is the body of a command.
 type runFunc = func(command *cobra.Command, arguments []string) error
 
@@ -95,6 +103,9 @@ func (a *app) withClient(run func(ctx context.Context, c *client.Client, argumen
 			return err
 		}
 		defer c.Close()
+		updateCtx, stopUpdates := context.WithCancel(command.Context())
+		defer stopUpdates()
+		go a.keepConfigUpdated(updateCtx)
 		return run(command.Context(), c, arguments)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/clock"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -54,10 +53,8 @@ type Server struct {
 
 // Open opens the depot's directory. An empty or missing one becomes a new depot with a new ID.
 func Open(config Config) (*Server, error) {
-	// Every TLS handshake would fail, with an error that does not name the remedy.
-	if now, notAfter := clock.Wall(), config.Dialer.Credentials.Certificate().Leaf.NotAfter; now.After(notAfter) {
-		return nil, fmt.Errorf("the system time %s is after the expiry of the depot's certificate at %s; correct the clock or join the cluster again",
-			now.Format(time.RFC3339), notAfter.Format(time.RFC3339))
+	if err := config.Dialer.Credentials.CheckExpiry(); err != nil {
+		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	allocations, err := store.Open(store.Config{Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger})

@@ -6,7 +6,13 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
+
+	"github.com/suvela/depotfs/internal/clock"
 )
+
+// reloadMargin is how long before its expiry a certificate is replaced by a renewed one from its file.
+const reloadMargin = 7 * 24 * time.Hour
 
 // Credentials are a private key, its certificate and the authority that the
 // holder trusts. They are safe for concurrent use.
@@ -14,6 +20,7 @@ type Credentials struct {
 	Identity  Identity // zero for anonymous credentials
 	Authority *x509.Certificate
 	current   atomic.Pointer[tls.Certificate]
+	path      string // empty unless they were read from a file
 }
 
 // LoadCredentials reads a PEM bundle from a file.
@@ -26,6 +33,7 @@ func LoadCredentials(path string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	credentials.path = path
 	return credentials, nil
 }
 
@@ -57,10 +65,27 @@ func NewAnonymousCredentials(authority *x509.Certificate) *Credentials {
 	return credentials
 }
 
-// Certificate returns the certificate and key that new connections present.
-func (c *Credentials) Certificate() *tls.Certificate { return c.current.Load() }
+// Certificate returns the certificate and key that new connections present. Shortly before their
+// expiry it reads the file again, so that a long-running program adopts a renewal by another.
+func (c *Credentials) Certificate() *tls.Certificate {
+	if c.path != "" && c.current.Load().Leaf.NotAfter.Sub(clock.Wall()) < reloadMargin {
+		if stored, err := LoadCredentials(c.path); err == nil && stored.Identity == c.Identity && stored.Authority.Equal(c.Authority) {
+			c.ReplaceCertificate(stored)
+		}
+	}
+	return c.current.Load()
+}
+
+// CheckExpiry fails if the certificate has expired. A TLS handshake would fail without naming that cause.
+func (c *Credentials) CheckExpiry() error {
+	if now, notAfter := clock.Wall(), c.Certificate().Leaf.NotAfter; now.After(notAfter) {
+		return fmt.Errorf("the certificate of %s expired at %s, and the system time is %s; correct the clock, or ask an admin for a new token",
+			c.Identity, notAfter.Format(time.RFC3339), now.Format(time.RFC3339))
+	}
+	return nil
+}
 
 // ReplaceCertificate makes new connections present a renewed certificate of the same identity.
 func (c *Credentials) ReplaceCertificate(renewed *Credentials) {
-	c.current.Store(renewed.Certificate())
+	c.current.Store(renewed.current.Load())
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/access"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/node"
 	"github.com/suvela/depotfs/internal/pb"
@@ -69,7 +71,32 @@ func (c *Cluster) prepareDirectory() error {
 	return err
 }
 
+// renewAdminCertificate reissues the admin's certificate if that is due. It signs with
+// a manager's key instead of asking the cluster, so the certificate may have expired.
+func (c *Cluster) renewAdminCertificate() error {
+	config, err := client.LoadConfig(GetAdminConfigPath(c.Directory()))
+	if err != nil {
+		return err
+	}
+	credentials, err := identity.LoadCredentials(config.CredentialsFile)
+	if err != nil || !access.IsRenewalDue(credentials) {
+		return err
+	}
+	authority, err := c.Managers()[0].Directory.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	bundle, err := authority.IssueCredentials(credentials.Identity, nil, identity.CertificateValidity)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(config.CredentialsFile, bundle, 0o600)
+}
+
 func (c *Cluster) startAll(ctx context.Context) error {
+	if err := c.renewAdminCertificate(); err != nil {
+		return fmt.Errorf("renew the admin's certificate: %w", err)
+	}
 	// With the managers listening first, no depot's first heartbeat is refused.
 	if err := c.Start(ctx, c.Managers()...); err != nil {
 		return err

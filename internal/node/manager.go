@@ -19,16 +19,22 @@ func (n *runningNode) runManager(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(managerMemoryLimit)
 	}
-	encoded, err := os.ReadFile(n.directory.resolvePath(authorityFile))
+	authority, err := n.directory.LoadAuthority()
 	if err != nil {
 		return err
 	}
 	config := n.directory.buildManagerConfig(n.config, n.dialer)
-	config.Listener = n.listener
-	if config.Authority, err = identity.ParseAuthority(encoded); err != nil {
-		return err
-	}
+	config.Listener, config.Authority = n.listener, authority
 	return manager.Run(ctx, config)
+}
+
+// LoadAuthority reads a manager's copy of the certificate authority.
+func (d Directory) LoadAuthority() (*identity.Authority, error) {
+	encoded, err := os.ReadFile(d.resolvePath(authorityFile))
+	if err != nil {
+		return nil, err
+	}
+	return identity.ParseAuthority(encoded)
 }
 
 // WithStoppedManager runs an offline operation, during which the manager cannot start. It fails if the manager is running.
