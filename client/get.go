@@ -30,7 +30,7 @@ type (
 // Get downloads a file or tree. A directory's contents go into localPath. A
 // file goes to localPath, or into it if that is a directory or ends in "/".
 //
-// Each file gets its final name only once all of it is verified. Repeating a
+// Each file gets its final name only once all of it is verified and synced. Repeating a
 // Get skips the files that are identical and resumes the incomplete ones. A
 // file that fails does not stop the others; if extents are missing, the error
 // includes a [MissingExtentsError] that names every one.

@@ -21,8 +21,9 @@ func (a *app) newGetCommand() *cobra.Command {
 		Long: `Download a file or tree, verified.
 
 A directory's contents go into LOCAL. A file goes to LOCAL, or into it if that is
-a directory or ends in "/". A file gets its final name only when it is complete.
-Running the command again skips identical files and resumes incomplete ones.
+a directory or ends in "/". A file gets its final name only when it is complete
+and on disk. Running the command again skips identical files and resumes
+incomplete ones.
 
 A pattern with a "/" matches the path below REMOTE, and any other a name at any
 depth. "**" spans directories, and a match on a directory covers its contents.`,
@@ -58,6 +59,7 @@ depth. "**" spans directories, and a match on a directory covers its contents.`,
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
 	flags.BoolVar(&options.Follow, "follow", false, "wait for REMOTE to appear, and download while it is being uploaded")
 	flags.Var((*units.Duration)(&options.Linger), "linger", "with --follow, wait this long for another upload before finishing")
+	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
 	return command

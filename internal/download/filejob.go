@@ -3,6 +3,7 @@ package download
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -23,10 +24,10 @@ type fileJob struct {
 	node         exnode.ExNode
 	localName    string
 	avoidedSites []exnode.Site
-	// partial is nil if the file is identical already, or is a single piece.
+	// partial is nil if the file is identical already.
 	partial *destination.Partial
 
-	// references counts the planner and the unfinished pieces. The last calls onFinish and closes done.
+	// references counts the planner and the unfinished pieces. After the last, a publisher calls onFinish and closes done.
 	references atomic.Int64
 	onFinish   func(*fileJob)
 	done       chan struct{}
@@ -59,11 +60,15 @@ func (j *fileJob) releaseReference(err error) {
 	j.mutex.Lock()
 	j.err = cmp.Or(j.err, err)
 	j.mutex.Unlock()
-	if j.references.Add(-1) == 0 {
+	if j.references.Add(-1) > 0 {
+		return
+	}
+	j.transfer.publishers.Go(func() error {
 		j.onFinish(j)
 		close(j.done)
 		j.transfer.jobs.Done()
-	}
+		return nil
+	})
 }
 
 // planFile queues whatever the destination lacks of a saved file.
@@ -71,17 +76,31 @@ func (j *fileJob) planFile(ctx context.Context) error {
 	if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
 		return err
 	}
-	partial := j.transfer.tree.NewPartial(j.localName)
-	if err := partial.Resume(); err != nil {
+	contentKey, err := computeContentKey(j.node)
+	if err != nil {
+		return fmt.Errorf("%q: %w", j.node.Path, err)
+	}
+	j.partial = j.transfer.tree.NewPartial(j.localName, contentKey)
+	if err := j.partial.Resume(); err != nil || j.node.Size == 0 {
 		return err
 	}
-	if partial.IsOpen() || j.node.ExtentCount > 1 || j.node.Size > fetch.MaxRequestBytes {
-		j.partial = partial
-	}
-	if j.node.Size == 0 {
-		return j.writeData(0, nil)
-	}
 	return j.planExtents(ctx, j.node.CheckedExtents())
+}
+
+// computeContentKey identifies the bytes of a saved file. The size and time tell apart
+// equal content IDs of two clusters. A portable exNode has no ID, but has its digests at hand.
+func computeContentKey(node exnode.ExNode) (string, error) {
+	if node.Content != 0 {
+		return fmt.Sprint(node.Content, node.Size, node.ModTime.UnixNano()), nil
+	}
+	hash := sha256.New()
+	for extent, err := range node.CheckedExtents() {
+		if err != nil {
+			return "", err
+		}
+		hash.Write(extent.Digest[:])
+	}
+	return string(hash.Sum(nil)), nil
 }
 
 func (j *fileJob) keepIfIdentical(ctx context.Context) (bool, error) {
@@ -108,12 +127,12 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 		if err = cmp.Or(err, ctx.Err(), j.getError()); err != nil {
 			return cmp.Or(verifiers.Wait(), err)
 		}
-		if j.partial == nil || !j.partial.MayContain(extent) {
+		if !j.partial.MayReuse(extent) {
 			j.queueExtent(extent)
 			continue
 		}
 		verifiers.Go(func() error {
-			if j.partial.Contains(extent) {
+			if j.partial.ReuseExtent(extent) {
 				j.transfer.tally.addLocalBytes(extent.Length)
 			} else {
 				j.queueExtent(extent)
@@ -138,7 +157,8 @@ func (j *fileJob) queueExtent(extent exnode.Extent) {
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	switch {
 	case fetched.Err == nil:
-		j.releaseReference(j.writeData(fetched.Offset, fetched.Buffer))
+		j.transfer.tally.addTransferredBytes(int64(len(fetched.Buffer)))
+		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
 	case errors.Is(fetched.Err, fetch.ErrMissing):
 		j.mutex.Lock()
 		j.missing[newMissingExtent(j.node.Path, fetched.Extent)] = fetched.Err
@@ -147,14 +167,6 @@ func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	default:
 		j.releaseReference(fetched.Err)
 	}
-}
-
-func (j *fileJob) writeData(offset int64, data []byte) error {
-	j.transfer.tally.addTransferredBytes(int64(len(data)))
-	if j.partial == nil {
-		return j.transfer.tree.WriteFile(j.localName, data, j.node.Attributes)
-	}
-	return j.partial.Write(offset, data)
 }
 
 func (j *fileJob) getError() error {

@@ -32,6 +32,10 @@ type Options struct {
 	// everything is delivered and no upload has been open for Linger.
 	Follow bool
 	Linger time.Duration
+	// SkipSync returns without waiting for the disk, which mostly speeds up small files
+	// (journal/download-writes.md). It is off because a power cut can then leave wrong
+	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
+	SkipSync bool
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(Progress)
 }

@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sort"
 	"sync"
@@ -31,8 +32,12 @@ type claim struct {
 }
 
 func openPendingFile(t *transfer, remotePath string) (*pendingFile, error) {
-	partial := t.tree.NewPartial(t.getLocalName(remotePath))
-	return &pendingFile{transfer: t, partial: partial}, partial.Resume()
+	partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text()) // its bytes are not decided yet
+	if err := partial.Resume(); err != nil {
+		partial.Close()
+		return nil, err
+	}
+	return &pendingFile{transfer: t, partial: partial}, nil
 }
 
 // findClaim returns the first claim that overlaps the extent, or else nil and the insertion index.

@@ -23,13 +23,14 @@ import (
 const plannerCount = 8
 
 // transfer is one download of a tree. It is a pipeline with backpressure: one
-// goroutine adds entries, planners split files into pieces, and the batcher
-// fetches and writes them. The last piece of a file publishes it.
+// goroutine adds entries, planners split files into pieces, the batcher
+// fetches and writes them, and publishers sync and rename the complete files.
 type transfer struct {
 	remoteRoot, localPath string
 	filter                filter
 	tally                 *tally
 	batcher               *batcher
+	syncer                destination.Syncer
 	abort                 context.CancelCauseFunc
 
 	// tree is opened by the first entry, whose type decides what localPath means.
@@ -37,8 +38,8 @@ type transfer struct {
 	// rootName is the name of remoteRoot in tree.
 	rootName string
 
-	planners errgroup.Group // only limits concurrency
-	jobs     sync.WaitGroup // counts unfinished files
+	planners, publishers errgroup.Group // only limit concurrency
+	jobs                 sync.WaitGroup // counts unfinished files
 }
 
 // runTransfer calls addEntries, and waits for the files that it adds.
@@ -52,10 +53,14 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &transfer{
-		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort,
+		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, syncer: destination.DiskSyncer{},
 		tally: newTally(options.OnProgress), batcher: startBatcher(ctx, e.fetcher),
 	}
+	if options.SkipSync {
+		t.syncer = destination.DeferredSyncer{}
+	}
 	t.planners.SetLimit(plannerCount)
+	t.publishers.SetLimit(destination.MaxConcurrentSyncs)
 
 	err = addEntries(ctx, t)
 	t.jobs.Wait()
@@ -119,7 +124,7 @@ func (t *transfer) openDestination(first exnode.File) (err error) {
 			return err
 		}
 	}
-	t.tree, err = destination.OpenTree(directory)
+	t.tree, err = destination.OpenTree(directory, t.syncer)
 	return err
 }
 

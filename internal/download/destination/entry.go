@@ -1,14 +1,12 @@
 package destination
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,14 +21,12 @@ type entry struct {
 	name   string
 }
 
-var partialNamePattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
-
 func (t *Tree) validateName(name string) error {
 	if !filepath.IsLocal(name) {
 		return fmt.Errorf("name %q is outside the destination %s", name, t.root.Name())
 	}
 	// An upload of an interrupted download contains partial files, which would collide with this download's own.
-	if partialNamePattern.MatchString(path.Base(name)) {
+	if partialPrefixPattern.MatchString(path.Base(name)) {
 		return fmt.Errorf(`name %q is reserved for incomplete downloads; exclude ".depotfs-*"`, name)
 	}
 	return nil
@@ -41,11 +37,15 @@ func (t *Tree) openEntry(name string) (entry, error) {
 	if err := t.validateName(name); err != nil {
 		return entry{}, err
 	}
-	parent, err := openSubdirectory(t.rootDirectory, path.Dir(name))
-	if err != nil {
-		parent, err = t.root.OpenFile(path.Dir(name), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
-	}
+	parent, err := t.openDirectory(path.Dir(name))
 	return entry{parent: parent, name: path.Base(name)}, err
+}
+
+func (t *Tree) openDirectory(name string) (*os.File, error) {
+	if directory, err := openSubdirectory(t.rootDirectory, name); err == nil {
+		return directory, nil
+	}
+	return t.root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
 }
 
 func (t *Tree) withEntry(name string, use func(entry) error) error {
@@ -55,13 +55,6 @@ func (t *Tree) withEntry(name string, use func(entry) error) error {
 	}
 	defer entry.parent.Close()
 	return use(entry)
-}
-
-// getPartialEntry returns the hidden sibling that holds the entry while it is
-// incomplete. The name is hashed because it may already have the maximum length.
-func (e entry) getPartialEntry() entry {
-	hash := sha256.Sum256([]byte(e.name))
-	return entry{parent: e.parent, name: fmt.Sprintf(".depotfs-%x.partial", hash[:12])}
 }
 
 func (e entry) getPath() string { return filepath.Join(e.parent.Name(), e.name) }
@@ -93,7 +86,7 @@ func (e entry) refersTo(file *os.File) (size int64, ok bool) {
 
 func (e entry) open(flags int) (file *os.File, err error) {
 	err = e.call("open", func(parent int) error {
-		descriptor, err := unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600)
+		descriptor, err := unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(resumableMode))
 		if err == nil {
 			file = os.NewFile(uintptr(descriptor), e.getPath())
 		}
@@ -116,10 +109,10 @@ func (e entry) setMode(mode fs.FileMode) error {
 	return e.call("chmod", func(parent int) error { return unix.Fchmodat(parent, e.name, uint32(mode.Perm()), 0) })
 }
 
-func (e entry) setModTime(modTime time.Time, flags int) error {
+func (e entry) setModTime(modTime time.Time) error {
 	timestamp := unix.Timespec{Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}
 	return e.call("set modification time of", func(parent int) error {
-		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, flags)
+		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
 	})
 }
 
@@ -128,7 +121,7 @@ func (e entry) setModTime(modTime time.Time, flags int) error {
 func (e entry) updateAttributes(attributes exnode.Attributes) error {
 	stat, err := e.stat()
 	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
-		err = e.setModTime(attributes.ModTime, unix.AT_SYMLINK_NOFOLLOW)
+		err = e.setModTime(attributes.ModTime)
 	}
 	if err == nil && !hasType(stat, unix.S_IFLNK) && fs.FileMode(stat.Mode).Perm() != attributes.Mode {
 		err = e.setMode(attributes.Mode)

@@ -3,11 +3,8 @@ package destination
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/suvela/depotfs/exnode"
 )
 
 // openSubdirectory opens a directory below root, following no symlink, in one
@@ -21,30 +18,6 @@ func openSubdirectory(root *os.File, name string) (*os.File, error) {
 		return nil, err
 	}
 	return os.NewFile(uintptr(descriptor), filepath.Join(root.Name(), name)), nil
-}
-
-// createComplete writes an unnamed file and then links it. That takes the
-// directory's lock once instead of twice, and allocates the inode outside it.
-// It fails, leaving nothing, if the name exists or the file system lacks O_TMPFILE.
-func (e entry) createComplete(content []byte, attributes exnode.Attributes) error {
-	file, err := entry{parent: e.parent, name: "."}.open(unix.O_TMPFILE | os.O_WRONLY)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	unnamed := entry{parent: e.parent, name: "/proc/self/fd/" + strconv.Itoa(int(file.Fd()))}
-	if _, err := file.Write(content); err != nil {
-		return err
-	}
-	if err := unnamed.setModTime(attributes.ModTime, 0); err != nil {
-		return err
-	}
-	if err := file.Chmod(attributes.Mode); err != nil {
-		return err
-	}
-	return e.call("link", func(parent int) error {
-		return unix.Linkat(parent, unnamed.name, parent, e.name, unix.AT_SYMLINK_FOLLOW)
-	})
 }
 
 // benefitsFromMapping reports whether file is on tmpfs, the only file system

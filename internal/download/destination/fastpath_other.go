@@ -5,13 +5,9 @@ package destination
 import (
 	"errors"
 	"os"
-
-	"github.com/suvela/depotfs/exnode"
 )
 
 func openSubdirectory(*os.File, string) (*os.File, error) { return nil, errors.ErrUnsupported }
-
-func (entry) createComplete([]byte, exnode.Attributes) error { return errors.ErrUnsupported }
 
 func benefitsFromMapping(*os.File) bool { return false }
 

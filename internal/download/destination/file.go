@@ -26,8 +26,7 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 		if target, err := t.root.Readlink(name); err == nil && target == attributes.LinkTarget {
 			return final.updateAttributes(attributes)
 		}
-		partial := final.getPartialEntry()
-		partial.name += "-symlink"
+		partial := entry{parent: final.parent, name: formatPartialPrefix(final.name) + symlinkSuffix}
 		_ = partial.remove() // left by a killed download, if it exists
 		err := final.call("symlink", func(parent int) error { return unix.Symlinkat(attributes.LinkTarget, parent, partial.name) })
 		if err != nil {
@@ -40,22 +39,6 @@ func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
 	})
 }
 
-// WriteFile atomically creates or replaces a file whose content is in memory.
-func (t *Tree) WriteFile(name string, content []byte, attributes exnode.Attributes) error {
-	if err := t.MakeDirectory(path.Dir(name)); err != nil {
-		return err
-	}
-	if t.withEntry(name, func(final entry) error { return final.createComplete(content, attributes) }) == nil {
-		return nil
-	}
-	partial := t.NewPartial(name)
-	defer partial.Close()
-	if err := partial.Write(0, content); err != nil {
-		return errors.Join(err, partial.Remove())
-	}
-	return partial.Publish(int64(len(content)), attributes)
-}
-
 var errDifferent = errors.New("the local file differs")
 
 // KeepIfIdentical reports whether the file at name already has node's content,
@@ -63,7 +46,7 @@ var errDifferent = errors.New("the local file differs")
 // so a local copy that was damaged or edited is not mistaken for a good one.
 // It calls onMatch, concurrently, with the length of each extent that matches.
 func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExNode, onMatch func(length int64)) (bool, error) {
-	if isNew, err := t.ensureDirectory(path.Dir(name)); isNew || err != nil {
+	if parent, err := t.ensureDirectory(path.Dir(name)); err != nil || parent.isNew {
 		return false, err
 	}
 	err := t.withEntry(name, func(final entry) error {
@@ -78,7 +61,10 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 		if err := compareExtents(ctx, file, node, onMatch); err != nil {
 			return err
 		}
-		return final.updateAttributes(node.Attributes)
+		if err := final.updateAttributes(node.Attributes); err != nil {
+			return err
+		}
+		return t.syncer.Sync(file) // the bytes that matched may be only in the page cache
 	})
 	if errors.Is(err, errDifferent) {
 		return false, nil

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -27,52 +27,36 @@ const (
 	growthStep = 256 << 20
 )
 
+// resumableMode is the access that a later download needs to a partial file.
+const resumableMode fs.FileMode = 0o600
+
 // Partial is an incomplete file under a hidden name. It survives an interrupted
-// download, and needs no record of what it holds: Contains re-verifies it.
+// download, and needs no record of what it holds: ReuseExtent re-verifies it.
 //
-// Write and Contains are safe for concurrent use; the other methods are not.
+// Write, MayReuse and ReuseExtent are safe for concurrent use; the other methods are not.
 type Partial struct {
-	tree *Tree
-	name string
-	// resumableSize is the size of the file that Resume found.
-	resumableSize int64
+	tree             *Tree
+	name, contentKey string
+	// resumed is what Resume found: nil, file itself, or the unlinked partial file of another content.
+	resumed     *os.File
+	resumedSize int64
 
 	// writeMutex parks the writers that would otherwise spin on the kernel's inode lock.
 	writeMutex  sync.Mutex
 	writerCount atomic.Int32
 
-	mutex        sync.Mutex // guards the fields below
-	final        entry
-	file         *os.File            // locked against other processes; nil until first needed
-	size         int64               // once every write in progress has ended
-	mappableSize int64               // the file is known to be this long
-	mappedWrites *semaphore.Weighted // nil unless mapping helps
+	mutex         sync.Mutex // guards the fields below
+	final, hidden entry
+	file          *os.File            // locked against other processes; nil until first needed
+	size          int64               // once every write in progress has ended
+	mappableSize  int64               // the file is known to be this long
+	mappedWrites  *semaphore.Weighted // nil unless mapping helps
 }
 
 // NewPartial returns the partial file of name. It holds no descriptor until it is used.
-func (t *Tree) NewPartial(name string) *Partial { return &Partial{tree: t, name: name} }
-
-// Resume opens the partial file that an earlier download left, if there is one.
-func (p *Partial) Resume() error {
-	if isNew, err := p.tree.ensureDirectory(path.Dir(p.name)); isNew || err != nil {
-		return err
-	}
-	if err := p.ensureOpen(0); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	p.resumableSize = p.size
-	return nil
-}
-
-// IsOpen reports whether the file was resumed or written.
-func (p *Partial) IsOpen() bool { return p.file != nil }
-
-// MayContain reports, without reading, whether the resumed file is long enough to hold the extent.
-func (p *Partial) MayContain(extent exnode.Extent) bool { return extent.End() <= p.resumableSize }
-
-// Contains reports whether the resumed file has bytes with the extent's digest.
-func (p *Partial) Contains(extent exnode.Extent) bool {
-	return p.MayContain(extent) && containsExtent(p.file, extent)
+// Downloads that pass equal contentKeys must write equal bytes.
+func (t *Tree) NewPartial(name, contentKey string) *Partial {
+	return &Partial{tree: t, name: name, contentKey: contentKey}
 }
 
 // Write stores verified data at offset.
@@ -86,15 +70,16 @@ func (p *Partial) Write(offset int64, data []byte) error {
 		return nil
 	}
 	p.writeMutex.Lock()
-	defer p.writeMutex.Unlock()
 	_, err := p.file.WriteAt(data, offset)
+	p.writeMutex.Unlock()
+	p.tree.syncer.StartWriteback(p.file, offset, int64(len(data)))
 	return p.describeError(err)
 }
 
 func (p *Partial) prepareWrite(end int64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	err := p.ensureOpen(os.O_CREATE)
+	err := p.ensureOpen()
 	p.size = max(p.size, end)
 	return err
 }
@@ -122,42 +107,37 @@ func (p *Partial) growFile(minSize int64) error {
 	return nil
 }
 
-// Publish gives the file its size, attributes and final name. Every byte below
-// size must have been written, or confirmed by Contains.
+// Publish gives the file its size and attributes, waits until it is durable, and gives it
+// its final name. Every byte below size must have been written or reused.
 func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
-	if err := p.ensureOpen(os.O_CREATE); err != nil {
+	if err := p.ensureOpen(); err != nil {
 		return err
 	}
-	if p.size > size {
-		if err := p.file.Truncate(size); err != nil {
-			return p.describeError(err)
-		}
+	err := cmp.Or(p.setSizeAndAttributes(size, attributes), p.tree.syncer.Sync(p.file))
+	if _, isCurrent := p.hidden.refersTo(p.file); !isCurrent {
+		return p.describeError(errors.New("its partial file was removed, or taken over by another download"))
 	}
-	if err := flushFile(p.file); err != nil {
-		return p.describeError(err)
+	if err != nil {
+		// The kernel reports a lost write once and keeps its page cached, so a resumed download would trust it.
+		return errors.Join(p.describeError(err), p.hidden.remove())
 	}
-	partial := p.final.getPartialEntry()
-	if _, isCurrent := partial.refersTo(p.file); !isCurrent {
-		return p.describeError(errors.New("its partial file was removed during the download"))
-	}
-	if err := partial.setModTime(attributes.ModTime, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := p.final.replaceWith(p.hidden); err != nil || attributes.Mode&resumableMode == resumableMode {
 		return err
 	}
-	if err := p.final.replaceWith(partial); err != nil {
-		return err
-	}
-	// The mode is set last, because a read-only partial file could not be resumed.
-	return p.describeError(p.file.Chmod(attributes.Mode))
+	return p.describeError(cmp.Or(p.file.Chmod(attributes.Mode), p.tree.syncer.Sync(p.file)))
 }
 
-// flushFile closes a duplicate descriptor, which keeps the lock. Network file
-// systems report a failed write, such as one over quota, only on close.
-func flushFile(file *os.File) error {
-	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
+// setSizeAndAttributes leaves the file resumable, whatever attributes.Mode is.
+func (p *Partial) setSizeAndAttributes(size int64, attributes exnode.Attributes) error {
+	if p.size > size {
+		if err := p.file.Truncate(size); err != nil {
+			return err
+		}
+	}
+	if err := p.hidden.setModTime(attributes.ModTime); err != nil {
 		return err
 	}
-	return unix.Close(duplicate)
+	return p.file.Chmod(attributes.Mode | resumableMode)
 }
 
 // Remove deletes a partial file that was not published.
@@ -165,18 +145,25 @@ func (p *Partial) Remove() error {
 	if p.file == nil {
 		return nil
 	}
-	return p.final.getPartialEntry().remove()
+	return p.hidden.remove()
 }
 
 // Close releases the file. Unless it was published, it stays for a later download to resume.
 func (p *Partial) Close() {
-	if p.file != nil {
-		p.file.Close()
-		p.final.parent.Close()
+	if p.file == nil {
+		return
 	}
+	if p.size == 0 {
+		if size, isCurrent := p.hidden.refersTo(p.file); isCurrent && size == 0 {
+			_ = p.Remove() // it has nothing to resume
+		}
+	}
+	p.closeResumed()
+	p.file.Close()
+	p.final.parent.Close()
 }
 
-func (p *Partial) ensureOpen(flags int) error {
+func (p *Partial) ensureOpen() error {
 	if p.file != nil {
 		return nil
 	}
@@ -187,8 +174,8 @@ func (p *Partial) ensureOpen(flags int) error {
 	if err != nil {
 		return err
 	}
-	p.final = final
-	if p.file, p.size, err = openLocked(final.getPartialEntry(), flags); err != nil {
+	p.final, p.hidden = final, final.getPartialEntry(p.contentKey)
+	if p.file, p.size, err = openLocked(p.hidden, os.O_CREATE); err != nil {
 		final.parent.Close()
 	} else if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
 		p.mappedWrites = semaphore.NewWeighted(maxMappedWrites)
@@ -205,24 +192,4 @@ func (p *Partial) describeError(err error) error {
 		err = pathErr.Err
 	}
 	return fmt.Errorf("write %s: %w", p.final.getPath(), err)
-}
-
-// ErrBusy means that another download is writing the same local file.
-var ErrBusy = errors.New("another download is writing this file")
-
-// openLocked opens a partial file exclusively, so that two downloads of
-// different contents to one name cannot publish a mixture.
-func openLocked(partial entry, flags int) (file *os.File, size int64, err error) {
-	if file, err = partial.open(os.O_RDWR | flags); err != nil {
-		return nil, 0, err
-	}
-	// Any other error means a file system without locks, such as Lustre mounted with noflock.
-	isBusy := errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
-	// The previous holder of the lock may have published the file after it was opened here.
-	size, isCurrent := partial.refersTo(file)
-	if isBusy || !isCurrent {
-		file.Close()
-		return nil, 0, ErrBusy
-	}
-	return file, size, nil
 }

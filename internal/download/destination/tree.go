@@ -1,7 +1,9 @@
 // Package destination writes a downloaded tree to a local directory.
 //
 // Nothing is written outside that directory, no symlink inside it is followed,
-// and a file appears under its final name only when it is complete.
+// and a file appears under its final name only when it is complete. That holds
+// after a power cut too: a file is synced before it is renamed, and
+// [Tree.Finish] syncs the directories.
 package destination
 
 import (
@@ -13,12 +15,17 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/suvela/depotfs/exnode"
 )
 
 const (
 	// RootName is the name of a Tree's own directory.
 	RootName = "."
+	// MaxConcurrentSyncs is how many files should be published at once. Concurrent
+	// syncs share journal commits and cache flushes, but each occupies a thread.
+	MaxConcurrentSyncs = 64
 	// ownerAccess keeps a directory writable until Finish sets its real mode.
 	ownerAccess fs.FileMode = 0o700
 )
@@ -27,8 +34,11 @@ const (
 // it, and missing parents are created. It is safe for concurrent use, except
 // for two writes to one name.
 type Tree struct {
-	root          *os.Root
-	rootDirectory *os.File // root does not expose its own descriptor
+	root           *os.Root
+	rootDirectory  *os.File // root does not expose its own descriptor
+	syncer         Syncer
+	directorySyncs errgroup.Group
+	copyMutex      sync.Mutex // keeps one copied extent in memory at a time
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -38,6 +48,8 @@ type directory struct {
 	attributes *exnode.Attributes // nil until declared
 	exists     bool               // it is known to be a directory, not a symlink
 	isNew      bool               // this Tree created it, so it has nothing to resume or skip
+	// scanPartials is [Tree.scanPartials], run once.
+	scanPartials func() (map[string][]string, error)
 }
 
 func (d *directory) getWorkingMode() fs.FileMode {
@@ -48,7 +60,7 @@ func (d *directory) getWorkingMode() fs.FileMode {
 }
 
 // OpenTree opens the directory at localPath, and creates it if necessary.
-func OpenTree(localPath string) (*Tree, error) {
+func OpenTree(localPath string, syncer Syncer) (*Tree, error) {
 	root, err := os.OpenRoot(localPath)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
@@ -63,7 +75,11 @@ func OpenTree(localPath string) (*Tree, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &Tree{root: root, rootDirectory: rootDirectory, directories: map[string]*directory{RootName: {exists: true, isNew: isNew}}}, nil
+	tree := &Tree{root: root, rootDirectory: rootDirectory, syncer: syncer, directories: map[string]*directory{}}
+	rootState := tree.getDirectory(RootName)
+	rootState.exists, rootState.isNew = true, isNew
+	tree.directorySyncs.SetLimit(MaxConcurrentSyncs)
+	return tree, nil
 }
 
 // DeclareDirectory records the attributes that Finish gives a directory, and
@@ -90,16 +106,15 @@ func (t *Tree) MakeDirectory(name string) error {
 
 func (t *Tree) getDirectory(name string) *directory {
 	if t.directories[name] == nil {
-		t.directories[name] = &directory{}
+		t.directories[name] = &directory{scanPartials: sync.OnceValues(func() (map[string][]string, error) { return t.scanPartials(name) })}
 	}
 	return t.directories[name]
 }
 
-func (t *Tree) ensureDirectory(name string) (isNew bool, err error) {
+func (t *Tree) ensureDirectory(name string) (*directory, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	err = t.createDirectories(name)
-	return t.directories[name].isNew, err
+	return t.getDirectory(name), t.createDirectories(name)
 }
 
 // createDirectories requires t.mutex.
@@ -121,7 +136,7 @@ func (t *Tree) createDirectories(name string) error {
 	})
 }
 
-// Finish sets the attributes of the declared directories, and closes the tree.
+// Finish sets the attributes of the declared directories, makes every name durable, and closes the tree.
 // It comes last because writing a file changes its directory's modification
 // time, and because a read-only directory accepts no files.
 func (t *Tree) Finish() error {
@@ -129,15 +144,23 @@ func (t *Tree) Finish() error {
 	defer t.rootDirectory.Close()
 	rootState := t.directories[RootName]
 	delete(t.directories, RootName)
-	var errs []error
+	errs := []error{t.syncAncestors()}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(t.directories))) { // children first
 		errs = append(errs, t.finishDirectory(name, t.directories[name]))
 	}
-	return errors.Join(append(errs, t.finishDirectory(RootName, rootState))...)
+	return errors.Join(append(errs, t.finishDirectory(RootName, rootState), t.directorySyncs.Wait())...)
 }
 
 func (t *Tree) finishDirectory(name string, state *directory) error {
-	if !state.exists || state.attributes == nil {
+	if !state.exists {
+		return nil
+	}
+	directory, err := t.openDirectory(name) // its final mode may forbid that
+	if err != nil {
+		return err
+	}
+	defer t.startDirectorySync(directory)
+	if state.attributes == nil {
 		return nil
 	}
 	return t.withEntry(name, func(entry entry) error { return entry.updateAttributes(*state.attributes) })
