@@ -74,7 +74,11 @@ func testPutBoundarySizes(t *testing.T, user harness.User, _ *client.Client) {
 	user.MustRun("export", "/sizes", exported)
 	user.MustRun("import", exported, "/imported")
 	user.MustRun("rm", "-r", "/sizes")
-	harness.WaitUntil(t, "the exported allocations are freed", func() bool { return user.Run("import", exported, "/stale").ExitCode == 5 })
+	attemptCount := 0
+	harness.WaitUntil(t, "the exported allocations are freed", func() bool {
+		attemptCount++ // an import skips what an earlier one has saved at the same destination
+		return user.Run("import", exported, fmt.Sprint("/stale-", attemptCount)).ExitCode == 5
+	})
 	requireRemoteTree(t, user, "/imported", source)
 }
 
