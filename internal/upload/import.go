@@ -99,14 +99,15 @@ func (u *treeImport) compareDestination() error {
 	if err != nil {
 		return err
 	}
-	u.saved, err = u.findSavedEntries(func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
+	compare := func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
 		key, err := computeContentKey(remote.Path, remote.Type, u.reader.Extents(ctx, remote))
 		entry, isExported := exported[key]
 		if err != nil || !isExported {
 			return key, false, cmp.Or(err, errMismatch)
 		}
 		return key, entry.attributesKey == computeAttributesKey(remote.Attributes), nil
-	})
+	}
+	u.saved, err = u.findSavedEntries(func([]listing.Entry) compareFunc { return compare })
 	for key := range u.saved {
 		u.skippedBytes += exported[key].size
 	}

@@ -74,7 +74,7 @@ func (u *treeUpload) measureTree(ctx context.Context) {
 
 func (u *treeUpload) saveTree(destinationExists bool) (err error) {
 	if destinationExists {
-		if u.saved, err = u.findSavedEntries(u.compareEntry); err != nil {
+		if u.saved, err = u.findSavedEntries(u.prepareComparison); err != nil {
 			return err
 		}
 	}

@@ -23,22 +23,35 @@ type resumedFile struct {
 	missing []byteRange
 }
 
-// compareEntry is the compareFunc of a local tree.
-func (u *treeUpload) compareEntry(ctx context.Context, remote listing.Entry) (key entryKey, hasSameAttributes bool, err error) {
-	local, err := u.lookupLocal(remote.Path)
-	if err != nil {
-		return key, false, errMismatch // the walk reports the error, unless the entry is only remote
+// prepareComparison is the preparePageFunc of a local tree. A new file can be read only some time
+// after its status, so the whole page is looked up first and waits once.
+func (u *treeUpload) prepareComparison(page []listing.Entry) compareFunc {
+	locals := make(map[string]*localsource.Entry, len(page))
+	for _, remote := range page {
+		locals[remote.Path], _ = u.lookupLocal(remote.Path) // the walk reports the error, unless the entry is only remote
 	}
+	return func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
+		local := locals[remote.Path]
+		if local == nil {
+			return entryKey{}, false, errMismatch
+		}
+		hasSameAttributes, err := u.compareEntry(ctx, local, remote)
+		return newEntryKey(local), hasSameAttributes, err
+	}
+}
+
+// compareEntry returns errMismatch if local must be sent.
+func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry, remote listing.Entry) (hasSameAttributes bool, err error) {
 	attributes, err := readAttributes(local)
-	switch {
-	case err != nil || attributes.Type != remote.Type || remote.Type == exnode.TypeFile && local.Size() != remote.Size:
-		return key, false, errMismatch
-	case remote.Type == exnode.TypeFile && !bytes.Equal(attributes.SourceFingerprint, remote.SourceFingerprint):
-		_, err = findMissingRanges(ctx, local, local.Size(), u.reader.Extents(ctx, remote))
-		return newEntryKey(local), false, err
-	default:
-		return newEntryKey(local), attributes.Mode == remote.Mode && attributes.ModTime.Equal(remote.ModTime) && attributes.LinkTarget == remote.LinkTarget, nil
+	isFile := remote.Type == exnode.TypeFile
+	if err != nil || attributes.Type != remote.Type || isFile && local.Size() != remote.Size {
+		return false, errMismatch
 	}
+	hasSameFingerprint := bytes.Equal(attributes.SourceFingerprint, remote.SourceFingerprint)
+	if isFile && (!hasSameFingerprint || !u.tree.IsFingerprintReliable(local)) {
+		_, err = findMissingRanges(ctx, local, local.Size(), u.reader.Extents(ctx, remote))
+	}
+	return hasSameFingerprint && attributes.Mode == remote.Mode && attributes.ModTime.Equal(remote.ModTime) && attributes.LinkTarget == remote.LinkTarget, err
 }
 
 // resumePendingFiles keeps the files of an interrupted upload whose registered extents all match

@@ -39,19 +39,22 @@ type savedEntry struct {
 }
 
 // compareFunc returns the key of the source entry with the path and content of remote, or
-// errMismatch. It is called concurrently.
+// errMismatch.
 type compareFunc func(ctx context.Context, remote listing.Entry) (key entryKey, hasSameAttributes bool, err error)
+
+// preparePageFunc returns the compareFunc for the entries of page. Pages are compared concurrently.
+type preparePageFunc func(page []listing.Entry) compareFunc
 
 // comparison finds the entries of an operation's destination that need not be sent again.
 type comparison struct {
 	*operation
-	compare      compareFunc
+	preparePage  preparePageFunc
 	rereadBudget *semaphore.Weighted
 }
 
 // findSavedEntries returns the entries that match the source, and whose depots confirm that they are still saved.
-func (o *operation) findSavedEntries(compare compareFunc) (map[entryKey]savedEntry, error) {
-	c := comparison{operation: o, compare: compare, rereadBudget: semaphore.NewWeighted(o.rereadBytes)}
+func (o *operation) findSavedEntries(preparePage preparePageFunc) (map[entryKey]savedEntry, error) {
+	c := comparison{operation: o, preparePage: preparePage, rereadBudget: semaphore.NewWeighted(o.rereadBytes)}
 	saved, mutex := map[entryKey]savedEntry{}, sync.Mutex{}
 	group, ctx := errgroup.WithContext(o.ctx)
 	group.SetLimit(maxParallelChecks)
@@ -82,10 +85,10 @@ func (o *operation) findSavedEntries(compare compareFunc) (map[entryKey]savedEnt
 }
 
 func (c comparison) comparePage(ctx context.Context, page []listing.Entry) (map[entryKey]savedEntry, error) {
-	matches := map[entryKey]savedEntry{}
+	matches, compare := map[entryKey]savedEntry{}, c.preparePage(page)
 	var withinBudget, beyondBudget []exnode.ContentID
 	for _, remote := range page {
-		key, match, err := c.matchEntry(ctx, remote)
+		key, match, err := c.matchEntry(ctx, remote, compare)
 		if errors.Is(err, errMismatch) || connect.CodeOf(err) == connect.CodeNotFound {
 			continue
 		} else if err != nil {
@@ -115,12 +118,12 @@ func (c comparison) comparePage(ctx context.Context, page []listing.Entry) (map[
 }
 
 // matchEntry returns errMismatch if the source of remote must be sent.
-func (c comparison) matchEntry(ctx context.Context, remote listing.Entry) (entryKey, savedEntry, error) {
+func (c comparison) matchEntry(ctx context.Context, remote listing.Entry, compare compareFunc) (entryKey, savedEntry, error) {
 	isFile := remote.Type == exnode.TypeFile
 	if isFile && !satisfiesPolicy(remote.Policy, c.session.Policy) {
 		return entryKey{}, savedEntry{}, errMismatch
 	}
-	key, hasSameAttributes, err := c.compare(ctx, remote)
+	key, hasSameAttributes, err := compare(ctx, remote)
 	return key, savedEntry{
 		Saved:       session.Saved{Version: remote.Version, Content: remote.Content},
 		needsCommit: !hasSameAttributes || isFile && (c.options.IfVersion != nil || c.options.Retention > 0 || remote.Policy.Retention > 0),

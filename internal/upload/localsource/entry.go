@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -39,8 +40,10 @@ type Entry struct {
 	// RelativePath is the slash-separated path below the root of the walk; empty for the root.
 	RelativePath string
 
-	version    fileVersion
-	readableAt time.Time
+	version     fileVersion
+	readableAt  time.Time
+	isRecent    bool // an older file has no dirty pages left
+	protectOnce sync.Once
 }
 
 // fileVersion changes whenever a file's content does: no system call can set a ctime back.
@@ -52,7 +55,7 @@ type fileVersion struct {
 func newEntry(path, relativePath string, info fs.FileInfo) *Entry {
 	version := getFileVersion(info)
 	delay := computeReadDelay(time.Unix(0, version.ChangeTime), clock.Wall())
-	return &Entry{FileInfo: info, Path: path, RelativePath: relativePath, version: version, readableAt: time.Now().Add(delay)}
+	return &Entry{FileInfo: info, Path: path, RelativePath: relativePath, version: version, readableAt: time.Now().Add(delay), isRecent: delay > 0}
 }
 
 func getFileVersion(info fs.FileInfo) fileVersion {
@@ -77,7 +80,8 @@ func computeReadDelay(changeTime, now time.Time) time.Duration {
 	}
 }
 
-// Fingerprint identifies this version of the file: equal fingerprints imply equal content.
+// Fingerprint identifies this version of the file: equal fingerprints imply equal content, if
+// [Tree.IsFingerprintReliable].
 func (e *Entry) Fingerprint() []byte {
 	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
 	fingerprint = binary.AppendUvarint(fingerprint, e.version.Device)
@@ -98,6 +102,9 @@ func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, cmp.Or(e.checkVersion(os.Stat(e.Path)), err)
 	}
 	defer file.Close()
+	if e.isRecent {
+		e.protectOnce.Do(func() { protectMappedPages(file) })
+	}
 	byteCount, readErr := file.ReadAt(buffer, offset)
 	excessCount := 0
 	if offset+int64(byteCount) >= e.Size() {

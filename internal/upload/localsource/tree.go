@@ -21,8 +21,9 @@ const (
 
 // Tree is a regular file, or a directory and everything below it.
 type Tree struct {
-	Root   *Entry
-	cached []walkResult // all entries, or nil
+	Root             *Entry
+	cached           []walkResult // all entries, or nil
+	isDeviceReliable sync.Map     // caches IsFingerprintReliable
 }
 
 type walkResult struct {
@@ -48,6 +49,17 @@ func (t *Tree) Lookup(relativePath string) (*Entry, error) {
 		return t.Root, nil
 	}
 	return statDescendant(t.Root, relativePath)
+}
+
+// IsFingerprintReliable reports whether every write to a regular file that has been read changes
+// its fingerprint. It is safe for concurrent use.
+func (t *Tree) IsFingerprintReliable(entry *Entry) bool {
+	isReliable, isKnown := t.isDeviceReliable.Load(entry.version.Device)
+	if !isKnown {
+		isReliable = tracksMappedWrites(entry.Path)
+		t.isDeviceReliable.Store(entry.version.Device, isReliable)
+	}
+	return isReliable == true
 }
 
 // Entries yields each directory before its contents, in the order that the filesystem lists them.
