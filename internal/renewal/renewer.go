@@ -109,12 +109,12 @@ func (r *Renewer) Run(ctx context.Context) {
 func (r *Renewer) repeatPass(ctx context.Context, getInterval func(timing) time.Duration, pass func()) {
 	var startedAt time.Time
 	for ctx.Err() == nil {
-		delay := getInterval(readTiming(r.config.Catalog)) - time.Since(startedAt)
-		if delay <= 0 {
-			startedAt = time.Now()
-			pass()
+		if delay := getInterval(readTiming(r.config.Catalog)) - time.Since(startedAt); delay > 0 {
+			_ = wait.Sleep(ctx, min(delay, maxPollInterval)) // the loop checks ctx
+			continue
 		}
-		_ = wait.Sleep(ctx, min(delay, maxPollInterval)) // the loop checks ctx
+		startedAt = time.Now()
+		pass()
 	}
 }
 
