@@ -157,8 +157,8 @@ Within the promise, every failed read overlapped a replacement or removal of its
 | # | Finding | Outcome |
 |---|---|---|
 | 16 | A refused S3 upload of several MiB got a connection reset instead of 507, because the gateway left the body unread | Fixed before that commit; `testTooFewSites` |
-| 17 | About 3 s after four machines restarted, `stat` of two just-saved files showed a lease of 0 for two replicas each, in one file as `unknown`. Both files were readable and at k at the end | Not fixed. A restarted manager reports an unknown lease that way; which manager answered was not recorded |
-| 18 | `lapsed_leases` rises when a depot is rolled back: to 30 in a two-minute run with L = 72 h, in which no lease can end | Not fixed. `docs/monitoring.md` now says what it counts |
+| 17 | About 3 s after four machines restarted, `stat` of two just-saved files showed a lease of 0 for two replicas each, in one file as `unknown`. Both files were readable and at k at the end | Fixed after that commit: the manager [asks the depot](lease-evidence.md) |
+| 18 | `lapsed_leases` rises when a depot is rolled back: to 30 in a two-minute run with L = 72 h, in which no lease can end | Fixed after that commit: depots [log their expiries](lease-evidence.md) |
 | 19 | `ls` by a user succeeded immediately after `user revoke`, in both passes | Fixed after that commit: the catalog checks the caller of each read and command; `TestRevocationInvalidatesTokensAndLeavesOneAdmin` |
 | 20 | A killed `put` cannot resume at once in a nearly full pool (exit 4) | The first entry of [Not fixed](#not-fixed) |
 
@@ -184,7 +184,7 @@ commit `12ae0f5`, once each and in parallel (load average about 70 on 32 cores).
 | `test/fault -seed 8801 -duration 2m` | 14 checks | No violation |
 
 The review found two limits, neither tested. A status request that allows stale data, and a `ListChanges` call that is already waiting,
-are not checked against a later revocation by the catalog. The fix also changes how a log entry is applied: in a group that mixes builds
+were not checked against a later revocation by the catalog (both are now). The fix also changes how a log entry is applied: in a group that mixes builds
 from before and after it, a revoked caller's command could be applied by the old managers and rejected by the new ones.
 
 On `195e1be`, the cross-front-end program (19,545 operations) found no violation; `chaos.py` failed 2 of 42,625 assertions, both on replicas unreachable at sites just killed.

@@ -170,6 +170,17 @@ func TestConfirmedUploadsCauseNoSweep(t *testing.T) {
 	})
 }
 
+func TestRestartedManagerLearnsItsOwnSweepsFromItsPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 10)
+		time.Sleep(5 * time.Second)
+		previousCount := len(listRefreshTimes(s.depots...))
+		s.restartManagers(s.managers[:1], func() {})
+		time.Sleep(5 * time.Second)
+		require.Len(t, listRefreshTimes(s.depots...), previousCount)
+	})
+}
+
 func TestUnknownLeaseAndDepotRestartCauseAPromptSweep(t *testing.T) {
 	for name, causeSweep := range map[string]func(*simulation){
 		"unknown lease": func(s *simulation) { s.saveFile(nil, s.depots[0], 1) },
