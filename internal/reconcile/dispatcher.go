@@ -118,8 +118,8 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		transfer := d.transferBatch(ctx, batch, stallTimeout)
 		duration := time.Since(startedAt)
 		d.postEvent(ctx, func() {
-			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishBatch(batch.cost, batch.byteCount, duration)
-			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishBatch(batch.cost, batch.byteCount, duration)
+			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
+			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, d.config.Resolver.Directory.Get(batch.target.ID).Online, time.Now())
 		})

@@ -11,6 +11,10 @@ const (
 	busyHoldTime = 2 * time.Second
 	// minRepairBytesPerSecond keeps a small loss from being spread over the whole window.
 	minRepairBytesPerSecond = 512 << 10
+	// lastReplicaStreams exceed a link's window, so that the most urgent copies wait for no others.
+	lastReplicaStreams = 4
+	// busyPolicyStreams limits augments and drains at a site with user transfers.
+	busyPolicyStreams = 4
 )
 
 // link is one direction of a site's wide-area link.
@@ -60,7 +64,7 @@ func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exno
 
 func (p *pacer) getLinkState(over link) *linkState {
 	if p.links[over] == nil {
-		p.links[over] = &linkState{window: window{limit: minWindow}}
+		p.links[over] = &linkState{window: window{streamLimit: minStreams}}
 	}
 	return p.links[over]
 }
@@ -71,25 +75,29 @@ func (p *pacer) isPaced(over link, work urgency) bool {
 	return work.priority > priorityLastReplica && work.priority.isRepair() && p.isBusy(over.site) && p.now.Before(work.deadline)
 }
 
-// admitsCopy reports whether a copy may start on a link now.
-func (p *pacer) admitsCopy(over link, work urgency) bool {
+// admitsStream reports whether a link has room for another batch.
+func (p *pacer) admitsStream(over link, work urgency) bool {
 	state := p.getLinkState(over)
-	limit := state.limit
+	limit := int(state.streamLimit)
 	if work.priority == priorityLastReplica {
-		limit += minWindow // it need not wait for less urgent copies
+		limit += lastReplicaStreams
 	} else if !work.priority.isRepair() && p.isBusy(over.site) {
-		limit = minWindow
+		limit = busyPolicyStreams
 	}
-	return state.inFlight < limit && (!p.isPaced(over, work) || !p.now.Before(state.nextRepairAt))
+	return state.streamCount < limit && p.admitsCopy(over, work)
 }
 
-// startCopy charges a link with a copy of length bytes.
+// admitsCopy reports whether a link's rate allows another copy now.
+func (p *pacer) admitsCopy(over link, work urgency) bool {
+	return !p.isPaced(over, work) || !p.now.Before(p.getLinkState(over).nextRepairAt)
+}
+
+// startCopy charges a link's rate with a copy of length bytes.
 func (p *pacer) startCopy(over link, length int64, work urgency) {
-	state := p.getLinkState(over)
-	state.inFlight += getCopyCost(length)
 	if !p.isPaced(over, work) {
 		return
 	}
+	state := p.getLinkState(over)
 	// A link that has more than its share falls behind, and the rate rises as the deadline nears.
 	bytesPerSecond := max(float64(p.bytesPerSite)/work.deadline.Sub(p.now).Seconds(), minRepairBytesPerSecond)
 	startAt := state.nextRepairAt

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/audit/audittest"
 	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/pb"
 )
 
 // simulateRepair returns how long a pacer takes to admit 1 GiB of instant copies, with a deadline of 100 s.
@@ -19,11 +21,14 @@ func simulateRepair(level priority, userTransferCount int) time.Duration {
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
 		p.update(now, backlogBytes, map[exnode.Site]int{"a": userTransferCount})
-		for ; backlogBytes > 0 && p.admitsCopy(over, work); backlogBytes -= length {
+		state := p.getLinkState(over)
+		for ; backlogBytes > 0 && p.admitsStream(over, work); backlogBytes -= length {
+			state.streamCount++
 			p.startCopy(over, length, work)
 		}
-		state := p.getLinkState(over)
-		state.finishBatch(state.inFlight, state.inFlight, 0)
+		for state.streamCount > 0 {
+			state.finishStream(length, length, 0)
+		}
 	}
 	return p.now.Sub(start)
 }
@@ -36,15 +41,27 @@ func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
 
 func TestWindowAdaptsToTheLink(t *testing.T) {
 	const streamBytesPerSecond = 270e6 / 8
-	for megabits, expectedStreams := range map[float64]float64{50: 4, 1000: 14, 10000: 64} {
-		w := window{limit: minWindow}
+	for megabits, expectedStreams := range map[float64]float64{50: minStreams, 1000: 14, 10000: 64} {
+		w := window{streamLimit: minStreams}
 		for range 500 {
-			w.inFlight = w.limit
-			bytesPerSecond := min(streamBytesPerSecond, megabits*1e6/8/float64(w.limit/streamCost))
-			w.finishBatch(streamCost, exnode.MaxExtentSize, time.Duration(exnode.MaxExtentSize/bytesPerSecond*1e9))
+			w.streamCount = int(w.streamLimit)
+			bytesPerSecond := min(streamBytesPerSecond, megabits*1e6/8/float64(w.streamCount))
+			w.finishStream(exnode.MaxExtentSize, exnode.MaxExtentSize, time.Duration(exnode.MaxExtentSize/bytesPerSecond*1e9))
 		}
-		require.InDelta(t, expectedStreams, w.limit/streamCost, 1, "%v Mbit/s", megabits)
+		require.InDelta(t, expectedStreams, int(w.streamLimit), 1, "%v Mbit/s", megabits)
 	}
+}
+
+func TestOneFreeStreamCarriesAWholeBatch(t *testing.T) {
+	f := newFixture(t, 2)
+	f.SaveFile("/file", 8, 1)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
+	d := newDispatcher(f.reconciler)
+	d.pacer.getLinkState(getOutboundLink(f.Depots[1].Site)).streamCount = minStreams - 1
+
+	f.runRoundToCompletion(d)
+
+	require.Equal(t, 8, f.readMetric("copied_bytes_total")/audittest.ExtentLength+f.readMetric("failed_copies_total"))
 }
 
 func TestQueueMatchesASortedSet(t *testing.T) {

@@ -2,12 +2,10 @@ package reconcile
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/placement"
 )
 
 // attempt is the result of trying to add one copy to a round.
@@ -95,78 +93,6 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, exnode.AssessHealth(extent.resolved, 0).Sites))
 	}
 	return result
-}
-
-// addCopy adds one copy of an extent to one of sites, which it may reorder.
-func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
-	if !r.pool.CanChoose(r.newPlacementRequest(extent.Length, sites)) {
-		return "", attemptImpossible
-	}
-	sourceIndex, found := chooseSource(r.listSourceOptions(extent, sources, pace))
-	if !found {
-		return "", attemptDeferred
-	}
-	sites = slices.DeleteFunc(sites, func(site exnode.Site) bool { return !r.pacer.admitsCopy(getInboundLink(site), pace) })
-	batch := r.ensureBatch(extent.resolved[sourceIndex].Depot, sites, extent.Length, pace.priority != priorityLastReplica)
-	if batch == nil {
-		return "", attemptDeferred
-	}
-	batch.items = append(batch.items, copyItem{
-		task:      newTask(extent, pace.priority),
-		source:    extent.selectReplicas(sourceIndex),
-		targetKey: exnode.NewManageKey(),
-	})
-	batch.cost += getCopyCost(extent.Length)
-	batch.byteCount += extent.Length
-	r.copyCounts[extent.ExtentID]++
-	r.pool.ChargeSpace(batch.target.ID, extent.Length)
-	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
-	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
-	return batch.target.Site, attemptStarted
-}
-
-// listSourceOptions describes the replicas at the indexes in sources, in random order.
-func (r *round) listSourceOptions(extent *extentState, sources []int, pace urgency) []sourceOption {
-	options := make([]sourceOption, len(sources))
-	for position, index := range sources {
-		depot := extent.resolved[index].Depot
-		outbound := getOutboundLink(depot.Site)
-		options[position] = sourceOption{
-			replicaIndex: index,
-			penalty:      r.sourcePenalties.getPenalty(depot.ID, r.pacer.now),
-			isAvailable:  r.sources.isReady(depot.ID, r.pacer.now) && r.pacer.admitsCopy(outbound, pace),
-			inFlight:     r.pacer.getLinkState(outbound).inFlight,
-		}
-	}
-	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
-	return options
-}
-
-func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {
-	return placement.Request{
-		Count:         1,
-		Length:        length,
-		ExcludedSites: exnode.SubtractSites(r.onlineSites, sites),
-		IsUsable:      func(depot exnode.DepotID) bool { return r.targets.isReady(depot, r.pacer.now) },
-	}
-}
-
-// ensureBatch returns a batch from source to one of sites that has room for length bytes, or nil.
-func (r *round) ensureBatch(source exnode.Depot, sites []exnode.Site, length int64, background bool) *copyBatch {
-	for _, batch := range r.copiesBySource[source.ID] {
-		if batch.cost+getCopyCost(length) <= streamCost && slices.Contains(sites, batch.target.Site) &&
-			batch.background == background && r.pool.HasSpace(batch.target.ID, length) {
-			return batch
-		}
-	}
-	targets, err := r.pool.Choose(r.newPlacementRequest(length, sites))
-	if err != nil {
-		return nil
-	}
-	batch := &copyBatch{source: source, target: targets[0], background: background}
-	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
-	r.pool.StartTransfer(batch.target.ID, 0)
-	return batch
 }
 
 // addRemoval returns false if too many removals are running.

@@ -10,8 +10,8 @@ import (
 type sourceOption struct {
 	replicaIndex int
 	penalty      time.Duration
-	isAvailable  bool  // its depot is not in backoff, and its site's link admits the copy
-	inFlight     int64 // on its site's outbound link
+	isAvailable  bool // its depot is not in backoff, and its site's link admits the copy
+	load         int  // streams on its site's outbound link with this copy, or zero if the copy can join a batch
 }
 
 // chooseSource returns the first least loaded of the available options with the
@@ -21,7 +21,7 @@ func chooseSource(options []sourceOption) (replicaIndex int, found bool) {
 	leastPenalty := slices.MinFunc(options, func(a, b sourceOption) int { return cmp.Compare(a.penalty, b.penalty) }).penalty
 	var best sourceOption
 	for _, option := range options {
-		if option.penalty == leastPenalty && option.isAvailable && (!found || option.inFlight < best.inFlight) {
+		if option.penalty == leastPenalty && option.isAvailable && (!found || option.load < best.load) {
 			best, found = option, true
 		}
 	}

@@ -17,7 +17,7 @@ func TestSourceIsChosenByPenaltyThenAvailabilityThenLoad(t *testing.T) {
 	for range 10000 {
 		options := make([]sourceOption, 1+random.IntN(4))
 		for index := range options {
-			options[index] = sourceOption{index, time.Duration(random.IntN(3)), random.IntN(2) == 0, random.Int64N(3)}
+			options[index] = sourceOption{index, time.Duration(random.IntN(3)), random.IntN(2) == 0, random.IntN(3)}
 		}
 		eligible := slices.DeleteFunc(slices.Clone(options), func(option sourceOption) bool {
 			return !option.isAvailable || slices.ContainsFunc(options, func(other sourceOption) bool { return other.penalty < option.penalty })
@@ -28,7 +28,7 @@ func TestSourceIsChosenByPenaltyThenAvailabilityThenLoad(t *testing.T) {
 		require.Equal(t, len(eligible) > 0, found, "%+v", options)
 		for _, other := range eligible {
 			require.Contains(t, eligible, options[index])
-			require.LessOrEqual(t, options[index].inFlight, other.inFlight, "%+v", options)
+			require.LessOrEqual(t, options[index].load, other.load, "%+v", options)
 		}
 	}
 }
@@ -42,7 +42,7 @@ func TestEachCutOffSourceIsTriedAtMostOnceUnderAnyLoad(t *testing.T) {
 		var tried []int
 		for now := time.Now(); !slices.Contains(tried, workingIndex); now = now.Add(pollInterval) {
 			for index := range options {
-				options[index] = sourceOption{index, penalties.getPenalty(exnode.DepotID{byte(index)}, now), random.IntN(4) == 0, random.Int64N(3)}
+				options[index] = sourceOption{index, penalties.getPenalty(exnode.DepotID{byte(index)}, now), random.IntN(4) == 0, random.IntN(3)}
 			}
 			if index, found := chooseSource(options); found {
 				require.NotContains(t, tried, index)
@@ -75,13 +75,13 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingACutOffSource(t *testing.T) {
 	f.Depots[2].BlockOutbound()
 	d := newDispatcher(f.reconciler)
 	workingLink := d.pacer.getLinkState(getOutboundLink(f.Depots[3].Site))
-	workingLink.inFlight += maxWindow
+	workingLink.streamCount += 2 * maxStreams
 
 	for range 3 {
 		f.runRoundToCompletion(d)
 		require.Equal(t, 4, f.readMetric("failed_copies_total"))
 	}
-	workingLink.inFlight -= maxWindow
+	workingLink.streamCount -= 2 * maxStreams
 
 	f.runRoundsUntilReplicaCount(d, "/file", 4)
 	f.requireGoodCopies("/file", 3)

@@ -2,14 +2,16 @@ package reconcile
 
 import "time"
 
-// Work in flight is measured in cost: an extent's length, limited to the range
-// below. One batch, which is one TCP stream, holds up to streamCost.
+// A batch is one TCP stream. Its size is measured in cost: an extent's length, but at least minCopyCost.
 const (
-	minCopyCost = 4 << 10
-	streamCost  = 2 << 20
+	minCopyCost  = 4 << 10
+	minBatchCost = 1 << 20
+	maxBatchCost = 4 << 20
+)
 
-	minWindow = 4 * streamCost
-	maxWindow = 64 * streamCost // at 80 ms, about 40 streams fill 10 Gbit/s
+const (
+	minStreams = 6  // enough that some send while others wait for round trips
+	maxStreams = 64 // at 80 ms, about 40 streams fill 10 Gbit/s
 )
 
 // A stream that is slower than this, after its set-up, shares a saturated link.
@@ -18,21 +20,29 @@ const (
 	minStreamBytesPerSecond = 12 << 20
 )
 
-func getCopyCost(length int64) int64 { return min(max(length, minCopyCost), streamCost) }
+func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
 
-// window limits the copies in flight on one link, whose capacity is unknown.
+// computeBatchLimit returns the cost up to which a batch is filled. Large batches
+// spread their round trips over more bytes, but the last ones must be small to end together.
+func computeBatchLimit(queuedCostPerSite int64) int64 {
+	return min(max(queuedCostPerSite/(2*minStreams), minBatchCost), maxBatchCost)
+}
+
+// window limits the streams on one link, whose capacity is unknown.
 // Too few leave a fast link idle. Too many overflow a slow link's queue, and
 // tie work to it that another link could have finished.
 type window struct {
-	inFlight, limit int64 // in cost
+	streamCount int
+	streamLimit float64
 }
 
-// finishBatch releases a batch, and adapts the limit to how long it took.
-func (w *window) finishBatch(cost, byteCount int64, duration time.Duration) {
+// finishStream releases a batch's stream. A full batch moves the limit by half a stream.
+func (w *window) finishStream(cost, byteCount int64, duration time.Duration) {
+	step := float64(min(cost, maxBatchCost)) / maxBatchCost / 2
 	if (duration - streamSetupTime).Seconds() > float64(byteCount)/minStreamBytesPerSecond {
-		w.limit = max(w.limit-cost/2, minWindow)
-	} else if 2*w.inFlight >= w.limit {
-		w.limit = min(w.limit+cost/2, maxWindow)
+		w.streamLimit = max(w.streamLimit-step, minStreams)
+	} else if float64(2*w.streamCount) >= w.streamLimit {
+		w.streamLimit = min(w.streamLimit+step, maxStreams)
 	}
-	w.inFlight -= cost
+	w.streamCount--
 }

@@ -1,0 +1,110 @@
+package reconcile
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// copyNeed is what one copy requires of its batch.
+type copyNeed struct {
+	length int64
+	sites  []exnode.Site // of which one must be the target's
+	pace   urgency
+}
+
+func (n copyNeed) isBackground() bool { return n.pace.priority != priorityLastReplica }
+
+// addCopy adds one copy of an extent to one of sites.
+func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
+	if !r.pool.CanChoose(r.newPlacementRequest(extent.Length, sites)) {
+		return "", attemptImpossible
+	}
+	need := copyNeed{length: extent.Length, sites: sites, pace: pace}
+	sourceIndex, found := chooseSource(r.listSourceOptions(extent, sources, need))
+	if !found {
+		return "", attemptDeferred
+	}
+	source := extent.resolved[sourceIndex].Depot
+	batch := r.findBatch(source, need)
+	if batch == nil {
+		batch = r.openBatch(source, need)
+	}
+	if batch == nil {
+		return "", attemptDeferred
+	}
+	batch.items = append(batch.items, copyItem{
+		task:      newTask(extent, pace.priority),
+		source:    extent.selectReplicas(sourceIndex),
+		targetKey: exnode.NewManageKey(),
+	})
+	batch.cost += getCopyCost(extent.Length)
+	batch.byteCount += extent.Length
+	r.copyCounts[extent.ExtentID]++
+	r.pool.ChargeSpace(batch.target.ID, extent.Length)
+	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
+	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
+	return batch.target.Site, attemptStarted
+}
+
+// listSourceOptions describes the replicas at the indexes in sources, in random order.
+func (r *round) listSourceOptions(extent *extentState, sources []int, need copyNeed) []sourceOption {
+	options := make([]sourceOption, len(sources))
+	for position, index := range sources {
+		depot := extent.resolved[index].Depot
+		hasRoom, load := true, 0
+		if outbound := getOutboundLink(depot.Site); r.findBatch(depot, need) == nil {
+			hasRoom, load = r.pacer.admitsStream(outbound, need.pace), r.pacer.getLinkState(outbound).streamCount+1
+		}
+		options[position] = sourceOption{
+			replicaIndex: index,
+			penalty:      r.sourcePenalties.getPenalty(depot.ID, r.pacer.now),
+			isAvailable:  r.sources.isReady(depot.ID, r.pacer.now) && hasRoom,
+			load:         load,
+		}
+	}
+	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
+	return options
+}
+
+func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement.Request {
+	return placement.Request{
+		Count:         1,
+		Length:        length,
+		ExcludedSites: exnode.SubtractSites(r.onlineSites, sites),
+		IsUsable:      func(depot exnode.DepotID) bool { return r.targets.isReady(depot, r.pacer.now) },
+	}
+}
+
+// findBatch returns a batch of this round from source that the copy can join, or nil.
+func (r *round) findBatch(source exnode.Depot, need copyNeed) *copyBatch {
+	cost, limit := getCopyCost(need.length), int64(minBatchCost)
+	if need.isBackground() {
+		limit = computeBatchLimit(cost * int64(len(r.queue.tasks)/len(r.onlineSites)))
+	}
+	for _, batch := range r.copiesBySource[source.ID] {
+		if batch.cost+cost <= limit && batch.background == need.isBackground() && slices.Contains(need.sites, batch.target.Site) &&
+			r.pool.HasSpace(batch.target.ID, need.length) &&
+			r.pacer.admitsCopy(getOutboundLink(source.Site), need.pace) && r.pacer.admitsCopy(getInboundLink(batch.target.Site), need.pace) {
+			return batch
+		}
+	}
+	return nil
+}
+
+// openBatch adds an empty batch from source to the round. It returns nil if no target's link has room.
+func (r *round) openBatch(source exnode.Depot, need copyNeed) *copyBatch {
+	sites := slices.DeleteFunc(slices.Clone(need.sites), func(site exnode.Site) bool { return !r.pacer.admitsStream(getInboundLink(site), need.pace) })
+	targets, err := r.pool.Choose(r.newPlacementRequest(need.length, sites))
+	if err != nil {
+		return nil
+	}
+	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground()}
+	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
+	r.pool.StartTransfer(batch.target.ID, 0)
+	r.pacer.getLinkState(getOutboundLink(source.Site)).streamCount++
+	r.pacer.getLinkState(getInboundLink(batch.target.Site)).streamCount++
+	return batch
+}
