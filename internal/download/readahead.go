@@ -17,6 +17,8 @@ const (
 	maxCachedSegments = fetch.MaxStreams + 16
 	// maxUnbudgetedBytes is what a Reader may keep outside Engine.readAheadBudget.
 	maxUnbudgetedBytes = (minPipelineDepth + 1) * fetch.MaxRequestBytes
+	// maxPartlyReadBytes keeps a reader that skips some bytes of every segment from using up the budget.
+	maxPartlyReadBytes = 10 * fetch.MaxRequestBytes
 	// minRunBytes is how much must be read in sequence, after a first read, before read-ahead starts.
 	minRunBytes = 2 * exnode.BlockSize
 )
@@ -42,6 +44,9 @@ type cacheEntry struct {
 type sequentialRun struct {
 	start         int64 // the end of the run's first read
 	consumedBytes int64 // since then
+	// readAheadEnd is where read-ahead continues, so that a late read does not fetch
+	// again what reads further ahead have consumed. A cache miss resets it.
+	readAheadEnd int64
 }
 
 // getReadAheadDistance returns the bytes consumed before offset less the bytes
@@ -90,6 +95,7 @@ func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
 		run.consumedBytes += end - offset
 	}
 	var segments []*segment
+	entryCount := len(c.entries)
 	for offset < end {
 		entry := c.ensureEntry(alignDown(offset), alignUp(end), run, false)
 		entry.consumedBytes += min(end, entry.end) - offset
@@ -97,8 +103,11 @@ func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
 		c.entries = append(slices.DeleteFunc(c.entries, func(e *cacheEntry) bool { return e == entry }), entry)
 		segments, offset = append(segments, entry.segment), entry.end
 	}
+	if len(c.entries) > entryCount {
+		run.readAheadEnd = 0
+	}
 	c.evictEntries()
-	c.readAhead(run, end, offset)
+	c.readAhead(run, end, max(offset, run.readAheadEnd))
 	return segments, nil
 }
 
@@ -115,7 +124,7 @@ func (c *segmentCache) readAhead(run *sequentialRun, readEnd, next int64) {
 		if entry == nil {
 			return
 		}
-		next = entry.end
+		next, run.readAheadEnd = entry.end, entry.end
 	}
 }
 
@@ -142,13 +151,16 @@ func (c *segmentCache) ensureEntry(offset, maxEnd int64, run *sequentialRun, isO
 // Of those that were read to their end, it keeps one per run, which links the next read to the run.
 func (c *segmentCache) evictEntries() {
 	var keptRuns []*sequentialRun
-	var unbudgetedBytes int64
+	var unbudgetedBytes, partlyReadBytes int64
 	for index, entry := range slices.Backward(c.entries) {
 		length := entry.end - entry.offset
 		isEvicted := len(c.entries)-index > maxCachedSegments
 		if entry.consumedBytes >= length {
 			isEvicted = isEvicted || slices.Contains(keptRuns, entry.run)
 			keptRuns = append(keptRuns, entry.run)
+		} else if entry.consumedBytes > 0 {
+			partlyReadBytes += length
+			isEvicted = isEvicted || partlyReadBytes > maxPartlyReadBytes
 		}
 		if !isEvicted && !entry.isBudgeted {
 			unbudgetedBytes += length

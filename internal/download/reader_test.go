@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -101,6 +102,42 @@ func TestSequentialReadsAreReadAhead(t *testing.T) {
 		require.True(t, bytes.Equal(data, output.Bytes()))
 		require.EqualValues(t, len(data), f.GetTraffic(f.Depots...).ByteCount)
 		require.Less(t, time.Since(startedAt), 16*roundTrip, "the file has 320 blocks")
+	})
+}
+
+func TestLateReadsOfARunFetchNothingTwice(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const lateOffset, lag = 4 << 20, 3 << 20
+		data, buffer := getLargeData(), make([]byte, exnode.BlockSize)
+		reader := f.openReader(f.saveFile("/a", data, 8<<20))
+		readBlock := func(offset int) {
+			_, err := reader.ReadAt(t.Context(), buffer, int64(offset))
+			require.NoError(t, err)
+			synctest.Wait()
+		}
+		for offset := 0; offset < len(data); offset += len(buffer) {
+			if offset != lateOffset {
+				readBlock(offset)
+			}
+			if offset == lateOffset+lag {
+				readBlock(lateOffset)
+			}
+		}
+		require.EqualValues(t, len(data), f.GetTraffic(f.Depots...).ByteCount)
+	})
+}
+
+func TestReaderThatSkipsBytesReturnsItsBudget(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		file := f.saveFile("/a", make([]byte, maxPartlyReadBytes+2*fetch.MaxRequestBytes), 8<<20)
+		reader, buffer := f.openReader(file), make([]byte, exnode.BlockSize-1)
+		for offset := int64(0); offset < file.Size; offset += exnode.BlockSize {
+			_, err := reader.ReadAt(t.Context(), buffer, offset)
+			require.NoError(t, err)
+		}
+		const expectedFreeBytes = fetch.MaxStreams*fetch.MaxRequestBytes - maxPartlyReadBytes
+		require.True(t, f.engine.readAheadBudget.TryAcquire(expectedFreeBytes))
+		f.engine.readAheadBudget.Release(expectedFreeBytes)
 	})
 }
 
