@@ -41,7 +41,7 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 	targetPath := entry.Path
 	entry.Path = path.Join(f.root, name)
 	if entry.Type == exnode.TypeDirectory {
-		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{}))
+		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{FailOnMove: true}))
 		return &directoryFile{entry: entry, next: next, stop: stop}, nil
 	}
 	file, err := f.client.OpenEntry(f.ctx, entry)

@@ -35,9 +35,10 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 	return handle, 0, fs.OK
 }
 
+// startListing makes a move between two pages an EIO. The C library would take ENOENT for the end of the directory.
 func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
-	h.next, h.stop = iter.Pull2(fileSystem.Client.List(fileSystem.ctx, h.node.entry.Load().Path, client.ListOptions{}))
+	h.next, h.stop = iter.Pull2(fileSystem.Client.List(fileSystem.ctx, h.node.entry.Load().Path, client.ListOptions{FailOnMove: true}))
 	h.errno = fs.OK
 }
 

@@ -2,10 +2,8 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/fnv"
-	"io"
 	"path"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +32,7 @@ type node struct {
 	fs.Inode
 	fileSystem *fileSystem
 	entry      atomic.Pointer[client.Entry]
+	fillPlan   fillPlan // shared by the open files, as the page cache is
 }
 
 var _ interface {
@@ -45,7 +44,7 @@ var _ interface {
 } = (*node)(nil)
 
 func newNode(fileSystem *fileSystem, entry client.Entry) *node {
-	n := &node{fileSystem: fileSystem}
+	n := &node{fileSystem: fileSystem, fillPlan: fillPlan{fileSize: entry.Size}}
 	n.entry.Store(&entry)
 	return n
 }
@@ -97,34 +96,3 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
 	return []byte(n.entry.Load().LinkTarget), fs.OK
 }
-
-func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	entry := n.entry.Load()
-	file, err := n.fileSystem.Client.OpenEntry(n.fileSystem.ctx, *entry)
-	if err != nil {
-		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
-	}
-	return &fileHandle{fileSystem: n.fileSystem, file: file}, fuse.FOPEN_KEEP_CACHE, fs.OK
-}
-
-type fileHandle struct {
-	fileSystem *fileSystem
-	file       *client.File
-}
-
-var _ interface {
-	fs.FileReader
-	fs.FileReleaser
-} = (*fileHandle)(nil)
-
-// Read ignores interrupts, because EINTR during a page fault would be a SIGBUS.
-// It never returns a short read before the end, which the kernel would fill with zeros.
-func (h *fileHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	length, err := h.file.ReadAt(buffer, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, h.fileSystem.convertError("read", h.file.Entry().Path, err)
-	}
-	return fuse.ReadResultData(buffer[:length]), fs.OK
-}
-
-func (h *fileHandle) Release(context.Context) syscall.Errno { return fs.ToErrno(h.file.Close()) }

@@ -73,6 +73,16 @@ func TestMountServesSlicesToH5pyAndAstropy(t *testing.T) {
 	mount.stop()
 }
 
+func TestMountFillsThePageCacheWithExactBytes(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()
+	expected := harness.WriteRandomFile(t, source+"/large", 128<<20+1)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+	harness.RequireFileContent(t, mount.directory+"/large", expected)
+	mount.stop()
+}
+
 func TestMountShowsATreeReadOnly(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()
