@@ -48,6 +48,15 @@ func (s *state) GetDepotUsage(number DepotNumber) DepotUsage {
 	return s.depotUsage[number-1]
 }
 
+// SumBytesBySite returns the bytes that the catalog lists at each site. It does no I/O.
+func (s *state) SumBytesBySite() map[exnode.Site]int64 {
+	byteCounts := map[exnode.Site]int64{}
+	for _, depot := range s.depots.List() {
+		byteCounts[depot.Site] += s.GetDepotUsage(depot.Number).Bytes
+	}
+	return byteCounts
+}
+
 // countReplica adds a replica to its depot's usage if sign is 1, or subtracts it if sign is -1.
 func (t *transaction) countReplica(replica Replica, length, sign int64) {
 	usage, changed := t.changedDepotUsage[replica.Depot]

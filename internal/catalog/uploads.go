@@ -194,14 +194,24 @@ func (t *transaction) admitUpload(upload Upload, space *pb.ClusterSpace) error {
 			reserved = append(reserved, admission.Demand{Bytes: other.RemainingBytes, Replicas: other.Policy.TargetReplicas})
 		}
 	}
-	sites := make([]admission.SiteSpace, len(space.GetSites()))
-	for index, site := range space.GetSites() {
-		sites[index] = admission.SiteSpace{Site: exnode.Site(site.GetSite()), FreeBytes: site.GetFreeBytes(), UsedBytes: site.GetUsedBytes()}
-	}
-	if err := admission.Check(sites, reserved, upload.RemainingBytes, upload.Policy); err != nil {
+	if err := admission.Check(t.decodeSiteSpace(space), reserved, upload.RemainingBytes, upload.Policy); err != nil {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return nil
+}
+
+// decodeSiteSpace brings a proposer's estimate up to date. An upload that has finished since
+// the estimate would otherwise count neither there nor as a reservation.
+func (t *transaction) decodeSiteSpace(space *pb.ClusterSpace) []admission.SiteSpace {
+	sites, listedBytes := make([]admission.SiteSpace, len(space.GetSites())), t.SumBytesBySite()
+	for index, estimate := range space.GetSites() {
+		site, addedBytes := exnode.Site(estimate.GetSite()), int64(0)
+		if estimate.ListedBytes != nil {
+			addedBytes = max(0, listedBytes[site]-estimate.GetListedBytes())
+		}
+		sites[index] = admission.SiteSpace{Site: site, FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), UsedBytes: estimate.GetUsedBytes() + addedBytes}
+	}
+	return sites
 }
 
 func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {

@@ -53,6 +53,22 @@ func TestReservationLastsUntilTheUploadIsInterrupted(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAdmissionCountsAnUploadThatFinishedAfterTheEstimate(t *testing.T) {
+	s, space := startSession(t), &pb.ClusterSpace{}
+	for _, depot := range s.GetView().Depots().List()[:3] {
+		space.Sites = append(space.Sites, &pb.ClusterSpace_Site{Site: string(depot.Site), FreeBytes: 3 * catalogtest.ExtentLength, ListedBytes: new(int64(0))})
+	}
+	s.mustSaveFile(catalogtest.NewFile("/first", 2))
+	s.closeUpload(false)
+	reserveBytes := func(byteCount int64) error {
+		command := &pb.OpenUploadCommand{Request: &pb.OpenUploadRequest{Root: []byte("/second"), RemainingBytes: byteCount}, Space: space, ManagerSites: 5}
+		_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+		return err
+	}
+	requireErrorCode(t, connect.CodeResourceExhausted, reserveBytes(2*catalogtest.ExtentLength))
+	require.NoError(t, reserveBytes(catalogtest.ExtentLength))
+}
+
 func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 	s := startSession(t)
 	s.closeUpload(false)

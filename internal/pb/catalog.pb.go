@@ -1937,10 +1937,13 @@ func (x *DequeueFreesCommand_Batch) GetRevision() uint64 {
 }
 
 type ClusterSpace_Site struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Site      string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	FreeBytes int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// What the proposer's catalog listed on all of the site's depots. The state machine
+	// corrects the figures above by what has been listed since.
+	ListedBytes   *int64 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3,oneof" json:"listed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +1995,13 @@ func (x *ClusterSpace_Site) GetFreeBytes() int64 {
 func (x *ClusterSpace_Site) GetUsedBytes() int64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetListedBytes() int64 {
+	if x != nil && x.ListedBytes != nil {
+		return *x.ListedBytes
 	}
 	return 0
 }
@@ -2132,16 +2142,18 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc0\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xfa\x01\n" +
 	"\fClusterSpace\x123\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x12!\n" +
-	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1aX\n" +
+	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1a\x91\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"\xa1\x01\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12&\n" +
+	"\flisted_bytes\x18\x04 \x01(\x03H\x00R\vlistedBytes\x88\x01\x01B\x0f\n" +
+	"\r_listed_bytes\"\xa1\x01\n" +
 	"\x11OpenUploadCommand\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12.\n" +
 	"\x05space\x18\x05 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x12#\n" +
@@ -2405,6 +2417,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
+	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/pb"
@@ -104,7 +105,7 @@ func (s *Service) readDirectory() directorySummary {
 }
 
 func estimateSpace(view *catalog.View, depots []*pb.DepotInfo) *pb.ClusterSpace {
-	space, sites := &pb.ClusterSpace{}, map[string]*pb.ClusterSpace_Site{}
+	space, sites, listedBytes := &pb.ClusterSpace{}, map[string]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
 	for _, info := range depots {
 		name, usedBytes := info.GetDepot().GetSite(), view.GetDepotUsage(catalog.DepotNumber(info.GetDepot().GetNumber())).Bytes
 		if !info.GetOnline() || info.GetDraining() {
@@ -114,7 +115,7 @@ func estimateSpace(view *catalog.View, depots []*pb.DepotInfo) *pb.ClusterSpace 
 			continue
 		}
 		if sites[name] == nil {
-			sites[name] = &pb.ClusterSpace_Site{Site: name}
+			sites[name] = &pb.ClusterSpace_Site{Site: name, ListedBytes: new(listedBytes[exnode.Site(name)])}
 			space.Sites = append(space.Sites, sites[name])
 		}
 		// The catalog knows of an upload that has just finished before the next heartbeat does.
