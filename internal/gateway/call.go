@@ -51,12 +51,12 @@ func newCall(config Config, writer http.ResponseWriter, request *http.Request) *
 }
 
 // authenticateRequest parses the URL and verifies the signature.
-func (c *call) authenticateRequest(credentials sigv4.Credentials) (err error) {
+func (c *call) authenticateRequest(verifier *sigv4.Verifier) (err error) {
 	c.name = objectstore.SplitName(c.request.URL.Path)
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return s3error.InvalidURI.Errorf("the query is malformed: %v", err)
 	}
-	if c.chain, err = credentials.VerifyRequest(c.request, c.query, clock.Wall()); err != nil {
+	if c.chain, err = verifier.VerifyRequest(c.request, c.query, clock.Wall()); err != nil {
 		return err
 	}
 	for name, values := range c.query { // a presigned URL carries these headers in its query

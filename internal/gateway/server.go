@@ -44,6 +44,7 @@ type Server struct {
 	// URL is the endpoint for S3 clients.
 	URL      string
 	config   Config
+	verifier sigv4.Verifier
 	listener net.Listener
 }
 
@@ -56,16 +57,18 @@ func Listen(config Config) (*Server, error) {
 	if config.Certificate == nil && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("%w, not on %q", ErrTLSRequired, config.Address)
 	}
-	listener, err := net.ListenTCP("tcp", address)
+	// The timeouts detect a dead client. TCP keep-alive would cost the accept loop four system calls per connection.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	if config.Certificate == nil {
-		return &Server{URL: "http://" + listener.Addr().String(), config: config, listener: listener}, nil
+	scheme := "http://"
+	if config.Certificate != nil {
+		// HTTP/2 is not offered: it would put a client's parallel transfers on one connection.
+		tlsConfig := &tls.Config{Certificates: []tls.Certificate{*config.Certificate}, NextProtos: []string{"http/1.1"}}
+		scheme, listener = "https://", tls.NewListener(listener, tlsConfig)
 	}
-	// HTTP/2 is not offered: it would put a client's parallel transfers on one connection.
-	tlsConfig := &tls.Config{Certificates: []tls.Certificate{*config.Certificate}, NextProtos: []string{"http/1.1"}}
-	return &Server{URL: "https://" + listener.Addr().String(), config: config, listener: tls.NewListener(listener, tlsConfig)}, nil
+	return &Server{URL: scheme + listener.Addr().String(), config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}, listener: listener}, nil
 }
 
 // Serve answers requests until ctx ends, and then gives those in progress shutdownTimeout to finish.
@@ -80,7 +83,7 @@ func (s *Server) Serve(ctx context.Context) error {
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	c := newCall(s.config, writer, request)
-	err := c.authenticateRequest(s.config.Credentials)
+	err := c.authenticateRequest(&s.verifier)
 	if err == nil {
 		if err = c.dispatchRequest(); err == nil {
 			return

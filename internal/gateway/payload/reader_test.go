@@ -33,8 +33,8 @@ func readReferenceRequest(t *testing.T, body string) ([]byte, error) {
 			"SignedHeaders=content-encoding;host;x-amz-content-sha256;x-amz-date;x-amz-decoded-content-length;x-amz-storage-class;x-amz-trailer," +
 			"Signature=106e2a8a18243abcf37539882f36619c00e2dfc72633413f02d3b74544bfeb8e"},
 	}
-	credentials := sigv4.Credentials{AccessKey: "example", SecretKey: "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}
-	chain, err := credentials.VerifyRequest(request, nil, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC))
+	verifier := sigv4.Verifier{Credentials: sigv4.Credentials{AccessKey: "example", SecretKey: "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}}
+	chain, err := verifier.VerifyRequest(request, nil, time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC))
 	require.NoError(t, err)
 	reader, err := NewRequestReader(request, chain, checksum.Checksum{})
 	require.NoError(t, err)

@@ -16,8 +16,29 @@ import (
 
 var (
 	testCredentials = Credentials{AccessKey: "access", SecretKey: "secret"}
+	testVerifier    = Verifier{Credentials: testCredentials}
 	testTime        = time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)
 )
+
+func signRequest(t *testing.T, request *http.Request, secretKey, region string, signedAt time.Time) {
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	keys := aws.Credentials{AccessKeyID: testCredentials.AccessKey, SecretAccessKey: secretKey}
+	require.NoError(t, signer.SignHTTP(t.Context(), keys, request, UnsignedPayload, "s3", region, signedAt))
+}
+
+func TestVerifierFollowsChangesOfScope(t *testing.T) {
+	verifier := Verifier{Credentials: testCredentials}
+	for _, now := range []time.Time{testTime, testTime.AddDate(0, 0, 1)} {
+		for _, region := range []string{"east", "east", "west", "east"} {
+			for _, secretKey := range []string{"other", testCredentials.SecretKey} {
+				request := &http.Request{Method: http.MethodGet, Host: "127.0.0.1:9000", URL: &url.URL{Path: "/"}, Header: http.Header{PayloadHashHeader: {UnsignedPayload}}}
+				signRequest(t, request, secretKey, region, now)
+				_, err := verifier.VerifyRequest(request, nil, now)
+				require.Equal(t, secretKey == testCredentials.SecretKey, err == nil, "region %s at %v: %v", region, now, err)
+			}
+		}
+	}
+}
 
 func FuzzAcceptsWhatTheAWSSDKSigns(f *testing.F) {
 	f.Add("bucket/a b+c%2F//../é~*", "prefix-2", "a b+/=&\xff")
@@ -31,14 +52,12 @@ func FuzzAcceptsWhatTheAWSSDKSigns(f *testing.F) {
 		address := &url.URL{Path: "/" + path, RawPath: httpbinding.EscapePath("/"+path, false), RawQuery: query.Encode()}
 		header := http.Header{PayloadHashHeader: {UnsignedPayload}, "X-Amz-Meta-List": {"a   b", "c"}}
 		request := &http.Request{Method: http.MethodGet, Host: "127.0.0.1:9000", URL: address, Header: header}
-		signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-		keys := aws.Credentials{AccessKeyID: testCredentials.AccessKey, SecretAccessKey: testCredentials.SecretKey}
-		require.NoError(t, signer.SignHTTP(t.Context(), keys, request, UnsignedPayload, "s3", "any-region", testTime))
+		signRequest(t, request, testCredentials.SecretKey, "any-region", testTime)
 
-		_, err := testCredentials.VerifyRequest(request, query, testTime)
+		_, err := testVerifier.VerifyRequest(request, query, testTime)
 		require.NoError(t, err)
 		query.Add(name, value)
-		_, err = testCredentials.VerifyRequest(request, query, testTime)
+		_, err = testVerifier.VerifyRequest(request, query, testTime)
 		require.ErrorIs(t, err, s3error.SignatureDoesNotMatch)
 	})
 }
@@ -51,7 +70,7 @@ func FuzzRejectsArbitraryAuthorization(f *testing.F) {
 	f.Fuzz(func(t *testing.T, authorization, date, rawQuery string) {
 		query, _ := url.ParseQuery(rawQuery)
 		header := http.Header{"Authorization": {authorization}, "X-Amz-Date": {date}, PayloadHashHeader: {UnsignedPayload}}
-		_, err := testCredentials.VerifyRequest(&http.Request{URL: &url.URL{Path: "/"}, Header: header}, query, testTime)
+		_, err := testVerifier.VerifyRequest(&http.Request{URL: &url.URL{Path: "/"}, Header: header}, query, testTime)
 		require.ErrorAs(t, err, new(*s3error.Error))
 	})
 }
