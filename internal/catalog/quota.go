@@ -41,6 +41,9 @@ func (t *transaction) checkQuota(owner string, addedBytes int64) error {
 // checkReservationQuota rejects an upload that, with its owner's other active
 // uploads, would exceed the quota. It spares sending bytes that cannot be saved.
 func (t *transaction) checkReservationQuota(upload Upload) error {
+	if owner, _, err := t.GetPrincipal(upload.Owner); err != nil || owner.GetQuotaBytes() == 0 {
+		return err
+	}
 	reservedBytes := upload.RemainingBytes
 	for other, err := range t.ScanUploads() {
 		if err != nil {
