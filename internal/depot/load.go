@@ -3,6 +3,7 @@ package depot
 import (
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
@@ -37,6 +38,8 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 			break // the caller is gone
 		}
 	}
+	// This takes effect only if the whole response is still buffered, and then saves the write of a final chunk.
+	writer.Header().Set("Content-Length", strconv.Itoa(load.output.Buffered()))
 	return nil
 }
 
