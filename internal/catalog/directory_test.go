@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/pbconv"
 )
 
 func (s session) setDirectoryMetadata(path, value string) error {
-	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Metadata: map[string]string{"name": value}}
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Metadata: []*pb.MetadataEntry{{Key: "name", Value: value}}}
 	request := &pb.MakeDirectoryRequest{Path: []byte(path), Attributes: attributes, ReplaceMetadata: true}
 	_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_MakeDirectory{MakeDirectory: request}})
 	return err
@@ -28,7 +29,7 @@ func TestNewDirectoryMetadataAbortsAConditionalRemoval(t *testing.T) {
 	requireErrorCode(t, connect.CodePermissionDenied, s.switchUser("bob").setDirectoryMetadata("/a", "third"))
 	requireErrorCode(t, connect.CodeInvalidArgument, s.setDirectoryMetadata("/", "root"))
 	after := listEntries(t, s.GetView())[0]
-	require.Equal(t, "second", after.Attributes.GetMetadata()["name"])
+	require.Equal(t, "second", pbconv.DecodeAttributes(after.Attributes).Metadata["name"])
 
 	requireErrorCode(t, connect.CodeAborted, removeIfUnchanged(uint64(before.Revision)))
 	require.NoError(t, removeIfUnchanged(uint64(after.Revision)))

@@ -54,7 +54,7 @@ func (t *transaction) makeDirectory(request *pb.MakeDirectoryRequest) (*pb.MakeD
 	return &pb.MakeDirectoryResponse{}, err
 }
 
-func (t *transaction) replaceDirectoryMetadata(directory Entry, metadata map[string]string) error {
+func (t *transaction) replaceDirectoryMetadata(directory Entry, metadata []*pb.MetadataEntry) error {
 	if directory.Path == rootPath {
 		return reject(connect.CodeInvalidArgument, "the root directory has no metadata")
 	}

@@ -374,7 +374,7 @@ type Attributes struct {
 	ModTimeSeconds    int64                  `protobuf:"varint,3,opt,name=mod_time_seconds,json=modTimeSeconds,proto3" json:"mod_time_seconds,omitempty"` // since 1970
 	ModTimeNanos      uint32                 `protobuf:"varint,4,opt,name=mod_time_nanos,json=modTimeNanos,proto3" json:"mod_time_nanos,omitempty"`
 	LinkTarget        []byte                 `protobuf:"bytes,5,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
-	Metadata          map[string]string      `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata          []*MetadataEntry       `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty"`
 	SourceFingerprint []byte                 `protobuf:"bytes,7,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -445,7 +445,7 @@ func (x *Attributes) GetLinkTarget() []byte {
 	return nil
 }
 
-func (x *Attributes) GetMetadata() map[string]string {
+func (x *Attributes) GetMetadata() []*MetadataEntry {
 	if x != nil {
 		return x.Metadata
 	}
@@ -457,6 +457,60 @@ func (x *Attributes) GetSourceFingerprint() []byte {
 		return x.SourceFingerprint
 	}
 	return nil
+}
+
+// MetadataEntry has the encoding of an entry of map<string, string>, so the last
+// entry with a key counts. Go codes a map field by reflection, which is much slower.
+type MetadataEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataEntry) Reset() {
+	*x = MetadataEntry{}
+	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataEntry) ProtoMessage() {}
+
+func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
+func (*MetadataEntry) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MetadataEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *MetadataEntry) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
 }
 
 type Policy struct {
@@ -472,7 +526,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	mi := &file_depotfs_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +538,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	mi := &file_depotfs_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +551,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Policy) GetMinReplicas() uint32 {
@@ -547,7 +601,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[5]
+	mi := &file_depotfs_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +613,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[5]
+	mi := &file_depotfs_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +626,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replica) GetDepotNumber() uint32 {
@@ -615,7 +669,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[6]
+	mi := &file_depotfs_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +681,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[6]
+	mi := &file_depotfs_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +694,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -693,7 +747,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[7]
+	mi := &file_depotfs_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +759,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[7]
+	mi := &file_depotfs_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +772,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *File) GetPath() []byte {
@@ -817,7 +871,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x10allocation_count\x18\a \x01(\x03R\x0fallocationCount\x12)\n" +
 	"\x10active_transfers\x18\b \x01(\rR\x0factiveTransfers\x12>\n" +
 	"\x19min_lease_remaining_nanos\x18\t \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01B\x1c\n" +
-	"\x1a_min_lease_remaining_nanos\"\xe9\x02\n" +
+	"\x1a_min_lease_remaining_nanos\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.depotfs.v1.FileTypeR\x04type\x12\x12\n" +
@@ -825,12 +879,12 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x10mod_time_seconds\x18\x03 \x01(\x03R\x0emodTimeSeconds\x12$\n" +
 	"\x0emod_time_nanos\x18\x04 \x01(\rR\fmodTimeNanos\x12\x1f\n" +
 	"\vlink_target\x18\x05 \x01(\fR\n" +
-	"linkTarget\x12@\n" +
-	"\bmetadata\x18\x06 \x03(\v2$.depotfs.v1.Attributes.MetadataEntryR\bmetadata\x12-\n" +
-	"\x12source_fingerprint\x18\a \x01(\fR\x11sourceFingerprint\x1a;\n" +
+	"linkTarget\x125\n" +
+	"\bmetadata\x18\x06 \x03(\v2\x19.depotfs.v1.MetadataEntryR\bmetadata\x12-\n" +
+	"\x12source_fingerprint\x18\a \x01(\fR\x11sourceFingerprint\"7\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x01\n" +
 	"\x06Policy\x12!\n" +
 	"\fmin_replicas\x18\x01 \x01(\rR\vminReplicas\x12'\n" +
 	"\x0ftarget_replicas\x18\x02 \x01(\rR\x0etargetReplicas\x12!\n" +
@@ -889,32 +943,32 @@ func file_depotfs_v1_types_proto_rawDescGZIP() []byte {
 var file_depotfs_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_depotfs_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_depotfs_v1_types_proto_goTypes = []any{
-	(FileType)(0),      // 0: depotfs.v1.FileType
-	(ReplicaState)(0),  // 1: depotfs.v1.ReplicaState
-	(*Settings)(nil),   // 2: depotfs.v1.Settings
-	(*Depot)(nil),      // 3: depotfs.v1.Depot
-	(*DepotInfo)(nil),  // 4: depotfs.v1.DepotInfo
-	(*Attributes)(nil), // 5: depotfs.v1.Attributes
-	(*Policy)(nil),     // 6: depotfs.v1.Policy
-	(*Replica)(nil),    // 7: depotfs.v1.Replica
-	(*Extent)(nil),     // 8: depotfs.v1.Extent
-	(*File)(nil),       // 9: depotfs.v1.File
-	nil,                // 10: depotfs.v1.Attributes.MetadataEntry
+	(FileType)(0),         // 0: depotfs.v1.FileType
+	(ReplicaState)(0),     // 1: depotfs.v1.ReplicaState
+	(*Settings)(nil),      // 2: depotfs.v1.Settings
+	(*Depot)(nil),         // 3: depotfs.v1.Depot
+	(*DepotInfo)(nil),     // 4: depotfs.v1.DepotInfo
+	(*Attributes)(nil),    // 5: depotfs.v1.Attributes
+	(*MetadataEntry)(nil), // 6: depotfs.v1.MetadataEntry
+	(*Policy)(nil),        // 7: depotfs.v1.Policy
+	(*Replica)(nil),       // 8: depotfs.v1.Replica
+	(*Extent)(nil),        // 9: depotfs.v1.Extent
+	(*File)(nil),          // 10: depotfs.v1.File
 }
 var file_depotfs_v1_types_proto_depIdxs = []int32{
-	3,  // 0: depotfs.v1.DepotInfo.depot:type_name -> depotfs.v1.Depot
-	0,  // 1: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
-	10, // 2: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.Attributes.MetadataEntry
-	1,  // 3: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
-	7,  // 4: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
-	5,  // 5: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
-	6,  // 6: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
-	8,  // 7: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3, // 0: depotfs.v1.DepotInfo.depot:type_name -> depotfs.v1.Depot
+	0, // 1: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
+	6, // 2: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.MetadataEntry
+	1, // 3: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
+	8, // 4: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
+	5, // 5: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
+	7, // 6: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
+	9, // 7: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_types_proto_init() }

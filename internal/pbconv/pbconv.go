@@ -2,8 +2,10 @@
 package pbconv
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -63,7 +65,7 @@ func EncodeAttributes(attributes exnode.Attributes) *pb.Attributes {
 		ModTimeSeconds:    attributes.ModTime.Unix(),
 		ModTimeNanos:      uint32(attributes.ModTime.Nanosecond()),
 		LinkTarget:        []byte(attributes.LinkTarget),
-		Metadata:          attributes.Metadata,
+		Metadata:          encodeMetadata(attributes.Metadata),
 		SourceFingerprint: attributes.SourceFingerprint,
 	}
 }
@@ -75,9 +77,28 @@ func DecodeAttributes(message *pb.Attributes) exnode.Attributes {
 		Mode:              fs.FileMode(message.GetMode()).Perm(),
 		ModTime:           time.Unix(message.GetModTimeSeconds(), int64(message.GetModTimeNanos())),
 		LinkTarget:        string(message.GetLinkTarget()),
-		Metadata:          message.GetMetadata(),
+		Metadata:          decodeMetadata(message.GetMetadata()),
 		SourceFingerprint: message.GetSourceFingerprint(),
 	}
+}
+
+func encodeMetadata(metadata map[string]string) (entries []*pb.MetadataEntry) {
+	for key, value := range metadata {
+		entries = append(entries, &pb.MetadataEntry{Key: key, Value: value})
+	}
+	slices.SortFunc(entries, func(a, b *pb.MetadataEntry) int { return cmp.Compare(a.GetKey(), b.GetKey()) })
+	return entries
+}
+
+func decodeMetadata(entries []*pb.MetadataEntry) map[string]string {
+	if len(entries) == 0 {
+		return nil
+	}
+	metadata := make(map[string]string, len(entries))
+	for _, entry := range entries {
+		metadata[entry.GetKey()] = entry.GetValue()
+	}
+	return metadata
 }
 
 // EncodePolicy converts a policy to a message.
