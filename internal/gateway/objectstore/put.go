@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -12,6 +13,9 @@ import (
 	"github.com/suvela/depotfs/internal/gateway/payload"
 	"github.com/suvela/depotfs/internal/gateway/s3error"
 )
+
+// maxSpeculativeBytes is the most content that is sent before its bucket is known to exist.
+const maxSpeculativeBytes = 1 << 20
 
 // Precondition decides whether a change may replace current, which is nil if the key does not
 // exist. The change then fails if the key changes first. A nil Precondition allows everything.
@@ -51,14 +55,35 @@ func (s Store) writeConditionally(ctx context.Context, destination Destination, 
 
 // PutObject returns once content is saved.
 func (s Store) PutObject(ctx context.Context, destination Destination, content *payload.Reader, headers Headers) (saved Properties, err error) {
+	if size := content.Size(); size >= 0 && size <= maxSpeculativeBytes && destination.Precondition == nil && !destination.isDirectoryMarker() {
+		return s.putSmallObject(ctx, destination.Name, content, headers)
+	}
 	err = s.writeConditionally(ctx, destination, func(ifVersion *exnode.Version) (err error) {
 		if destination.isDirectoryMarker() {
 			saved, err = s.saveDirectoryMarker(ctx, destination.Name, content, headers)
 		} else {
-			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion})
+			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion}, nil)
 		}
 		return err
 	})
+	return saved, err
+}
+
+// putSmallObject sends content to depots while it looks up the bucket. The commit waits for both.
+func (s Store) putSmallObject(ctx context.Context, name Name, content *payload.Reader, headers Headers) (Properties, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checkBucket := sync.OnceValue(func() error { return s.CheckBucket(ctx, name.Bucket) })
+	go func() {
+		if checkBucket() != nil {
+			cancel()
+		}
+	}()
+	saved, err := s.saveFile(ctx, name.getPath(), content, headers, client.PutOptions{Replicas: s.Replicas}, checkBucket)
+	// A truncated body also cancels the request, and that must not hide its error.
+	if bucketErr := checkBucket(); bucketErr != nil && !errors.Is(bucketErr, context.Canceled) {
+		return Properties{}, bucketErr
+	}
 	return saved, err
 }
 
@@ -66,12 +91,18 @@ func describeContent(content *payload.Reader, headers Headers) Properties {
 	return newProperties(hex.EncodeToString(content.MD5()), content.Checksum(), headers)
 }
 
-func (s Store) saveFile(ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions) (saved Properties, err error) {
+// saveFile calls approveCommit, if set, after the last byte of content. Its error prevents the commit.
+func (s Store) saveFile(
+	ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions, approveCommit func() error,
+) (saved Properties, err error) {
 	_, err = s.Client.PutStream(ctx, content, remotePath, client.PutStreamOptions{
 		Options: options, SizeHint: content.Size(),
-		GetAttributes: func() (exnode.Attributes, error) {
+		GetAttributes: func() (_ exnode.Attributes, err error) {
+			if approveCommit != nil {
+				err = approveCommit()
+			}
 			saved = describeContent(content, headers)
-			return saved.encodeAttributes(), nil
+			return saved.encodeAttributes(), err
 		},
 	})
 	return saved, err
