@@ -24,11 +24,17 @@ type File struct {
 
 // Open opens the regular file at remotePath. Its reads fail once ctx ends.
 func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
+	return c.OpenRange(ctx, remotePath, 0, 0)
+}
+
+// OpenRange is Open for a caller that expects to read length bytes at offset. If length is positive, it
+// fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
+func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := c.exNodes.Stat(ctx, remotePath)
+	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
 	if err != nil {
 		return nil, classifyError(err)
 	}

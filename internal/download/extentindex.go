@@ -32,7 +32,7 @@ type extentIndex struct {
 }
 
 func newExtentIndex(catalog fetch.Catalog, entry listing.Entry) *extentIndex {
-	return &extentIndex{catalog: catalog, file: entry.File, loading: semaphore.NewWeighted(1), pages: [][]exnode.Extent{entry.FirstExtents}}
+	return &extentIndex{catalog: catalog, file: entry.File, loading: semaphore.NewWeighted(1), pages: [][]exnode.Extent{entry.FirstExtents, entry.RangeExtents}}
 }
 
 // findExtent returns the extent that contains offset.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -93,6 +94,14 @@ func parseRange(text string, size int64) (byteRange objectstore.Range, isPartial
 		return objectstore.Range{}, false, s3error.InvalidRange.Errorf("range %q selects none of the object's %d bytes", text, size)
 	}
 	return objectstore.Range{Offset: first, Length: last - first + 1}, true, nil
+}
+
+// predictRange is parseRange before the size is known. The result is empty if its offset depends on the size.
+func predictRange(text string) objectstore.Range {
+	if byteRange, isPartial, _ := parseRange(text, math.MaxInt64); isPartial && !strings.HasPrefix(text, "bytes=-") {
+		return byteRange
+	}
+	return objectstore.Range{}
 }
 
 // parsePosition parses decimal digits, and saturates on overflow.

@@ -36,7 +36,7 @@ func (c *call) getObject() error {
 }
 
 func (c *call) sendObject() error {
-	object, err := c.store.OpenObject(c.ctx, c.name)
+	object, err := c.store.OpenObject(c.ctx, c.name, predictRange(c.request.Header.Get("Range")))
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func (c *call) openCopySource() (objectstore.Object, error) {
 	if err != nil {
 		return objectstore.Object{}, err
 	}
-	source, err := c.store.OpenObject(c.ctx, name)
+	source, err := c.store.OpenObject(c.ctx, name, predictRange(c.request.Header.Get(copySourceHeader+"-Range")))
 	if err != nil {
 		return objectstore.Object{}, err
 	}

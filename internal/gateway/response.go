@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/xml"
 	"io"
 	"net/http"
@@ -14,6 +16,8 @@ const (
 	keepAliveInterval = 10 * time.Second
 	// maxWriteSize is the progress that a reader must make within the timeout.
 	maxWriteSize = 1 << 20
+	// documentBufferSize takes few system calls, yet lets a client parse a listing while it is encoded.
+	documentBufferSize = 32 << 10
 )
 
 // responseState says how a response can still report an error.
@@ -74,7 +78,9 @@ func (r *response) startDocument() {
 // sendDocument sends document as the XML element rootName.
 func (r *response) sendDocument(rootName string, document any) error {
 	r.startDocument()
-	return xml.NewEncoder(r).EncodeElement(document, xml.StartElement{Name: xml.Name{Space: xmlNamespace, Local: rootName}})
+	output := bufio.NewWriterSize(r, documentBufferSize)
+	err := xml.NewEncoder(output).EncodeElement(document, xml.StartElement{Name: xml.Name{Space: xmlNamespace, Local: rootName}})
+	return cmp.Or(err, output.Flush())
 }
 
 // sendSlowDocument sends the result of an operation that can outlast the client's read timeout. As

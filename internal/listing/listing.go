@@ -21,6 +21,8 @@ type Entry struct {
 	exnode.File
 	// FirstExtents is a prefix of a saved file's extents. It is empty unless extents were requested.
 	FirstExtents []exnode.Extent
+	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
+	RangeExtents []exnode.Extent
 }
 
 // Options selects what List returns.
@@ -28,6 +30,8 @@ type Options struct {
 	Recursive bool
 	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
 	IncludeExtents bool
+	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
+	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
 	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
@@ -64,7 +68,7 @@ func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Ent
 func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		request := &pb.ListRequest{
-			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents,
+			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait,
 		}
 		if options.Prefetch && options.PageSize == 0 {

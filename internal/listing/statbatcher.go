@@ -13,14 +13,13 @@ import (
 	"github.com/suvela/depotfs/internal/pbconv"
 )
 
+// Each request costs a read index round at every manager, however few paths it has (journal/s3-gateway.md).
 const (
-	// Up to maxUnbatchedCalls concurrent calls each send their own request at once.
-	maxUnbatchedCalls = 4
+	// maxPromptRequests may be in flight before calls wait for one of them to end.
+	maxPromptRequests = 1
+	// maxStatBatchDelay bounds that wait, which would otherwise be a wide-area round trip or a manager's failover.
+	maxStatBatchDelay = 4 * time.Millisecond
 	maxStatBatchPaths = 256
-	// A batch collects calls for as long as the last request took, within these bounds. Each request
-	// costs a read index round at every manager, so loaded managers get fewer (journal/s3-gateway.md).
-	minStatBatchWindow = 2 * time.Millisecond
-	maxStatBatchWindow = 8 * time.Millisecond
 )
 
 // StatBatcher is [Reader.Stat] with SkipLeaseWait, for many concurrent callers, who share requests. A
@@ -29,19 +28,20 @@ type StatBatcher struct {
 	Files          pbconnect.FileServiceClient
 	IncludeExtents bool
 
-	mutex       sync.Mutex
-	callCount   int
-	unsent      *statBatch
-	lastLatency time.Duration // of a batch request
+	mutex        sync.Mutex
+	requestCount int // in flight
+	unsent       *statBatch
 }
 
 type statBatch struct {
 	paths       [][]byte
+	ranges      []*pb.StatBatchRequest_ByteRange // by index of path
 	waiterCount int
+	ctx         context.Context // ends once no call waits for the batch
 	cancel      context.CancelFunc
 
 	done   chan struct{} // closed once the fields below are set
-	files  []*pb.File
+	files  []*pb.File    // for a prefix of paths
 	depots pbconv.DepotTable
 	sentAt time.Time
 	err    error
@@ -49,72 +49,86 @@ type statBatch struct {
 
 // Stat returns the entry at a canonical path.
 func (b *StatBatcher) Stat(ctx context.Context, path string) (Entry, error) {
-	batch, index := b.startCall(path)
-	defer b.finishCall(batch)
-	if batch != nil {
-		select {
-		case <-batch.done:
-		case <-ctx.Done():
-			return Entry{}, ctx.Err()
-		}
-		if batch.err != nil || index < len(batch.files) {
-			return batch.getResult(index)
-		}
-	}
-	return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents)
+	return b.StatRange(ctx, path, 0, 0)
 }
 
-// startCall returns the batch that path has joined, if any, and its index there.
-func (b *StatBatcher) startCall(path string) (*statBatch, int) {
+// StatRange is Stat, but requests RangeExtents instead of FirstExtents if length is positive.
+func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length int64) (Entry, error) {
+	batch, index := b.joinBatch(path, &pb.StatBatchRequest_ByteRange{Offset: offset, Length: length})
+	defer b.leaveBatch(batch)
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return Entry{}, ctx.Err()
+	}
+	switch {
+	case batch.err != nil:
+		return Entry{}, batch.err
+	case index >= len(batch.files):
+		return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents && offset == 0)
+	case len(batch.files[index].GetPath()) == 0:
+		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", path))
+	}
+	entry, err := DecodeEntry(batch.files[index], batch.depots, batch.sentAt)
+	if length > 0 {
+		entry.FirstExtents, entry.RangeExtents = nil, entry.FirstExtents
+	}
+	return entry, err
+}
+
+// joinBatch returns the batch that path has joined, and its index there.
+func (b *StatBatcher) joinBatch(path string, byteRange *pb.StatBatchRequest_ByteRange) (*statBatch, int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.callCount++; b.callCount <= maxUnbatchedCalls {
-		return nil, 0
-	}
-	if b.unsent == nil || len(b.unsent.paths) == maxStatBatchPaths || b.unsent.waiterCount == 0 {
+	if b.unsent == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		batch := &statBatch{cancel: cancel, done: make(chan struct{})}
-		time.AfterFunc(min(max(b.lastLatency, minStatBatchWindow), maxStatBatchWindow), func() { b.sendBatch(ctx, batch) })
-		b.unsent = batch
+		b.unsent = &statBatch{ctx: ctx, cancel: cancel, done: make(chan struct{})}
 	}
-	b.unsent.waiterCount++
-	b.unsent.paths = append(b.unsent.paths, []byte(path))
-	return b.unsent, len(b.unsent.paths) - 1
+	batch, index := b.unsent, len(b.unsent.paths)
+	batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
+	batch.waiterCount++
+	if b.requestCount < maxPromptRequests || len(batch.paths) == maxStatBatchPaths {
+		b.startRequestLocked()
+	} else if index == 0 {
+		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
+	}
+	return batch, index
 }
 
-// finishCall cancels a batch once nobody waits for it.
-func (b *StatBatcher) finishCall(batch *statBatch) {
+// leaveBatch cancels a batch once no call waits for it.
+func (b *StatBatcher) leaveBatch(batch *statBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.callCount--; batch == nil {
+	if batch.waiterCount--; batch.waiterCount > 0 {
 		return
 	}
-	if batch.waiterCount--; batch.waiterCount == 0 {
-		batch.cancel()
-	}
-}
-
-func (b *StatBatcher) sendBatch(ctx context.Context, batch *statBatch) {
-	b.mutex.Lock()
-	if b.unsent == batch {
+	if batch.cancel(); b.unsent == batch {
 		b.unsent = nil
 	}
-	b.mutex.Unlock()
-	batch.sentAt = time.Now()
-	response, err := b.Files.StatBatch(ctx, &pb.StatBatchRequest{Paths: batch.paths, IncludeExtents: b.IncludeExtents})
-	batch.files, batch.depots, batch.err = response.GetFiles(), pbconv.NewDepotTable(response.GetDepots()), err
-	b.mutex.Lock()
-	b.lastLatency = time.Since(batch.sentAt)
-	b.mutex.Unlock()
-	close(batch.done)
 }
 
-func (b *statBatch) getResult(index int) (Entry, error) {
-	if b.err != nil {
-		return Entry{}, b.err
+func (b *StatBatcher) flushBatch(batch *statBatch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unsent == batch {
+		b.startRequestLocked()
 	}
-	if len(b.files[index].GetPath()) == 0 {
-		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", b.paths[index]))
+}
+
+func (b *StatBatcher) startRequestLocked() {
+	b.requestCount++
+	go b.sendBatch(b.unsent)
+	b.unsent = nil
+}
+
+func (b *StatBatcher) sendBatch(batch *statBatch) {
+	batch.sentAt = time.Now()
+	response, err := b.Files.StatBatch(batch.ctx, &pb.StatBatchRequest{Paths: batch.paths, IncludeExtents: b.IncludeExtents, ExtentRanges: batch.ranges})
+	batch.files, batch.depots, batch.err = response.GetFiles(), pbconv.NewDepotTable(response.GetDepots()), err
+	defer close(batch.done)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.requestCount--; b.unsent != nil && b.requestCount < maxPromptRequests {
+		b.startRequestLocked()
 	}
-	return DecodeEntry(b.files[index], b.depots, b.sentAt)
 }

@@ -17,12 +17,13 @@ import (
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 )
 
-const roundTripTime = 50 * time.Millisecond
+const wideAreaRoundTrip = 50 * time.Millisecond
 
 // clockedFiles gives each entry the time of its read as its version, and has pages of ten entries.
 type clockedFiles struct {
 	pbconnect.FileServiceClient
-	requestCount atomic.Int64
+	roundTripTime time.Duration
+	requestCount  atomic.Int64
 }
 
 func (f *clockedFiles) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
@@ -34,7 +35,7 @@ func (f *clockedFiles) StatBatch(ctx context.Context, request *pb.StatBatchReque
 		}
 		response.Files = append(response.Files, &pb.File{Path: path, Version: uint64(time.Now().UnixNano()), Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE}})
 	}
-	time.Sleep(roundTripTime)
+	time.Sleep(f.roundTripTime)
 	return response, ctx.Err()
 }
 
@@ -49,13 +50,13 @@ func (f *clockedFiles) Stat(ctx context.Context, request *pb.StatRequest) (*pb.S
 func TestBatchedCallsGetTheirOwnCurrentResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 1000
-		files := &clockedFiles{}
+		files := &clockedFiles{roundTripTime: wideAreaRoundTrip}
 		batcher := &StatBatcher{Files: files}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
 		var callers sync.WaitGroup
 		for index := range callCount {
-			time.Sleep(maxStatBatchWindow / 12)
+			time.Sleep(maxStatBatchDelay / 12)
 			callers.Go(func() {
 				switch path, startTime := fmt.Sprint("/", index), time.Now(); index % 5 {
 				case 0:
@@ -73,19 +74,31 @@ func TestBatchedCallsGetTheirOwnCurrentResults(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		time.Sleep(2 * roundTripTime)
+		time.Sleep(2 * wideAreaRoundTrip)
 		require.Less(t, files.requestCount.Load(), int64(callCount/2))
 	})
 }
 
-func TestBatchWindowFollowsLatencyWithinItsBounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		batcher := &StatBatcher{Files: &clockedFiles{}, callCount: maxUnbatchedCalls}
-		for _, expectedWindow := range []time.Duration{minStatBatchWindow, maxStatBatchWindow} {
-			startTime := time.Now()
-			_, err := batcher.Stat(t.Context(), "/file")
-			require.NoError(t, err)
-			require.Equal(t, expectedWindow+roundTripTime, time.Since(startTime))
-		}
-	})
+func TestBatchWaitsForAnEarlierRequestUpToMaxStatBatchDelay(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{maxStatBatchDelay / 4, wideAreaRoundTrip} {
+		synctest.Test(t, func(t *testing.T) {
+			files := &clockedFiles{roundTripTime: roundTripTime}
+			batcher, startTime := &StatBatcher{Files: files}, time.Now()
+			var callers sync.WaitGroup
+			for index := range maxPromptRequests + 5 {
+				expectedLatency := roundTripTime
+				if index >= maxPromptRequests {
+					expectedLatency += min(roundTripTime, maxStatBatchDelay)
+				}
+				callers.Go(func() {
+					_, err := batcher.Stat(t.Context(), "/file")
+					require.NoError(t, err)
+					require.Equal(t, expectedLatency, time.Since(startTime))
+				})
+				synctest.Wait()
+			}
+			callers.Wait()
+			require.EqualValues(t, maxPromptRequests+1, files.requestCount.Load())
+		})
+	}
 }

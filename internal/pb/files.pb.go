@@ -140,8 +140,11 @@ type StatBatchRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Paths          [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
 	IncludeExtents bool                   `protobuf:"varint,2,opt,name=include_extents,json=includeExtents,proto3" json:"include_extents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By index of path. If the length is positive, the file has the extents that
+	// overlap the range, or the first of them, instead of its first extents.
+	ExtentRanges  []*StatBatchRequest_ByteRange `protobuf:"bytes,3,rep,name=extent_ranges,json=extentRanges,proto3" json:"extent_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatBatchRequest) Reset() {
@@ -186,6 +189,13 @@ func (x *StatBatchRequest) GetIncludeExtents() bool {
 		return x.IncludeExtents
 	}
 	return false
+}
+
+func (x *StatBatchRequest) GetExtentRanges() []*StatBatchRequest_ByteRange {
+	if x != nil {
+		return x.ExtentRanges
+	}
+	return nil
 }
 
 type StatBatchResponse struct {
@@ -251,6 +261,7 @@ type ListRequest struct {
 	StartAfter     []byte                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`             // a sort key, which need not exist
 	Limit          uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                                        // zero selects the manager's maximum
 	SkipLeaseWait  bool                   `protobuf:"varint,6,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"` // as in StatRequest
+	Brief          bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                                        // omits the owner, version, policy, extent count and extents of regular files
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -323,6 +334,13 @@ func (x *ListRequest) GetLimit() uint32 {
 func (x *ListRequest) GetSkipLeaseWait() bool {
 	if x != nil {
 		return x.SkipLeaseWait
+	}
+	return false
+}
+
+func (x *ListRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -1327,6 +1345,58 @@ func (x *RemoveResponse) GetNextCursor() []byte {
 	return nil
 }
 
+type StatBatchRequest_ByteRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatBatchRequest_ByteRange) Reset() {
+	*x = StatBatchRequest_ByteRange{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatBatchRequest_ByteRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatBatchRequest_ByteRange) ProtoMessage() {}
+
+func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatBatchRequest_ByteRange.ProtoReflect.Descriptor instead.
+func (*StatBatchRequest_ByteRange) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *StatBatchRequest_ByteRange) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StatBatchRequest_ByteRange) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 var File_depotfs_v1_files_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_files_proto_rawDesc = "" +
@@ -1339,13 +1409,17 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"Q\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xdb\x01\n" +
 	"\x10StatBatchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12'\n" +
-	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\"f\n" +
+	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12K\n" +
+	"\rextent_ranges\x18\x03 \x03(\v2&.depotfs.v1.StatBatchRequest.ByteRangeR\fextentRanges\x1a;\n" +
+	"\tByteRange\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xc7\x01\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xdd\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -1353,7 +1427,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vstart_after\x18\x04 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12&\n" +
-	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\"\xfb\x01\n" +
+	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\x12\x14\n" +
+	"\x05brief\x18\a \x01(\bR\x05brief\"\xfb\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
@@ -1461,75 +1536,77 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_depotfs_v1_files_proto_goTypes = []any{
-	(*StatRequest)(nil),           // 0: depotfs.v1.StatRequest
-	(*StatResponse)(nil),          // 1: depotfs.v1.StatResponse
-	(*StatBatchRequest)(nil),      // 2: depotfs.v1.StatBatchRequest
-	(*StatBatchResponse)(nil),     // 3: depotfs.v1.StatBatchResponse
-	(*ListRequest)(nil),           // 4: depotfs.v1.ListRequest
-	(*ListResponse)(nil),          // 5: depotfs.v1.ListResponse
-	(*ListExtentsRequest)(nil),    // 6: depotfs.v1.ListExtentsRequest
-	(*ListExtentsResponse)(nil),   // 7: depotfs.v1.ListExtentsResponse
-	(*ListPendingRequest)(nil),    // 8: depotfs.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),   // 9: depotfs.v1.ListPendingResponse
-	(*ListChangesRequest)(nil),    // 10: depotfs.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 11: depotfs.v1.ListChangesResponse
-	(*GetUsageRequest)(nil),       // 12: depotfs.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),      // 13: depotfs.v1.GetUsageResponse
-	(*MakeDirectoryRequest)(nil),  // 14: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil), // 15: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),           // 16: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),          // 17: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),         // 18: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 19: depotfs.v1.RemoveResponse
-	(*File)(nil),                  // 20: depotfs.v1.File
-	(*Depot)(nil),                 // 21: depotfs.v1.Depot
-	(*Extent)(nil),                // 22: depotfs.v1.Extent
-	(*Attributes)(nil),            // 23: depotfs.v1.Attributes
-	(FileType)(0),                 // 24: depotfs.v1.FileType
+	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
+	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
+	(*StatBatchRequest)(nil),           // 2: depotfs.v1.StatBatchRequest
+	(*StatBatchResponse)(nil),          // 3: depotfs.v1.StatBatchResponse
+	(*ListRequest)(nil),                // 4: depotfs.v1.ListRequest
+	(*ListResponse)(nil),               // 5: depotfs.v1.ListResponse
+	(*ListExtentsRequest)(nil),         // 6: depotfs.v1.ListExtentsRequest
+	(*ListExtentsResponse)(nil),        // 7: depotfs.v1.ListExtentsResponse
+	(*ListPendingRequest)(nil),         // 8: depotfs.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),        // 9: depotfs.v1.ListPendingResponse
+	(*ListChangesRequest)(nil),         // 10: depotfs.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),        // 11: depotfs.v1.ListChangesResponse
+	(*GetUsageRequest)(nil),            // 12: depotfs.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),           // 13: depotfs.v1.GetUsageResponse
+	(*MakeDirectoryRequest)(nil),       // 14: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil),      // 15: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),                // 16: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),               // 17: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),              // 18: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),             // 19: depotfs.v1.RemoveResponse
+	(*StatBatchRequest_ByteRange)(nil), // 20: depotfs.v1.StatBatchRequest.ByteRange
+	(*File)(nil),                       // 21: depotfs.v1.File
+	(*Depot)(nil),                      // 22: depotfs.v1.Depot
+	(*Extent)(nil),                     // 23: depotfs.v1.Extent
+	(*Attributes)(nil),                 // 24: depotfs.v1.Attributes
+	(FileType)(0),                      // 25: depotfs.v1.FileType
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	20, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	21, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 2: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	21, // 3: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 4: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	20, // 5: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	21, // 6: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	22, // 7: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	21, // 8: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 9: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	21, // 10: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 11: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	21, // 12: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	23, // 13: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	24, // 14: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	0,  // 15: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 16: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 17: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	6,  // 18: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 19: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 20: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	12, // 21: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
-	14, // 22: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	16, // 23: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	18, // 24: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	1,  // 25: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 26: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 27: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	7,  // 28: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 29: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 30: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	13, // 31: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
-	15, // 32: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	17, // 33: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	19, // 34: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	22, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	20, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	21, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	22, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	21, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	21, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	22, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	23, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	22, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	21, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	22, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	21, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
+	22, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
+	24, // 14: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	25, // 15: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	0,  // 16: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 17: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 18: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	6,  // 19: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 20: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 21: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
+	12, // 22: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
+	14, // 23: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	16, // 24: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	18, // 25: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	1,  // 26: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 27: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 28: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	7,  // 29: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 30: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 31: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
+	13, // 32: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
+	15, // 33: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	17, // 34: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	19, // 35: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -1544,7 +1621,7 @@ func file_depotfs_v1_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,13 @@ func testSizes(t *testing.T, f fixture) {
 		require.True(t, content == f.cli.MustRun("cat", "/sizes/"+key).Stdout)
 		require.Equal(t, size, f.plain.listPage("prefix=" + key).Contents[0].Size)
 	}
+	const extentBoundary, largestSize = 4 << 20, 8<<20 + 1
+	key, content := fmt.Sprintf("%d.bin", largestSize), generateContent(largestSize)
+	f.plain.mustSend("PUT", key, content)
+	byteRange := fmt.Sprintf("bytes=%d-", extentBoundary+1)
+	require.True(t, content[extentBoundary+1:] == f.plain.mustSend("GET", key, "", "Range", byteRange).body)
+	require.True(t, content == f.plain.mustSend("GET", key, "", "Range", byteRange, "If-Range", `"other"`).body)
+
 	before := f.plain.listPage("")
 	f.cli.MustRun("augment", "/sizes", "--replicas", "4")
 	f.cli.MustRun("trim", "/sizes")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -54,14 +55,21 @@ func (p *Page[T]) addItem(query ListQuery, key string, item T) bool {
 	return true
 }
 
+// ObjectSummary is what a listing shows of an object.
+type ObjectSummary struct {
+	Key, ETag string
+	Size      int64
+	ModTime   time.Time
+}
+
 // ListObjects returns a page of a bucket. The catalog's order is that of S3, so this is one range scan.
-func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) (page Page[Object], err error) {
+func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) (page Page[ObjectSummary], err error) {
 	directory := Name{bucket, query.Prefix[:strings.LastIndexByte(query.Prefix, '/')+1]}.getPath()
 	if exnode.ValidatePath(directory) != nil {
 		return page, s.CheckBucket(ctx, bucket)
 	}
 	options := client.ListOptions{
-		Recursive: query.Delimiter != "/", IncludeRoot: true, PageSize: query.Limit + extraCatalogEntries,
+		Recursive: query.Delimiter != "/", IncludeRoot: true, Brief: true, PageSize: query.Limit + extraCatalogEntries,
 		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
 	}
 	for entry, err := range s.Client.List(ctx, directory, options) {
@@ -78,7 +86,8 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 			break
 		}
 		isCommonPrefix := !options.Recursive && entry.Type == exnode.TypeDirectory && entry.Path != directory
-		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, decodeObject(entry)) {
+		summary := ObjectSummary{Key: key, ETag: getETag(entry.File), Size: entry.Size, ModTime: getModTime(entry.File)}
+		if (isCommonPrefix || isObject(entry.File)) && !page.addItem(query, key, summary) {
 			break
 		}
 	}

@@ -65,9 +65,17 @@ func getModTime(file exnode.File) time.Time {
 	return time.Unix(0, 0).UTC()
 }
 
+func getETag(file exnode.File) string {
+	if etag, found := file.Metadata[etagKey]; found {
+		return etag
+	}
+	// The file was not saved by a gateway. The part count tells clients that its ETag is not an MD5.
+	return fmt.Sprintf("%032x-1", uint64(file.Content))
+}
+
 func decodeObject(entry client.Entry) Object {
 	object := Object{Key: getKey(entry.File), Size: entry.Size, entry: entry}
-	object.Properties = Properties{ETag: entry.Metadata[etagKey], ModTime: getModTime(entry.File), Headers: Headers{}}
+	object.Properties = Properties{ETag: getETag(entry.File), ModTime: getModTime(entry.File), Headers: Headers{}}
 	if algorithm, err := checksum.ParseAlgorithm(entry.Metadata[checksumAlgorithmKey]); err == nil {
 		object.Checksum = checksum.Checksum{Algorithm: algorithm, Value: entry.Metadata[checksumKey]}
 	}
@@ -77,8 +85,6 @@ func decodeObject(entry client.Entry) Object {
 		}
 	}
 	if _, hasETag := entry.Metadata[etagKey]; !hasETag {
-		// The file was not saved by a gateway. The part count tells clients that its ETag is not an MD5.
-		object.ETag = fmt.Sprintf("%032x-1", uint64(entry.Content))
 		// Last-Modified has whole seconds, so without this rclone would upload the same file again.
 		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", object.ModTime.Unix(), object.ModTime.Nanosecond())
 	}
@@ -112,12 +118,13 @@ func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
 	return decodeObject(entry), nil
 }
 
-// OpenObject is StatObject for an object that will be read. It fetches the first extents in the same request.
-func (s Store) OpenObject(ctx context.Context, name Name) (Object, error) {
+// OpenObject is StatObject for an object that will be read. The same request fetches the
+// extents of expectedRange, or the first extents if that is empty.
+func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
 	if name.isDirectoryMarker() {
 		return s.StatObject(ctx, name)
 	}
-	file, err := s.Client.Open(ctx, name.getPath())
+	file, err := s.Client.OpenRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPrecondition) {
 		err = s.explainNotFound(ctx, name)
 	}

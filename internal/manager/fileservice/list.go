@@ -50,6 +50,7 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 	if err != nil {
 		return nil, err
 	}
+	page.isBrief = request.GetBrief()
 	response := &pb.ListResponse{Revision: uint64(page.view.Revision()), LastMoveRevision: uint64(lastMove)}
 	if response.Root, err = page.addEntry(root, request.GetIncludeExtents()); err != nil {
 		return nil, err
@@ -101,12 +102,8 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 	if err != nil {
 		return nil, err
 	}
-	previous, found, err := page.view.GetExtentBefore(content.ID, offset)
-	if err != nil {
+	if offset, err = page.findExtentStart(content.ID, offset); err != nil {
 		return nil, err
-	}
-	if found && previous.End() > offset {
-		offset = previous.Offset
 	}
 	response := &pb.ListExtentsResponse{}
 	if response.More, err = page.readExtents(&response.Extents, content.ID, offset, clampLimit(request.GetLimit(), maxPageExtents)); err != nil {

@@ -23,6 +23,7 @@ const (
 type page struct {
 	view     *catalog.View
 	resolver *renewal.Resolver
+	isBrief  bool // as in pb.ListRequest
 
 	fileCount, fileBytes int
 	extents              []catalog.Extent
@@ -49,6 +50,10 @@ func (p *page) isFull() bool {
 // addEntry describes a saved entry.
 func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (*pb.File, error) {
 	p.fileBytes += proto.Size(entry.Attributes)
+	if entry.IsFile() && p.isBrief {
+		p.countFile(entry.Path)
+		return &pb.File{Path: []byte(entry.Path), Attributes: entry.Attributes, Size: entry.Size, ContentId: uint64(entry.Content)}, nil
+	}
 	if !entry.IsFile() {
 		p.countFile(entry.Path)
 		return &pb.File{Path: []byte(entry.Path), Attributes: entry.Attributes, Owner: entry.Owner, Version: uint64(entry.Revision)}, nil
@@ -87,6 +92,15 @@ func (p *page) addContent(content catalog.Content) *pb.File {
 func (p *page) countFile(path string) {
 	p.fileCount++
 	p.fileBytes += len(path)
+}
+
+// findExtentStart returns the start of the extent that contains offset, or offset if there is none.
+func (p *page) findExtentStart(content exnode.ContentID, offset int64) (int64, error) {
+	previous, found, err := p.view.GetExtentBefore(content, offset)
+	if found && previous.End() > offset {
+		return previous.Offset, err
+	}
+	return offset, err
 }
 
 // readExtents adds up to limit extents that start at or after offset, and reports whether there are more.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -126,6 +127,38 @@ func TestExtentPagesBelongToOneContent(t *testing.T) {
 	f.saveFile(catalogtest.NewFile("/file", 1))
 	_, err = f.service.ListExtents(f.ctx, request)
 	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+}
+
+func TestStatBatchReturnsTheExtentsOfARange(t *testing.T) {
+	f := newFixture(t)
+	f.saveFile(catalogtest.NewFile("/file", 3))
+	for byteRange, expectedOffsets := range map[[2]int64][]int64{
+		{0, 0}: {0, 100, 200}, {0, 100}: {0}, {99, 2}: {0, 100}, {100, 100}: {100}, {150, math.MaxInt64}: {100, 200}, {300, 1}: nil, {-1, 5}: nil,
+	} {
+		extentRange := &pb.StatBatchRequest_ByteRange{Offset: byteRange[0], Length: byteRange[1]}
+		response, err := f.service.StatBatch(f.ctx, &pb.StatBatchRequest{
+			Paths: [][]byte{[]byte("/file"), []byte("/"), []byte("/absent"), []byte("/file")}, IncludeExtents: true,
+			ExtentRanges: []*pb.StatBatchRequest_ByteRange{extentRange, extentRange, extentRange},
+		})
+		require.NoError(t, err)
+		var offsets []int64
+		for _, extent := range response.GetFiles()[0].GetExtents() {
+			offsets = append(offsets, extent.GetOffset())
+		}
+		require.Equal(t, expectedOffsets, offsets, "offset and length %v", byteRange)
+		require.Len(t, response.GetFiles()[3].GetExtents(), 3)
+	}
+}
+
+func TestBriefListingIdentifiesContents(t *testing.T) {
+	f := newFixture(t)
+	saved := f.saveFile(catalogtest.NewFile("/file", 3))
+	response, err := f.service.List(f.ctx, &pb.ListRequest{Path: []byte("/"), Brief: true})
+	require.NoError(t, err)
+	file := response.GetFiles()[0]
+	require.Equal(t, saved.GetContentId(), file.GetContentId())
+	require.EqualValues(t, 3*catalogtest.ExtentLength, file.GetSize())
+	require.Nil(t, file.GetPolicy())
 }
 
 func TestGetUsage(t *testing.T) {
