@@ -38,19 +38,20 @@ type accessRule struct {
 
 // rpcRules has a rule for each service, and for each method that differs from its service.
 var rpcRules = map[protoreflect.Name]accessRule{
-	"AccessService":      {identity.RoleManager, adminsOnly},
-	"RenewCertificate":   {identity.RoleManager, identity.AllRoles},
-	"DirectoryService":   {identity.RoleManager, []identity.Role{identity.RoleDepot}},
-	"EnrollmentService":  {identity.RoleManager, anyCaller},
-	"FileService":        {identity.RoleManager, usersOnly},
-	"GroupService":       {identity.RoleManager, adminsOnly},
-	"GetGroupStatus":     {identity.RoleManager, slices.Concat(adminsOnly, managersOnly)},
-	"LeaseService":       {identity.RoleManager, managersOnly},
-	"MaintenanceService": {identity.RoleManager, usersOnly},
-	"SetDraining":        {identity.RoleManager, adminsOnly},
-	"UploadService":      {identity.RoleManager, usersOnly},
-	"DepotService":       {identity.RoleDepot, identity.AllRoles},
-	"InventoryService":   {identity.RoleDepot, managersOnly},
+	"AccessService":       {identity.RoleManager, adminsOnly},
+	"RenewCertificate":    {identity.RoleManager, identity.AllRoles},
+	"DirectoryService":    {identity.RoleManager, []identity.Role{identity.RoleDepot}},
+	"EnrollmentService":   {identity.RoleManager, anyCaller},
+	"FileService":         {identity.RoleManager, usersOnly},
+	"GroupService":        {identity.RoleManager, adminsOnly},
+	"GetGroupStatus":      {identity.RoleManager, slices.Concat(adminsOnly, managersOnly)},
+	"LeaseService":        {identity.RoleManager, managersOnly},
+	"ReachabilityService": {identity.RoleManager, managersOnly},
+	"MaintenanceService":  {identity.RoleManager, usersOnly},
+	"SetDraining":         {identity.RoleManager, adminsOnly},
+	"UploadService":       {identity.RoleManager, usersOnly},
+	"DepotService":        {identity.RoleDepot, identity.AllRoles},
+	"InventoryService":    {identity.RoleDepot, managersOnly},
 }
 
 type endpoint struct {
