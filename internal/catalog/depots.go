@@ -20,6 +20,7 @@ type Depot struct {
 	Number   DepotNumber
 	MaxLease time.Duration // L
 	Draining bool
+	NodeName string // in its certificate
 }
 
 // Encode converts the depot's identity to a message.
@@ -29,7 +30,7 @@ func (d Depot) Encode() *pb.Depot {
 
 // EncodeRecord converts the whole row to a message.
 func (d Depot) EncodeRecord() *pb.DepotRecord {
-	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining}
+	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName}
 }
 
 func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
@@ -39,6 +40,7 @@ func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 		Number:   DepotNumber(record.GetDepot().GetNumber()),
 		MaxLease: time.Duration(record.GetMaxLeaseNanos()),
 		Draining: record.GetDraining(),
+		NodeName: record.GetNodeName(),
 	}, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -40,9 +41,10 @@ type Status struct {
 // Entry is what one manager knows about a depot. For one silence timeout after
 // the manager starts, a depot without a heartbeat is neither online nor offline.
 type Entry struct {
-	// Depot, Status and StartedAt come from the last heartbeat, and are zero without one.
+	// Depot, Status, NodeName and StartedAt come from the last heartbeat, and are zero without one.
 	exnode.Depot
 	Status
+	NodeName  string
 	StartedAt time.Time
 
 	Online bool
@@ -70,9 +72,10 @@ type record struct {
 
 // Directory is one manager's list of depots. It is safe for concurrent use.
 type Directory struct {
-	logger    *slog.Logger
-	startedAt time.Time
-	arrivals  chan struct{}
+	logger      *slog.Logger
+	revocations *identity.Revocations
+	startedAt   time.Time
+	arrivals    chan struct{}
 
 	mutex   sync.RWMutex
 	records map[exnode.DepotID]*record
@@ -81,10 +84,16 @@ type Directory struct {
 	runningTime time.Duration
 }
 
-// New returns an empty directory.
-func New(logger *slog.Logger) *Directory {
-	return &Directory{logger: logger, startedAt: time.Now(), arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record)}
+// New returns an empty directory, in which a depot is offline once revocations has its node name.
+func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
+	return &Directory{
+		logger: logger, revocations: revocations, startedAt: time.Now(),
+		arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
+	}
 }
+
+// IsRevoked reports whether the certificates of the depot with this node name are revoked.
+func (d *Directory) IsRevoked(nodeName string) bool { return d.revocations.Contains(nodeName) }
 
 // Get returns the entry of a depot.
 func (d *Directory) Get(id exnode.DepotID) Entry {
@@ -169,9 +178,13 @@ func (d *Directory) advanceTick() {
 	defer d.mutex.Unlock()
 	d.runningTime += silenceTick
 	for id, record := range d.records {
-		if d.runningTime-record.heardAt > d.getSilenceTimeout() {
+		switch {
+		case record.IsOffline():
+		case d.IsRevoked(record.NodeName):
+			d.markOffline(id, "it is revoked")
+		case d.runningTime-record.heardAt > d.getSilenceTimeout():
 			d.markOffline(id, "heartbeat timeout")
-		} else if record.renewalFailing && time.Since(record.grantedAt) > d.getSilenceTimeout() {
+		case record.renewalFailing && time.Since(record.grantedAt) > d.getSilenceTimeout():
 			d.markOffline(id, reasonRenewalFailing)
 		}
 	}
@@ -180,6 +193,7 @@ func (d *Directory) advanceTick() {
 // heartbeat is a validated HeartbeatRequest.
 type heartbeat struct {
 	depot       exnode.Depot
+	nodeName    string
 	status      Status
 	incarnation uint64
 	uptime      time.Duration
@@ -193,7 +207,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
-	record.Depot, record.Status, record.heardAt = beat.depot, beat.status, d.runningTime
+	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.runningTime
 	record.heartbeatCount++
 	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
 	record.heartbeatAt = d.runningTime

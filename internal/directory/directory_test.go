@@ -24,7 +24,7 @@ var (
 )
 
 func newService() *Service {
-	return &Service{Directory: New(testLogger), ListManagers: func() []string { return nil }, Revocations: &identity.Revocations{}}
+	return &Service{Directory: New(testLogger, &identity.Revocations{}), ListManagers: func() []string { return nil }}
 }
 
 func newRequest() *pb.HeartbeatRequest {
@@ -165,7 +165,7 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		if proto.Unmarshal(data, request) != nil {
 			return
 		}
-		if beat, err := decodeHeartbeat(request, "site"); err == nil {
+		if beat, err := decodeHeartbeat(request, identity.Identity{Site: "site"}); err == nil {
 			require.Positive(t, beat.status.MaxLease)
 			require.GreaterOrEqual(t, beat.uptime, time.Duration(0))
 		}

@@ -32,7 +32,7 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 		service.ListManagers, service.Stopping = func() []string { return addresses }, t.Context().Done()
 		_, handler := pbconnect.NewDirectoryServiceHandler(service)
 		credentials := identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")
-		server := transport.Server{Credentials: credentials, Revocations: service.Revocations, Handler: handler}
+		server := transport.Server{Credentials: credentials, Revocations: service.Directory.revocations, Handler: handler}
 		workers.Go(func() { _ = server.Serve(t.Context(), listeners[index]) })
 	}
 
@@ -58,7 +58,7 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 	require.Equal(t, exnode.Depot{ID: testID, Site: "site-02", Address: sender.Address}, directory.Get(testID).Depot)
 	require.Equal(t, status, directory.Get(testID).Status)
 
-	services[1].Revocations.Add("former-user")
+	directory.revocations.Add("former-user")
 	waitUntil(func() bool { return revocations.Contains("former-user") })
 
 	stopSender()

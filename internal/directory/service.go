@@ -24,7 +24,6 @@ type Service struct {
 	Directory *Directory
 	// ListManagers returns the address of every manager.
 	ListManagers func() []string
-	Revocations  *identity.Revocations
 	// Stopping is closed when the manager stops, which releases the held requests.
 	Stopping <-chan struct{}
 }
@@ -35,7 +34,7 @@ var _ pbconnect.DirectoryServiceHandler = (*Service)(nil)
 // heartbeat is due. A killed depot closes the connection, so it is noticed at
 // once however long the interval is.
 func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
-	beat, err := decodeHeartbeat(request, transport.GetPeer(ctx).Site)
+	beat, err := decodeHeartbeat(request, transport.GetPeer(ctx))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -64,12 +63,12 @@ func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time
 }
 
 func (s *Service) describeCluster() *pb.ClusterInfo {
-	managers, revoked := s.ListManagers(), s.Revocations.List()
+	managers, revoked := s.ListManagers(), s.Directory.revocations.List()
 	digest := sha256.Sum256(fmt.Append(nil, managers, revoked))
 	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked}
 }
 
-func decodeHeartbeat(request *pb.HeartbeatRequest, site exnode.Site) (heartbeat, error) {
+func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (heartbeat, error) {
 	secret, err := exnode.ParseBytes[exnode.DepotSecret](request.GetDepotSecret())
 	if err != nil {
 		return heartbeat{}, fmt.Errorf("depot_secret: %w", err)
@@ -88,7 +87,8 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, site exnode.Site) (heartbeat,
 		return heartbeat{}, fmt.Errorf("invalid status %+v: expected MaxLease > 0 and 0 <= FreeBytes <= CapacityBytes", status)
 	}
 	return heartbeat{
-		depot:       exnode.Depot{ID: secret.DepotID(), Site: site, Address: request.GetAddress()},
+		depot:       exnode.Depot{ID: secret.DepotID(), Site: peer.Site, Address: request.GetAddress()},
+		nodeName:    peer.Name,
 		status:      status,
 		incarnation: request.GetIncarnation(),
 		uptime:      max(0, time.Duration(request.GetUptimeNanos())),

@@ -84,8 +84,9 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	listPeers := func() []consensus.Member {
 		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
 	}
+	revocations := &identity.Revocations{}
 	m.resolver = &renewal.Resolver{
-		Directory: directory.New(logger),
+		Directory: directory.New(logger, revocations),
 		Leases:    m.leases,
 		Depots:    m.depots,
 		Gossip: renewal.NewGossip(renewal.GossipConfig{
@@ -100,7 +101,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
 	m.prober = reachability.Service{Catalog: m.catalog, Depots: m.depots}
 	m.access = &accessservice.Service{
-		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: &identity.Revocations{}, Logger: logger,
+		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
 	}
 	m.maintenance = maintenanceservice.New(maintenanceservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, SweepDepot: m.renewer.SweepNow,

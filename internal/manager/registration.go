@@ -44,8 +44,9 @@ func (m *manager) runDepotRegistration(ctx context.Context) {
 func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable) []*pb.DepotRecord {
 	var records []*pb.DepotRecord
 	for _, entry := range entries {
-		if registered, _ := table.GetByID(entry.ID); registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease {
-			records = append(records, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease}.EncodeRecord())
+		registered, _ := table.GetByID(entry.ID)
+		if registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease || registered.NodeName != entry.NodeName {
+			records = append(records, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease, NodeName: entry.NodeName}.EncodeRecord())
 		}
 	}
 	return records

@@ -44,7 +44,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
-		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Revocations: m.access.Revocations, Stopping: stopping,
+		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Stopping: stopping,
 	}, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
 	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))

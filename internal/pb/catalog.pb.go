@@ -1521,6 +1521,7 @@ type DepotRecord struct {
 	Depot         *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
 	MaxLeaseNanos int64                  `protobuf:"varint,2,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
 	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	NodeName      string                 `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // in its certificate; empty until a heartbeat has supplied it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1575,13 @@ func (x *DepotRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *DepotRecord) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 type EntryRecord struct {
@@ -2190,11 +2198,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"file_count\x18\x06 \x01(\x03R\tfileCount\x12\x1d\n" +
 	"\n" +
 	"file_bytes\x18\a \x01(\x03R\tfileBytes\x12!\n" +
-	"\fextent_count\x18\b \x01(\x03R\vextentCount\"z\n" +
+	"\fextent_count\x18\b \x01(\x03R\vextentCount\"\x97\x01\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\xaa\x01\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
+	"\tnode_name\x18\x04 \x01(\tR\bnodeName\"\xaa\x01\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +

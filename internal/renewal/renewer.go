@@ -83,7 +83,8 @@ func New(config Config) *Renewer {
 	config.Resolver.Leases.SetLeaseObserver(func(id exnode.DepotID, deadline time.Time) {
 		view := config.Catalog.OpenLocalView()
 		defer view.Close()
-		if depot, found := view.Depots().GetByID(id); found {
+		// A revoked depot is renewed until its replicas are replaced, but must stay offline.
+		if depot, found := view.Depots().GetByID(id); found && !config.Resolver.Directory.IsRevoked(depot.NodeName) {
 			config.Resolver.Directory.ReportGrant(id, deadline.Add(-depot.MaxLease))
 		}
 	})

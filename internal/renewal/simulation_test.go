@@ -128,7 +128,7 @@ func (s *simulation) restartManagers(managers []*simulatedManager, whileDown fun
 		resolver := manager.resolver
 		resolver.Leases.ObserveRevision(math.MaxUint64) // a change of epoch empties the table
 		resolver.Leases.ObserveRevision(0)
-		resolver.Directory, resolver.Gossip = directory.New(slog.New(slog.DiscardHandler)), NewGossip(resolver.Gossip.config)
+		resolver.Directory, resolver.Gossip = directory.New(slog.New(slog.DiscardHandler), &identity.Revocations{}), NewGossip(resolver.Gossip.config)
 		manager.renewer = New(manager.renewer.config)
 		manager.startLoops(s.t)
 	}
@@ -149,7 +149,7 @@ func (s *simulation) newManager(name string) *simulatedManager {
 		}
 		return peers
 	}
-	manager.resolver = &Resolver{Directory: directory.New(logger), Leases: leases, Depots: s, Gossip: NewGossip(GossipConfig{
+	manager.resolver = &Resolver{Directory: directory.New(logger, &identity.Revocations{}), Leases: leases, Depots: s, Gossip: NewGossip(GossipConfig{
 		Leases: leases, Catalog: replicated, ListPeers: listPeers, Client: &http.Client{Transport: peerTransport{s, manager}}, Logger: logger,
 	})}
 	manager.renewer = New(Config{
@@ -377,7 +377,7 @@ func (m *simulatedManager) listReplicas(t *testing.T) (replicas []exnode.Replica
 }
 
 func (m *simulatedManager) receiveHeartbeat(t *testing.T, depot *simulatedDepot, incarnation uint64) {
-	service := directory.Service{Directory: m.resolver.Directory, ListManagers: func() []string { return nil }, Revocations: new(identity.Revocations)}
+	service := directory.Service{Directory: m.resolver.Directory, ListManagers: func() []string { return nil }}
 	_, err := service.Heartbeat(t.Context(), &pb.HeartbeatRequest{
 		DepotSecret: depot.secret[:], Address: depot.Address, Incarnation: incarnation, MaxLeaseNanos: int64(testMaxLease),
 	})

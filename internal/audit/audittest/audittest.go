@@ -50,7 +50,7 @@ func Start(t testing.TB, siteCount int, capacity int64) *Cluster {
 	c := &Cluster{Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
 	c.DepotClient = depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")})
 	t.Cleanup(c.DepotClient.Close)
-	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger), Leases: lease.NewTable(), Depots: c.DepotClient}
+	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger, &identity.Revocations{}), Leases: lease.NewTable(), Depots: c.DepotClient}
 	c.Auditor = audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: c.Logger})
 	for index := range siteCount {
 		number := catalog.DepotNumber(index + 1)
@@ -72,7 +72,7 @@ func (c *Cluster) SetRepairWindow(window time.Duration) {
 func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	depot := c.Depots[number]
 	status, secret := depot.GetStatus(), depot.GetSecret()
-	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }, Revocations: &identity.Revocations{}}
+	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
 	})

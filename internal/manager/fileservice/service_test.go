@@ -19,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/directory"
+	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/renewal"
 	"github.com/suvela/depotfs/internal/renewal/lease"
@@ -36,7 +37,7 @@ func newFixture(t testing.TB) fixture {
 	f := fixture{Fixture: catalogtest.New(t), t: t, ctx: catalogtest.WithUser(t.Context(), "alice")}
 	f.AddSites(3)
 	f.token = f.MustOpenUpload(f.ctx, nil)
-	f.service = &Service{Catalog: f.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default()), Leases: lease.NewTable()}}
+	f.service = &Service{Catalog: f.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{}), Leases: lease.NewTable()}}
 	return f
 }
 

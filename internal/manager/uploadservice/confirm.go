@@ -58,7 +58,7 @@ func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPla
 
 // queryDepots asks all depots of a plan in parallel. It returns when each has
 // answered or failed, when every extent has reached its target without the
-// others, or after timeout. It does not ask silentDepots, whose replicas therefore do not count.
+// others, or after timeout. It does not ask silentDepots or revoked depots, whose replicas therefore do not count.
 func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots []uint32) map[catalog.DepotNumber]depotAnswer {
 	timeout = min(max(timeout, minConfirmTimeout), maxConfirmTimeout) + time.Duration(len(plan.DepotSets))*confirmTimeoutPerExtent
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -68,11 +68,11 @@ func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPla
 
 	results, outstanding := make(chan depotAnswer, len(plan.Claims)), 0
 	for number, claims := range plan.Claims {
-		if slices.Contains(silentDepots, uint32(number)) {
+		depot, _ := plan.Depots.Get(number)
+		if slices.Contains(silentDepots, uint32(number)) || s.resolver.Directory.IsRevoked(depot.NodeName) {
 			continue
 		}
 		outstanding++
-		depot, _ := plan.Depots.Get(number)
 		go func() { results <- s.confirmDepot(ctx, depot, claims, requiredDeadline) }()
 	}
 	answers, incomplete := make(map[catalog.DepotNumber]depotAnswer, len(plan.Claims)), plan.DepotSets

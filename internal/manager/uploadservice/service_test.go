@@ -48,7 +48,7 @@ func newFixture(t *testing.T) fixture {
 	depots := depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-1")})
 	t.Cleanup(depots.Close)
 	f.token = f.MustOpenUpload(f.ctx, nil)
-	f.service = New(Config{Catalog: f.Catalog, Depots: depots, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default()), Leases: lease.NewTable()}})
+	f.service = New(Config{Catalog: f.Catalog, Depots: depots, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{}), Leases: lease.NewTable()}})
 	return f
 }
 
