@@ -28,6 +28,7 @@ type chain struct {
 // chainPool chooses chains and accounts for their load. It is not safe for concurrent use.
 type chainPool struct {
 	config     Config
+	probes     *probeRound // the latest, or nil
 	candidates []placement.Candidate
 	numbers    map[exnode.DepotID]uint32 // of every depot that has been a candidate
 	pool       *placement.Pool
@@ -107,7 +108,7 @@ func (p *chainPool) chooseChain(r route, heldSites []exnode.Site, byteCount int6
 	}
 	chosen := &chain{reusableBytes: math.MaxInt64}
 	var err error
-	if chosen.depots, _ = p.pool.Choose(request); len(chosen.depots) < request.Count {
+	if chosen.depots, _ = p.chooseDepots(r, request); len(chosen.depots) < request.Count {
 		request.IsUsable = detector.isUsable
 		if chosen.depots, err = p.pool.Choose(request); len(chosen.depots) < requiredCount {
 			return nil, err

@@ -195,6 +195,7 @@ func (s *Scheduler) runTicker() {
 			s.mutex.Lock()
 			s.cancelStragglers()
 			s.retryBlockedExtents()
+			s.checkOverdueTransfers()
 			s.mutex.Unlock()
 		}
 	}
