@@ -27,18 +27,5 @@ func benefitsFromMapping(file *os.File) bool {
 	return unix.Fstatfs(int(file.Fd()), &stat) == nil && stat.Type == unix.TMPFS_MAGIC
 }
 
-// writeMapped writes within the file's size, without taking the inode lock.
-func writeMapped(file *os.File, offset int64, data []byte) error {
-	pageOffset := int(offset % int64(os.Getpagesize()))
-	mapping, err := unix.Mmap(int(file.Fd()), offset-int64(pageOffset), pageOffset+len(data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return err
-	}
-	defer unix.Munmap(mapping) //nolint:errcheck // it fails only for an invalid address
-	// Populating reports a full file system as an error, where a page fault would raise SIGBUS.
-	if err := unix.Madvise(mapping, unix.MADV_POPULATE_WRITE); err != nil {
-		return err
-	}
-	copy(mapping[pageOffset:], data)
-	return nil
-}
+// populatePages allocates the pages of a mapping. It reports a full file system as an error, where a page fault would raise SIGBUS.
+func populatePages(pages []byte) error { return unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }

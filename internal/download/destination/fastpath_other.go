@@ -11,4 +11,4 @@ func openSubdirectory(*os.File, string) (*os.File, error) { return nil, errors.E
 
 func benefitsFromMapping(*os.File) bool { return false }
 
-func writeMapped(*os.File, int64, []byte) error { return errors.ErrUnsupported }
+func populatePages([]byte) error { return errors.ErrUnsupported }

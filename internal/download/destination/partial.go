@@ -9,20 +9,13 @@ import (
 	"path"
 	"runtime"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
-// One file accepts one write call at a time, which caps a download to tmpfs.
-// Mapped writes run beside it but cost twice the CPU, so they start only when
-// writes queue up and there are cores to spare (journal/download-writes.md).
 const (
-	minBacklogForMapping = 4
-	minCoresForMapping   = 8
-	maxMappedWrites      = 3
+	// With fewer than minCoresForMapping, the CPU that mapped writes cost slows a download (journal/download-writes.md).
+	minCoresForMapping = 8
 	// growthStep makes resizing rare, since it waits for the write in progress.
 	growthStep = 256 << 20
 )
@@ -41,16 +34,14 @@ type Partial struct {
 	resumed     *os.File
 	resumedSize int64
 
-	// writeMutex parks the writers that would otherwise spin on the kernel's inode lock.
-	writeMutex  sync.Mutex
-	writerCount atomic.Int32
+	writes writeQueue
 
 	mutex         sync.Mutex // guards the fields below
 	final, hidden entry
-	file          *os.File            // locked against other processes; nil until first needed
-	size          int64               // once every write in progress has ended
-	mappableSize  int64               // the file is known to be this long
-	mappedWrites  *semaphore.Weighted // nil unless mapping helps
+	file          *os.File     // locked against other processes; nil until first needed
+	size          int64        // once every write in progress has ended
+	mappableSize  int64        // the file is known to be this long
+	mapping       *fileMapping // nil unless mapping helps
 }
 
 // NewPartial returns the partial file of name. It holds no descriptor until it is used.
@@ -61,17 +52,10 @@ func (t *Tree) NewPartial(name, contentKey string) *Partial {
 
 // Write stores verified data at offset.
 func (p *Partial) Write(offset int64, data []byte) error {
-	backlog := p.writerCount.Add(1)
-	defer p.writerCount.Add(-1)
 	if err := p.prepareWrite(offset + int64(len(data))); err != nil {
 		return err
 	}
-	if backlog >= minBacklogForMapping && p.tryMappedWrite(offset, data) {
-		return nil
-	}
-	p.writeMutex.Lock()
-	_, err := p.file.WriteAt(data, offset)
-	p.writeMutex.Unlock()
+	err := p.writes.write(offset, data)
 	p.tree.syncer.StartWriteback(p.file, offset, int64(len(data)))
 	return p.describeError(err)
 }
@@ -84,13 +68,16 @@ func (p *Partial) prepareWrite(end int64) error {
 	return err
 }
 
-// tryMappedWrite leaves any failure for an ordinary write to repeat and report.
-func (p *Partial) tryMappedWrite(offset int64, data []byte) bool {
-	if p.mappedWrites == nil || !p.mappedWrites.TryAcquire(1) {
-		return false
+func (p *Partial) writeExclusive(offset int64, data []byte) error {
+	_, err := p.file.WriteAt(data, offset)
+	return err
+}
+
+func (p *Partial) writeMapped(offset int64, data []byte) error {
+	if err := p.growFile(offset + int64(len(data))); err != nil {
+		return err
 	}
-	defer p.mappedWrites.Release(1)
-	return p.growFile(offset+int64(len(data))) == nil && writeMapped(p.file, offset, data) == nil
+	return p.mapping.write(offset, data)
 }
 
 func (p *Partial) growFile(minSize int64) error {
@@ -158,6 +145,9 @@ func (p *Partial) Close() {
 			_ = p.Remove() // it has nothing to resume
 		}
 	}
+	if p.mapping != nil {
+		p.mapping.unmap()
+	}
 	p.closeResumed()
 	p.file.Close()
 	p.final.parent.Close()
@@ -177,10 +167,13 @@ func (p *Partial) ensureOpen() error {
 	p.final, p.hidden = final, final.getPartialEntry(p.contentKey)
 	if p.file, p.size, err = openLocked(p.hidden, os.O_CREATE); err != nil {
 		final.parent.Close()
-	} else if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
-		p.mappedWrites = semaphore.NewWeighted(maxMappedWrites)
+		return p.describeError(err)
 	}
-	return p.describeError(err)
+	p.writes.writeExclusive = p.writeExclusive
+	if runtime.GOMAXPROCS(0) >= minCoresForMapping && benefitsFromMapping(p.file) {
+		p.mapping, p.writes.writeMapped = newFileMapping(p.file), p.writeMapped
+	}
+	return nil
 }
 
 // describeError names the final path, which the user knows, instead of the hidden one.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
@@ -145,8 +144,7 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 	partial := tree.NewPartial("a", "key")
 	defer partial.Close()
 	require.NoError(t, partial.Write(0, nil))
-	partial.mappedWrites = semaphore.NewWeighted(maxMappedWrites) // as on tmpfs
-	partial.writerCount.Store(minBacklogForMapping)
+	partial.mapping, partial.writes.writeMapped = newFileMapping(partial.file), partial.writeMapped // as on tmpfs
 	var writers errgroup.Group
 	for index := range int64(partCount) {
 		writers.Go(func() error { return partial.Write(index*partSize, expected[index*partSize:][:partSize]) })
