@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/pb"
@@ -19,6 +20,10 @@ const (
 	batchWeight    = 3
 	bytesPerWeight = 512 << 10
 )
+
+// registrationPeriod is how often the stored batches of a large local file are registered. A
+// request costs nearly the same CPU for one extent as for many (journal/depot-data-path.md).
+const registrationPeriod = 50 * time.Millisecond
 
 // Batch is consecutive extents of one file, of at most one depot request's size.
 type Batch struct {
@@ -44,6 +49,7 @@ type File struct {
 	cancel        context.CancelCauseFunc
 	registrations sync.WaitGroup
 	last          *submittedBatch
+	committing    chan struct{} // closed once Commit waits only for the batches of Add
 
 	missingMutex sync.Mutex
 	missing      []exnode.MissingExtent
@@ -59,7 +65,7 @@ type submittedBatch struct {
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
 func (s *Session) NewFile(ctx context.Context, path string, data io.ReaderAt) *File {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &File{session: s, path: path, data: data, ctx: ctx, cancel: cancel}
+	return &File{session: s, path: path, data: data, ctx: ctx, cancel: cancel, committing: make(chan struct{})}
 }
 
 // Context returns a context that ends, with the error as its cause, when the file fails.
@@ -76,11 +82,26 @@ func (f *File) Add(batch Batch) error {
 		defer f.session.window.Release(submitted.weight)
 		err := f.waitUntilStored(submitted)
 		if err == nil {
+			f.waitForRegistrationPeriod()
 			_, err = f.registerBatch(submitted, nil)
 		}
 		f.recordError(err)
 	})
 	return nil
+}
+
+// waitForRegistrationPeriod lets the batches that are stored within one period share requests.
+// A file without data does not wait, because its batches hold buffers until they are registered.
+func (f *File) waitForRegistrationPeriod() {
+	if f.data == nil {
+		return
+	}
+	now := time.Now()
+	select {
+	case <-time.After(registrationPeriod - now.Sub(now.Truncate(registrationPeriod))):
+	case <-f.committing:
+	case <-f.ctx.Done():
+	}
 }
 
 // AddLast is like Add, but the batch is registered by the request that commits the file.
@@ -107,6 +128,7 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 			return Saved{}, f.waitForRegistrations()
 		}
 	}
+	close(f.committing)
 	err := f.waitForRegistrations()
 	if err == nil && checkSource != nil {
 		err = checkSource()
