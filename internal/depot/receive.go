@@ -88,21 +88,24 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 
 // receiveItems stores the body's items. One batch is synced while the next
 // arrives. Items that arrived whole are committed even if the body then fails.
-func (h *storeHop) receiveItems() (err error) {
+func (h *storeHop) receiveItems() error {
 	body := itemSource{chunk.NewReader(h)}
 	defer body.Release()
 	var commit sync.WaitGroup
-	defer commit.Wait()
-	for err == nil {
+	for {
 		batch := h.server.store.NewBatch(h.options.Tag)
-		err = h.fillBatch(batch, body)
+		err := h.fillBatch(batch, body)
 		commit.Wait()
-		commit.Go(func() { h.commitBatch(batch) })
+		if err == nil {
+			commit.Go(func() { h.commitBatch(batch) })
+			continue
+		}
+		h.commitBatch(batch)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
 }
 
 func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {

@@ -2,7 +2,6 @@ package depot
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 // transfer tracks the progress of one request that moves data, and paces it.
@@ -64,22 +64,7 @@ func (t *transfer) recordBytes(byteCount int) error {
 
 // reportProgress calls send periodically, on another goroutine, until stop returns.
 func (t *transfer) reportProgress(send func(*pb.DepotProgress)) (stop func()) {
-	stopped := make(chan struct{})
-	var reporter sync.WaitGroup
-	reporter.Go(func() {
-		ticker := time.NewTicker(wire.ProgressInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-ticker.C:
-				send(&pb.DepotProgress{ProcessedBytes: t.processedBytes.Load(), Activity: pb.DepotActivity(t.activity.Load())})
-			}
-		}
+	return wait.RunPeriodically(wire.ProgressInterval, func() {
+		send(&pb.DepotProgress{ProcessedBytes: t.processedBytes.Load(), Activity: pb.DepotActivity(t.activity.Load())})
 	})
-	return func() {
-		close(stopped)
-		reporter.Wait()
-	}
 }

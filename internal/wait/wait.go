@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -31,6 +32,30 @@ func WithStallTimeout(parent context.Context, timeout time.Duration, cause error
 	return ctx, func() { timer.Reset(timeout) }, func() {
 		timer.Stop()
 		cancel(nil)
+	}
+}
+
+// RunPeriodically calls onTick after each interval, one call at a time, until stop returns. onTick must
+// not call stop. Unlike a loop over a ticker, it starts no goroutine for work that ends within interval.
+func RunPeriodically(interval time.Duration, onTick func()) (stop func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer
+	var isStopped bool
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isStopped {
+			timer.Reset(interval)
+			onTick()
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStopped = true
+		timer.Stop()
 	}
 }
 

@@ -3,6 +3,7 @@ package wait
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,5 +41,28 @@ func TestStallTimeoutCountsFromTheLastProgress(t *testing.T) {
 			reportProgress()
 		}
 		require.ErrorIs(t, Sleep(ctx, 3*time.Second), errCause)
+	})
+}
+
+func TestStopWaitsForTheTickInProgressAndEndsTheTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var finishedCount atomic.Int32
+		ticks := make(chan struct{})
+		stop := RunPeriodically(time.Second, func() {
+			ticks <- struct{}{}
+			finishedCount.Add(1)
+		})
+		start := time.Now()
+		for range 3 {
+			<-ticks
+		}
+		stop()
+		require.Equal(t, 3*time.Second, time.Since(start))
+		require.EqualValues(t, 3, finishedCount.Load())
+		select {
+		case <-ticks:
+			require.Fail(t, "onTick was called after stop")
+		case <-time.After(time.Minute):
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
@@ -40,23 +41,18 @@ func newWatchdog(stallTimeout time.Duration) *watchdog {
 }
 
 // watchContext returns a context that is cancelled, with ErrStalled as its cause, when the depot stalls.
+// The caller must call the cancel function, even if ctx ends first.
 func (w *watchdog) watchContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		ticker := time.NewTicker(wire.ProgressInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				if err := w.advanceTime(wire.ProgressInterval); err != nil {
-					cancel(err)
-				}
-			}
+	stop := wait.RunPeriodically(wire.ProgressInterval, func() {
+		if err := w.advanceTime(wire.ProgressInterval); err != nil {
+			cancel(err)
 		}
-	}()
-	return ctx, cancel
+	})
+	return ctx, func(cause error) {
+		cancel(cause)
+		stop()
+	}
 }
 
 func (w *watchdog) recordSent(byteCount int) {
