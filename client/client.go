@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/managerclient"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/streams"
 	"github.com/suvela/depotfs/internal/transport"
 	"github.com/suvela/depotfs/internal/upload"
 	"github.com/suvela/depotfs/internal/upload/session"
@@ -52,14 +53,15 @@ func New(config Config) (*Client, error) {
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.depots = depotclient.New(c.dialer)
+	streamOptions := streams.Options{MaxStreams: config.MaxStreams, MeasureRoundTrip: c.dialer.MeasureRoundTrip}
 	c.downloads = download.NewEngine(download.Config{
-		MaxStreams: config.MaxStreams,
-		Depots:     c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+		Streams: streamOptions,
+		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	c.uploads = upload.NewEngine(session.Cluster{
-		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient), MaxStreams: config.MaxStreams,
-		Depots: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
-	})
+		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient),
+		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+	}, streamOptions)
 	return c, nil
 }
 

@@ -36,8 +36,7 @@ type Config struct {
 	// AutoUpdate lets the command line keep Managers and the certificate up to date.
 	AutoUpdate bool `json:"auto_update,omitempty"`
 	// MaxStreams, if positive, limits the number of streams that one upload or download runs at
-	// once. It is unset by default, because a long, fast link needs dozens. Set it to 1 or 2 where many clients
-	// share a slow link, which their initial 8 to 16 streams each would overload (journal/many-clients.md).
+	// once. By default the number follows the path, from one on a crowded link to dozens on a long, fast one.
 	MaxStreams int `json:"max_streams,omitempty"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`

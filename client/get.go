@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/download"
 	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/streams"
 	"github.com/suvela/depotfs/internal/transport"
 )
 
@@ -56,16 +57,20 @@ func (c *Client) Export(ctx context.Context, remotePath string, output io.Writer
 }
 
 // GetExNode is [Client.Get] for the contents of a portable exNode. It needs no
-// manager and no credentials: of config it uses only Site, SourceAddress and
-// Timeout, which may all be zero.
+// manager and no credentials: of config it uses only Site, SourceAddress,
+// MaxStreams and Timeout, which may all be zero.
 func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, localPath string, options GetOptions) (GetResult, error) {
 	authority, err := x509.ParseCertificate(portable.Authority)
 	if err != nil {
 		return GetResult{}, fmt.Errorf(`invalid exNode file: "authority": %w`, err)
 	}
-	depots := depotclient.New(transport.Dialer{Credentials: identity.NewAnonymousCredentials(authority), SourceAddress: config.SourceAddress})
+	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(authority), SourceAddress: config.SourceAddress}
+	depots := depotclient.New(dialer)
 	defer depots.Close()
-	engine := download.NewEngine(download.Config{Depots: depots, Site: config.Site, Timeout: cmp.Or(config.Timeout, DefaultTimeout)})
+	engine := download.NewEngine(download.Config{
+		Depots: depots, Site: config.Site, Timeout: cmp.Or(config.Timeout, DefaultTimeout),
+		Streams: streams.Options{MaxStreams: config.MaxStreams, MeasureRoundTrip: dialer.MeasureRoundTrip},
+	})
 	defer engine.Close()
 	result, err := engine.GetPortable(ctx, portable, localPath, options)
 	return result, classifyError(err)

@@ -46,8 +46,13 @@ func (b *batcher) stop() {
 func (b *batcher) dispatchBatches(ctx context.Context) {
 	finished, runningCount := make(chan struct{}, fetch.MaxStreams), 0
 	for {
-		for ; runningCount >= b.fetcher.GetStreamLimit(); runningCount-- {
-			<-finished
+		if limit, raised := b.fetcher.WatchStreamLimit(); runningCount >= limit {
+			select {
+			case <-finished:
+				runningCount--
+			case <-raised:
+			}
+			continue
 		}
 		batch, size := b.collectBatch()
 		if len(batch) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/download/fetch"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/streams"
 )
 
 // Config configures an Engine.
@@ -25,8 +26,7 @@ type Config struct {
 	Site exnode.Site
 	// Timeout limits how long a download waits without progress.
 	Timeout time.Duration
-	// MaxStreams, if positive, limits the streams of each download.
-	MaxStreams int
+	Streams streams.Options
 }
 
 // Engine downloads files. It is safe for concurrent use, and its downloads
@@ -45,7 +45,7 @@ func NewEngine(config Config) *Engine {
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout,
 		readAheadBudget: semaphore.NewWeighted(fetch.MaxStreams * fetch.MaxRequestBytes),
 	}
-	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, MaxStreams: config.MaxStreams}
+	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Streams: config.Streams}
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}

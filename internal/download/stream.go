@@ -34,12 +34,19 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 	var pipeline []*segment
 	defer func() { releaseSegments(pipeline) }()
 	for next := offset; offset+written < end; {
-		for next < end && len(pipeline) < r.engine.fetcher.GetStreamLimit() {
+		limit, raised := r.engine.fetcher.WatchStreamLimit()
+		for next < end && len(pipeline) < limit {
 			segment := r.startSegment(ctx, next, end, len(pipeline) >= minPipelineDepth)
 			if segment == nil {
 				break
 			}
 			pipeline, next = append(pipeline, segment), segment.end
+		}
+		select {
+		case <-raised:
+			continue
+		case <-pipeline[0].done:
+		case <-ctx.Done():
 		}
 		data, err := pipeline[0].waitForBytes(ctx, offset, end)
 		if len(data) > 0 {

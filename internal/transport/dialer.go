@@ -58,11 +58,16 @@ func (d Dialer) NewClient(serverRole identity.Role) *http.Client {
 	}
 }
 
-func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout}
+func (d Dialer) newNetDialer() *net.Dialer {
+	dialer := &net.Dialer{Timeout: handshakeTimeout}
 	if d.SourceAddress.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddress, 0))
 	}
+	return dialer
+}
+
+func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := d.newNetDialer()
 	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, address) }))
 }
 

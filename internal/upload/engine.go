@@ -19,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/listing"
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/streams"
 	"github.com/suvela/depotfs/internal/upload/replicate"
 	"github.com/suvela/depotfs/internal/upload/session"
 )
@@ -77,10 +78,12 @@ type Engine struct {
 	bufferBudget *semaphore.Weighted
 }
 
-// NewEngine returns an engine, which supplies cluster.Detector itself. The caller must call Close.
-func NewEngine(cluster session.Cluster) *Engine {
+// NewEngine returns an engine, which supplies cluster.Detector and cluster.Streams itself.
+// The caller must call Close.
+func NewEngine(cluster session.Cluster, streamOptions streams.Options) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
 	cluster.Detector = replicate.NewFailureDetector(ctx, cluster.Depots, min(cluster.Timeout/4, 10*time.Second))
+	cluster.Streams = replicate.NewStreamController(streamOptions, cluster.Site)
 	return &Engine{
 		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
 		shared: newSessionPool(ctx, cluster), bufferBudget: semaphore.NewWeighted(sharedBufferBytes),

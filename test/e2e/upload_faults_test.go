@@ -24,6 +24,7 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/streams"
 	"github.com/suvela/depotfs/internal/upload"
 	"github.com/suvela/depotfs/internal/upload/session"
 	"github.com/suvela/depotfs/test/harness"
@@ -55,7 +56,7 @@ func newInterceptedEngine(t *testing.T, cluster *harness.Cluster, onCommit func(
 		Files:       managerclient.NewService(connection.Managers, pbconnect.NewFileServiceClient),
 		Maintenance: managerclient.NewService(connection.Managers, pbconnect.NewMaintenanceServiceClient),
 		Depots:      depotclient.New(connection.Dialer), Site: "site-01", Timeout: 5 * time.Second,
-	})
+	}, streams.Options{})
 	t.Cleanup(engine.Close)
 	return engine
 }

@@ -8,10 +8,14 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // maxDuplicateBytes is how much an attempt may repeat of another before it is cancelled.
 const maxDuplicateBytes = 8 * exnode.BlockSize
+
+// minCatchUpRatio is how many times faster than the leading attempt another must be to repeat more.
+const minCatchUpRatio = 1.5
 
 // errRedundant ends an attempt whose bytes are not needed any more.
 var errRedundant = errors.New("another replica was faster")
@@ -28,11 +32,11 @@ type attempt struct {
 	requests []*replicaRequest
 	cancel   context.CancelCauseFunc
 
-	startedAt, lastBlockAt         time.Time
-	longestSilence                 time.Duration
-	expectedBlocks, receivedBlocks int
-	receivedBytes                  int64
-	duplicateBytes                 int
+	startedAt, firstBlockAt, lastBlockAt time.Time
+	longestSilence                       time.Duration
+	expectedBlocks, receivedBlocks       int
+	receivedBytes                        int64
+	duplicateBytes                       int
 
 	pace          pace
 	needsHedge    bool
@@ -70,6 +74,7 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	defer a.job.mutex.Unlock()
 	now := time.Now()
 	if a.receivedBytes == 0 {
+		a.firstBlockAt = now
 		a.job.scores.recordFirstBlock(a.depot, now.Sub(a.startedAt))
 	}
 	if a.pace == paceStalled {
@@ -82,7 +87,6 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	if a.requests[itemIndex].task.acceptBlock(offset, block) {
 		a.duplicateBytes, a.job.idleTime = 0, 0
 		a.job.operation.hasTimedOut.Store(false)
-		a.job.scores.recordNewBytes(a.depot, len(block), now)
 	} else {
 		a.duplicateBytes += len(block)
 	}
@@ -108,9 +112,17 @@ func (a *attempt) checkProgress(now time.Time) {
 	}
 }
 
+// getRate returns the bytes per second since the first block, which leaves out the handshakes.
+func (a *attempt) getRate() float64 {
+	return statistics.ComputeRate(a.receivedBytes, time.Since(a.firstBlockAt))
+}
+
+// isNeededFor keeps an attempt that is behind another but faster. A hedge starts behind by what the
+// slow request delivers during the hedge's handshakes.
 func (a *attempt) isNeededFor(request *replicaRequest) bool {
 	isLeading := func(other *attempt) bool {
-		return other != a && !other.isCancelled && other.pace != paceStalled && other.duplicateBytes <= a.duplicateBytes
+		return other != a && !other.isCancelled && other.pace != paceStalled &&
+			other.duplicateBytes <= a.duplicateBytes && other.getRate()*minCatchUpRatio > a.getRate()
 	}
 	return !request.task.isFinished() && (a.duplicateBytes <= maxDuplicateBytes || !request.task.hasRunningAttempt(isLeading))
 }

@@ -8,14 +8,15 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/streams"
 )
 
 // Limits on one request to a depot.
@@ -25,6 +26,12 @@ const (
 	MaxRequestBytes = 4 << 20
 	// MaxRequestRanges bounds a request for many small extents.
 	MaxRequestRanges = 512
+)
+
+// The range of [Fetcher.GetStreamLimit] while no link is full.
+const (
+	MinStreams = 16
+	MaxStreams = 64
 )
 
 var (
@@ -52,8 +59,7 @@ type Config struct {
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
 	Timeout time.Duration
-	// MaxStreams, if positive, is an upper bound on GetStreamLimit.
-	MaxStreams int
+	Streams streams.Options
 }
 
 // Range is a part of one extent to read, at most MaxRequestBytes long.
@@ -75,24 +81,55 @@ type Range struct {
 
 // Fetcher reads ranges. It is safe for concurrent use.
 type Fetcher struct {
-	config Config
-	scores *scoreboard
-	hashes *hashCache
+	config  Config
+	scores  *scoreboard
+	hashes  *hashCache
+	streams *streams.Controller
 }
 
-// New returns a Fetcher. It runs no goroutine outside calls to Fetch.
+// New returns a Fetcher. It needs no closing.
 func New(config Config) *Fetcher {
-	return &Fetcher{config: config, scores: newScoreboard(config.Site), hashes: newHashCache()}
+	return &Fetcher{
+		config: config, scores: newScoreboard(config.Site), hashes: newHashCache(),
+		streams: streams.NewController(config.Streams, config.Site, streams.Profile{BaseStreams: MinStreams, MaxStreams: MaxStreams, ShareRoundTrips: 14}),
+	}
 }
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one
 // range does not affect the others. No buffer is written after Fetch returns.
 func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
+	if len(ranges) == 0 {
+		return
+	}
+	finishRequest := f.streams.StartRequest(f.listLikelySources(ranges[0]))
 	newJob(f, getOperation(ctx), ranges).run(ctx)
+	finishRequest(f.sumRemoteBytes(ranges))
+}
+
+func (f *Fetcher) listLikelySources(requested *Range) (depots []exnode.Depot) {
+	for _, replica := range f.scores.keepBestRanked(slices.Clone(requested.Extent.Replicas), requested.AvoidedSites, time.Now()) {
+		depots = append(depots, replica.Depot)
+	}
+	return depots
+}
+
+// sumRemoteBytes leaves out the local site, whose rate says nothing about the wide-area link.
+func (f *Fetcher) sumRemoteBytes(ranges []*Range) (byteCount int64) {
+	isLocal := func(replica exnode.Replica) bool { return replica.Depot.Site == f.config.Site }
+	for _, fetched := range ranges {
+		if fetched.Err == nil && !slices.ContainsFunc(fetched.Extent.Replicas, isLocal) {
+			byteCount += int64(len(fetched.Buffer))
+		}
+	}
+	return byteCount
 }
 
 // GetStreamLimit returns how many concurrent calls to Fetch, of
 // MaxRequestBytes each, should fill the link. It changes over time.
-func (f *Fetcher) GetStreamLimit() int {
-	return min(f.scores.getStreamLimit(), cmp.Or(max(f.config.MaxStreams, 0), MaxStreams))
+func (f *Fetcher) GetStreamLimit() int { return f.streams.GetLimit() }
+
+// WatchStreamLimit is GetStreamLimit with a channel that is closed when the limit next rises.
+// The limit starts low, so a caller that it blocks should wait for the channel too.
+func (f *Fetcher) WatchStreamLimit() (limit int, raised <-chan struct{}) {
+	return f.streams.WatchLimit()
 }

@@ -146,6 +146,16 @@ func TestDepotThatFailsMidTransferIsReplaced(t *testing.T) {
 	}
 }
 
+func TestHedgeThatStartsBehindASlowRequestCatchesUp(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.extent.Replicas = f.extent.Replicas[:2]
+		f.requireFetchWithin(1, time.Second)
+		f.SetBehavior(fetchtest.Behavior{BlockTime: 50 * time.Millisecond}, f.Depots[0])
+		f.SetBehavior(fetchtest.Behavior{Latency: 550 * time.Millisecond, BlockTime: 15 * time.Millisecond}, f.Depots[1])
+		f.requireFetchWithin(1, 2*time.Second)
+	})
+}
+
 func TestSlowLinkIsNotAFailureAndCausesLittleHedging(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.SetBehavior(fetchtest.Behavior{BlockTime: time.Second}, f.Depots...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 const (
@@ -34,18 +35,10 @@ type baseline struct {
 	streamRate                float64 // bytes per second
 }
 
-// updateMovingAverage returns an exponentially weighted moving average, in which zero means no sample yet.
-func updateMovingAverage[T time.Duration | float64](average, sample T) T {
-	if average == 0 {
-		return sample
-	}
-	return average + (sample-average)/8
-}
-
 func (b *baseline) addSilenceSample(sample time.Duration) {
 	sample = min(sample, 2*b.getStallTimeout()) // one long pause must not blind the next detection
-	b.silenceDeviation = updateMovingAverage(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
-	b.silence = updateMovingAverage(b.silence, sample)
+	b.silenceDeviation = statistics.UpdateMovingAverage(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
+	b.silence = statistics.UpdateMovingAverage(b.silence, sample)
 }
 
 func (b baseline) getStallTimeout() time.Duration {

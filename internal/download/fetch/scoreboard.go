@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/statistics"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -43,7 +44,6 @@ type scoreboard struct {
 	mutex sync.Mutex
 	// Local reads would make every remote one look slow, so each has its own baseline.
 	localBaseline, remoteBaseline baseline
-	streams                       streamTuner
 	depots                        map[exnode.DepotID]*depotScore
 	sites                         map[exnode.Site]*siteScore
 }
@@ -71,7 +71,7 @@ func (d *depotScore) isSuspect(now time.Time) bool {
 
 func newScoreboard(localSite exnode.Site) *scoreboard {
 	s := &scoreboard{
-		localSite: localSite, streams: newStreamTuner(), slowHedges: semaphore.NewWeighted(maxSlowHedges),
+		localSite: localSite, slowHedges: semaphore.NewWeighted(maxSlowHedges),
 		depots: map[exnode.DepotID]*depotScore{}, sites: map[exnode.Site]*siteScore{},
 	}
 	s.sites[localSite] = &siteScore{baseline: &s.localBaseline}
@@ -101,22 +101,6 @@ func (s *scoreboard) getBaseline(depot exnode.Depot) baseline {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return *s.getScore(depot).site.baseline
-}
-
-func (s *scoreboard) getStreamLimit() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.streams.limit
-}
-
-// recordNewBytes ignores the local site, whose bursts say nothing about the wide-area link.
-func (s *scoreboard) recordNewBytes(depot exnode.Depot, byteCount int, now time.Time) {
-	if depot.Site == s.localSite {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.streams.addBytes(byteCount, s.remoteBaseline.latency, now)
 }
 
 // keepBestRanked filters replicas in place, to those that share the best rank.
@@ -185,7 +169,7 @@ func (s *scoreboard) recordFirstBlock(depot exnode.Depot, latency time.Duration)
 		score.timedOutAt = time.Time{}
 		score.site.latency = min(cmp.Or(score.site.latency, latency), latency)
 		if depot.Site != s.localSite {
-			s.remoteBaseline.latency = updateMovingAverage(s.remoteBaseline.latency, score.site.latency)
+			s.remoteBaseline.latency = statistics.UpdateMovingAverage(s.remoteBaseline.latency, score.site.latency)
 		}
 	})
 }
@@ -201,8 +185,8 @@ func (s *scoreboard) recordSuccess(depot exnode.Depot, byteCount int64, duration
 		score.site.baseline.addSilenceSample(longestSilence)
 		if byteCount >= minRateSampleBytes && duration > 0 {
 			rate := float64(byteCount) / duration.Seconds()
-			score.site.streamRate = updateMovingAverage(score.site.streamRate, rate)
-			score.site.baseline.streamRate = updateMovingAverage(score.site.baseline.streamRate, rate)
+			score.site.streamRate = statistics.UpdateMovingAverage(score.site.streamRate, rate)
+			score.site.baseline.streamRate = statistics.UpdateMovingAverage(score.site.baseline.streamRate, rate)
 		}
 	})
 }

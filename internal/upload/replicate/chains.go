@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 // A chain is reused, because its connections are warm, until it is maxChainAge old or has taken
@@ -20,9 +22,18 @@ const (
 // chain is the depots that receive one transfer, in forwarding order.
 type chain struct {
 	depots        []placement.Candidate
-	includesSlow  bool // there was no alternative to a depot that is known to be slow
+	includesSlow  bool    // there was no alternative to a depot that is known to be slow
+	lastRate      float64 // of its last transfer, in bytes per second
 	reusableBytes int64
 	reusableUntil time.Time // zero for a chain that only completes existing replica sets
+}
+
+func (c *chain) listDepots() []exnode.Depot {
+	depots := make([]exnode.Depot, len(c.depots))
+	for hop, candidate := range c.depots {
+		depots[hop] = candidate.Depot
+	}
+	return depots
 }
 
 // chainPool chooses chains and accounts for their load. It is not safe for concurrent use.
@@ -32,12 +43,14 @@ type chainPool struct {
 	candidates []placement.Candidate
 	numbers    map[exnode.DepotID]uint32 // of every depot that has been a candidate
 	pool       *placement.Pool
-	idle       []*chain // most recently used last
+	siteRates  map[exnode.Site]float64 // moving averages over the chains through each site
+	idle       []*chain                // the last is reused first
 }
 
 func newChainPool(config Config) *chainPool {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	chains := &chainPool{config: config, numbers: map[exnode.DepotID]uint32{}, pool: placement.NewPool(nil, random)}
+	chains.siteRates = map[exnode.Site]float64{}
 	chains.updateCandidates(config.Candidates)
 	return chains
 }
@@ -63,11 +76,46 @@ func (p *chainPool) acquire(r route, heldSites []exnode.Site, byteCount int64) (
 			return nil, err
 		}
 	}
+	p.chargeTransfer(acquired, byteCount)
+	return acquired, nil
+}
+
+// acquireFasterThan returns the fastest idle chain, or nil unless its last rate exceeds minRate.
+func (p *chainPool) acquireFasterThan(minRate float64, byteCount int64) *chain {
+	slices.SortFunc(p.idle, func(a, b *chain) int { return cmp.Compare(a.lastRate, b.lastRate) })
+	fastest := p.takeIdle(byteCount)
+	if fastest == nil {
+		return nil
+	}
+	if fastest.lastRate <= minRate {
+		p.idle = append(p.idle, fastest)
+		return nil
+	}
+	p.chargeTransfer(fastest, byteCount)
+	return fastest
+}
+
+func (p *chainPool) chargeTransfer(acquired *chain, byteCount int64) {
 	acquired.reusableBytes -= byteCount
 	for _, depot := range acquired.depots {
 		p.pool.StartTransfer(depot.ID, byteCount)
 	}
-	return acquired, nil
+}
+
+// recordRate takes the bytes per second of a transfer that succeeded.
+func (p *chainPool) recordRate(used *chain, rate float64) {
+	used.lastRate = rate
+	for _, depot := range used.depots {
+		p.siteRates[depot.Site] = statistics.UpdateMovingAverage(p.siteRates[depot.Site], rate)
+	}
+}
+
+// orderHops puts the slower of the sites after the writer's last. A site whose link is full, as a
+// reader's is, drops packets, and those should not have used the writer's uplink.
+func (p *chainPool) orderHops(depots []placement.Candidate) {
+	if len(depots) > 2 && depots[0].Site == p.config.WriterSite {
+		slices.SortStableFunc(depots[1:], func(a, b placement.Candidate) int { return cmp.Compare(p.siteRates[b.Site], p.siteRates[a.Site]) })
+	}
 }
 
 // release ends a transfer in which each depot failed to store the given number of bytes.
@@ -117,6 +165,7 @@ func (p *chainPool) chooseChain(r route, heldSites []exnode.Site, byteCount int6
 	if r.method == methodCopy && r.isRetry {
 		chosen.depots = chosen.depots[:1] // a copy reports no progress per hop, so a chain would hide which target is slow
 	}
+	p.orderHops(chosen.depots)
 	for _, depot := range chosen.depots {
 		chosen.reusableBytes = min(chosen.reusableBytes, depot.FreeBytes/chainSpaceDivisor)
 		chosen.includesSlow = chosen.includesSlow || detector.isSlow(depot.ID)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/statistics"
 	"github.com/suvela/depotfs/internal/wait"
 )
 
@@ -26,17 +27,23 @@ func (s *Scheduler) startTransfer(group *group) error {
 		return err
 	}
 	group.resetBlockedTime()
+	s.runTransfer(t)
+	return nil
+}
+
+// runTransfer starts the request of a transfer that has its chain and extents.
+func (s *Scheduler) runTransfer(t *transfer) {
 	failureCount := 0
 	for _, extent := range t.extents {
 		failureCount = max(failureCount, extent.failureCount)
 	}
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
 	stallTimeout := wait.ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
-	t.stallTimeout, t.minReplacementAge = max(stallTimeout, s.stragglers.getQueueingTimeout()), 2*stallTimeout
+	t.stallTimeout = max(stallTimeout, s.stragglers.getQueueingTimeout())
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
 	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
-	t.startedAt, t.completedAtStart = time.Now(), s.limit.completedCount
+	t.startedAt, t.finishRequest = time.Now(), s.config.Streams.StartRequest(t.chain.listDepots())
 	t.progressedAt, s.pacer.lastStartTime = t.startedAt, t.startedAt
 
 	ctx, cancel := context.WithCancelCause(s.ctx)
@@ -49,7 +56,6 @@ func (s *Scheduler) startTransfer(group *group) error {
 		s.finishTransfer(t, outcomes)
 		s.dispatchTransfers()
 	})
-	return nil
 }
 
 // placeBatch takes the largest batch from group for which some chain has space.
@@ -69,10 +75,14 @@ func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
 func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	unusedBytes := s.recordDepotResults(t, outcomes)
 	s.chains.release(t.chain, unusedBytes)
-	if slices.Max(unusedBytes) == 0 {
-		duration := time.Since(t.startedAt)
-		s.limit.recordTransfer(t.byteCount, duration, t.completedAtStart, s.queue.findReadyGroup() != nil)
-		s.stragglers.recordTransfer(t.byteCount, duration)
+	t.outcomes, t.hasSucceeded = outcomes, slices.Max(unusedBytes) == 0
+	if t.hasSucceeded {
+		s.hedgeBudget += t.byteCount / hedgeBudgetDivisor
+		t.finishRequest(t.byteCount)
+		s.chains.recordRate(t.chain, statistics.ComputeRate(t.byteCount, time.Since(t.startedAt)))
+		s.stragglers.recordTransfer(t.byteCount, time.Since(t.startedAt))
+	} else {
+		t.finishRequest(0)
 	}
 	delete(s.transfers, t)
 
@@ -81,9 +91,11 @@ func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 		sentBytes += outcomes[index].readBytes
 	}
 	s.config.OnSent(sentBytes)
-	for index, extent := range t.extents {
-		s.applyOutcome(t, extent, &outcomes[index])
-		s.advanceExtent(extent)
+	if winner := s.chooseWinner(t); winner != nil {
+		for index, extent := range winner.extents {
+			s.applyOutcome(winner, extent, &winner.outcomes[index])
+			s.advanceExtent(extent)
+		}
 	}
 }
 

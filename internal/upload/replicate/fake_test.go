@@ -18,13 +18,15 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/streams"
 )
 
 const (
-	testLease    = 20 * time.Second
-	testTimeout  = time.Minute
-	testEpoch    = 7
-	transferTime = 50 * time.Millisecond
+	testLease       = 20 * time.Second
+	testTimeout     = time.Minute
+	testStreamCount = 8
+	testEpoch       = 7
+	transferTime    = 50 * time.Millisecond
 )
 
 // fault is how a simulated depot treats transfers. The zero value is a healthy depot.
@@ -48,6 +50,8 @@ type fakeDepots struct {
 	candidates []placement.Candidate
 	sentBytes  atomic.Int64
 	storeCount atomic.Int64
+	// storeFaults apply to every hop of the store requests with these numbers, counted from 1.
+	storeFaults map[int64]fault
 
 	mutex       sync.Mutex
 	faults      map[exnode.DepotID]fault
@@ -70,6 +74,7 @@ func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
 		Depots: f, Detector: NewFailureDetector(t.Context(), f, testTimeout/4), Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
+		Streams:           NewStreamController(streams.Options{MaxStreams: testStreamCount}, "site-0"),
 		GetRemainingBytes: func() int64 { return 0 }, OnSent: func(byteCount int64) { f.sentBytes.Add(byteCount) },
 	})
 	t.Cleanup(scheduler.Close)
@@ -96,10 +101,17 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
+func (f *fakeDepots) getFault(depot exnode.Depot) fault {
 	f.mutex.Lock()
-	current := f.faults[depot.ID]
-	f.mutex.Unlock()
+	defer f.mutex.Unlock()
+	return f.faults[depot.ID]
+}
+
+func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
+	return applyFault(ctx, f.getFault(depot), stallTimeout)
+}
+
+func applyFault(ctx context.Context, current fault, stallTimeout time.Duration) (fault, error) {
 	switch {
 	case current.isDown:
 		return current, depotclient.ErrUnreachable
@@ -133,7 +145,7 @@ func (f *fakeDepots) countAllocations() int {
 }
 
 func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
-	f.storeCount.Add(1)
+	storeFault := f.storeFaults[f.storeCount.Add(1)]
 	results := make([]depotclient.StoreResult, len(request.Items))
 	for index := range results {
 		results[index].Hops = slices.Repeat([]depotclient.HopResult{{Err: depotclient.ErrUnknown}}, len(request.Chain))
@@ -147,7 +159,7 @@ func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest
 		results[index].Digest, totalBytes = exnode.ComputeDigest(data), totalBytes+item.Length
 	}
 	for hop, depot := range request.Chain {
-		current, err := f.connect(ctx, depot, request.StallTimeout)
+		current, err := applyFault(ctx, cmp.Or(storeFault, f.getFault(depot)), request.StallTimeout)
 		if err == nil {
 			request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: 1})
 			if err := sleep(ctx, transferTime+current.slowness); err != nil {

@@ -13,10 +13,16 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/streams"
 )
 
 // tickInterval is the period of the checks for slow transfers, blocked extents and due leases.
 const tickInterval = 100 * time.Millisecond
+
+// NewStreamController returns a controller for Config.Streams, which the uploads of one client share.
+func NewStreamController(options streams.Options, writerSite exnode.Site) *streams.Controller {
+	return streams.NewController(options, writerSite, streams.Profile{BaseStreams: 8, MaxStreams: 256, ShareRoundTrips: 28})
+}
 
 // DepotClient is the part of [depotclient.Client] that uploads use.
 type DepotClient interface {
@@ -31,6 +37,7 @@ type DepotClient interface {
 type Config struct {
 	Depots     DepotClient
 	Detector   *FailureDetector
+	Streams    *streams.Controller
 	Candidates []placement.Candidate
 	Policy     exnode.Policy
 	WriterSite exnode.Site
@@ -38,8 +45,6 @@ type Config struct {
 	Epoch uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
-	// MaxStreams, if positive, is an upper bound on the number of concurrent transfers.
-	MaxStreams int
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
 	GetRemainingBytes func() int64
 	// OnSent receives the number of bytes that each store request sent. It must not block.
@@ -54,21 +59,21 @@ type Scheduler struct {
 	goroutines sync.WaitGroup
 	leases     *leaseKeeper
 
-	mutex      sync.Mutex
-	queue      queue
-	chains     *chainPool
-	transfers  map[*transfer]struct{}
-	limit      streamLimit
-	stragglers stragglerDetector
-	pacer      pacer
-	blockedErr error // why some queued extents could not be dispatched at the last tick
+	mutex       sync.Mutex
+	queue       queue
+	chains      *chainPool
+	transfers   map[*transfer]struct{}
+	stragglers  stragglerDetector
+	pacer       pacer
+	hedgeBudget int64 // bytes
+	blockedErr  error // why some queued extents could not be dispatched at the last tick
 }
 
 // Start returns a scheduler that works until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, leases: newLeaseKeeper(config.Depots, config.Detector), chains: newChainPool(config),
-		transfers: map[*transfer]struct{}{}, limit: newStreamLimit(), stragglers: newStragglerDetector(),
+		transfers: map[*transfer]struct{}{}, stragglers: newStragglerDetector(),
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.goroutines.Go(s.runTicker)
@@ -187,12 +192,18 @@ func (s *Scheduler) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
+		_, limitRaised := s.config.Streams.WatchLimit()
+		s.mutex.Lock()
+		s.dispatchTransfers()
+		s.mutex.Unlock()
 		select {
 		case <-s.ctx.Done():
 			return
+		case <-limitRaised:
 		case <-ticker.C:
 			s.leases.sendDueRequests(s.ctx)
 			s.mutex.Lock()
+			s.startHedges()
 			s.cancelStragglers()
 			s.retryBlockedExtents()
 			s.checkOverdueTransfers()
@@ -242,7 +253,7 @@ func (s *Scheduler) failJob(job *Job, err error) {
 // dispatchTransfers starts transfers up to the stream limit. Batches are formed only here, so they
 // are small and prompt while streams are idle, and full under load.
 func (s *Scheduler) dispatchTransfers() {
-	for len(s.transfers) < s.getStreamLimit() && s.ctx.Err() == nil {
+	for len(s.transfers) < s.config.Streams.GetLimit() && s.ctx.Err() == nil {
 		group := s.queue.findReadyGroup()
 		if group == nil || s.deferSmallBatch(group) {
 			return
@@ -268,5 +279,4 @@ func (s *Scheduler) retryBlockedExtents() {
 			s.advanceExtent(extent)
 		}
 	}
-	s.dispatchTransfers()
 }

@@ -77,7 +77,7 @@ func TestTimeInTheQueueDoesNotCountTowardsTheTimeout(t *testing.T) {
 		// The first transfers end during this outage, when the other extents have waited for longer than the timeout.
 		setFaultAt(testTimeout, fault{isDown: true})
 		setFaultAt(testTimeout+20*time.Second, fault{})
-		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob((minStreams+2)*MaxBatchExtents, 64))
+		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob((testStreamCount+2)*MaxBatchExtents, 64))
 	})
 }
 
@@ -227,17 +227,14 @@ func TestJobsSucceedUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestMaxStreamsLimitsConcurrentTransfers(t *testing.T) {
-	for maxStreams, expected := range map[int]int64{-1: minStreams, 0: minStreams, 1: 1, 2: 2, 1000: minStreams} {
-		synctest.Test(t, func(t *testing.T) {
-			depots := newFakeDepots(3, 1)
-			scheduler, job := depots.startScheduler(t), newRandomJob((minStreams+2)*MaxBatchExtents, 64)
-			scheduler.config.MaxStreams = maxStreams
-			scheduler.Submit(job)
-			synctest.Wait()
-			require.Equal(t, expected, depots.storeCount.Load())
-			require.NoError(t, scheduler.Wait(t.Context(), job))
-			depots.requireReplicated(t, job)
-		})
-	}
+func TestStreamLimitBoundsConcurrentTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(3, 1)
+		scheduler, job := depots.startScheduler(t), newRandomJob((testStreamCount+2)*MaxBatchExtents, 64)
+		scheduler.Submit(job)
+		synctest.Wait()
+		require.EqualValues(t, testStreamCount, depots.storeCount.Load())
+		require.NoError(t, scheduler.Wait(t.Context(), job))
+		depots.requireReplicated(t, job)
+	})
 }

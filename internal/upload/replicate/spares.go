@@ -37,7 +37,7 @@ type probeRound struct {
 // checkOverdueTransfers advances the current round, or starts one. It requires s.mutex.
 func (s *Scheduler) checkOverdueTransfers() {
 	if round := s.chains.probes; round != nil {
-		_, isRunning := s.transfers[round.transfer]
+		isRunning := s.isRunning(round.transfer)
 		if isRunning {
 			s.cancelIfSilent(round)
 		}

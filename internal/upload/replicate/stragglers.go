@@ -2,10 +2,12 @@ package replicate
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/statistics"
 )
 
 const (
@@ -24,8 +26,8 @@ var errTooSlow = errors.New("transfer was much slower than the others")
 
 // stragglerDetector recognises a transfer that makes progress, and so never stalls, but too slowly.
 type stragglerDetector struct {
-	recentRates    []float64     // of successful transfers, oldest first
-	typicalSeconds movingAverage // their duration
+	recentRates     []float64     // of successful transfers, oldest first
+	typicalDuration time.Duration // a moving average over them
 	// A transfer below rateFloor is replaced even with no faster peer, because all may share one slow
 	// depot. The floor falls each time, so a slow link costs only a few such experiments.
 	rateFloor float64
@@ -34,23 +36,28 @@ type stragglerDetector struct {
 func newStragglerDetector() stragglerDetector { return stragglerDetector{rateFloor: initialRateFloor} }
 
 func (d *stragglerDetector) recordTransfer(byteCount int64, duration time.Duration) {
-	d.typicalSeconds.addSample(duration.Seconds())
-	d.recentRates = append(d.recentRates[max(0, len(d.recentRates)+1-recentRateCount):], computeRate(byteCount, duration))
+	d.typicalDuration = statistics.UpdateMovingAverage(d.typicalDuration, duration)
+	d.recentRates = append(d.recentRates[max(0, len(d.recentRates)+1-recentRateCount):], statistics.ComputeRate(byteCount, duration))
 }
 
 // getQueueingTimeout returns a silence that is normal on this path. On a full link, a healthy
 // connection can lose a packet and its retransmissions.
 func (d *stragglerDetector) getQueueingTimeout() time.Duration {
-	return min(time.Duration(2*d.typicalSeconds*movingAverage(time.Second)), maxQueueingTimeout)
+	return min(2*d.typicalDuration, maxQueueingTimeout)
+}
+
+// computeBreakEvenRate returns the rate above which a transfer that starts from the first byte
+// finishes before one that has delivered deliveredBytes of totalBytes in elapsed.
+func computeBreakEvenRate(deliveredBytes, totalBytes int64, elapsed time.Duration) float64 {
+	if deliveredBytes >= totalBytes {
+		return math.Inf(1)
+	}
+	return statistics.ComputeRate(deliveredBytes, elapsed) * float64(totalBytes) / float64(totalBytes-deliveredBytes)
 }
 
 // shouldReplace reports whether to replace a transfer that has delivered deliveredBytes of totalBytes in elapsed.
 func (d *stragglerDetector) shouldReplace(deliveredBytes, totalBytes int64, elapsed time.Duration, stragglerFactor float64) bool {
-	if deliveredBytes >= totalBytes {
-		return false
-	}
-	// A replacement starts from the first byte, so it must beat this rate to finish sooner.
-	breakEvenRate := computeRate(deliveredBytes, elapsed) * float64(totalBytes) / float64(totalBytes-deliveredBytes)
+	breakEvenRate := computeBreakEvenRate(deliveredBytes, totalBytes, elapsed)
 	var medianRate float64
 	if rates := slices.Sorted(slices.Values(d.recentRates)); len(rates) > 0 {
 		medianRate = rates[len(rates)/2]
@@ -77,13 +84,14 @@ func findBottleneck(hops []depotclient.HopProgress, totalBytes int64) int {
 
 // cancelStragglers ends the transfers that are worth repeating elsewhere. It requires s.mutex.
 func (s *Scheduler) cancelStragglers() {
-	factor, minAge := float64(busyStragglerFactor), 2*s.stragglers.getQueueingTimeout()
-	if len(s.transfers) <= s.getStreamLimit()/2 {
-		factor, minAge = idleStragglerFactor, 0
-	}
+	isEnding := s.isEnding()
 	for t := range s.transfers {
+		factor, minAge := float64(busyStragglerFactor), 2*t.stallTimeout
+		if isEnding {
+			factor, minAge = idleStragglerFactor, 2*baseStallTimeout
+		}
 		elapsed := time.Since(t.startedAt)
-		if !t.isReplaceable || elapsed < max(minAge, t.minReplacementAge) {
+		if !t.isReplaceable || s.isRunning(t.rival) || elapsed < minAge {
 			continue
 		}
 		hops := t.getProgress()

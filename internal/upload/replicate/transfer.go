@@ -13,17 +13,21 @@ import (
 
 // transfer is one store or copy request. Its methods do the I/O and leave the extents unchanged.
 type transfer struct {
-	route             route
-	chain             *chain
-	extents           []*Extent
-	byteCount         int64
-	fansOut           bool
-	stallTimeout      time.Duration
-	startedAt         time.Time
-	completedAtStart  int // see streamLimit
-	cancel            context.CancelCauseFunc
-	minReplacementAge time.Duration
-	isReplaceable     bool // guarded by the scheduler's mutex
+	route         route
+	chain         *chain
+	extents       []*Extent
+	byteCount     int64
+	fansOut       bool
+	stallTimeout  time.Duration
+	startedAt     time.Time
+	finishRequest func(byteCount int64) // from [streams.Controller.StartRequest]
+	cancel        context.CancelCauseFunc
+
+	// The scheduler's mutex guards these.
+	isReplaceable bool
+	rival         *transfer // the other of a transfer and its hedge
+	outcomes      []outcome // set once it has ended
+	hasSucceeded  bool      // at every hop, for every extent
 
 	progressMutex sync.Mutex
 	progress      []depotclient.HopProgress
@@ -78,11 +82,8 @@ func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseKee
 
 func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uint64, outcomes []outcome) {
 	request := depotclient.StoreRequest{
-		Items: make([]depotclient.StoreItem, len(t.extents)),
+		Chain: t.chain.listDepots(), Items: make([]depotclient.StoreItem, len(t.extents)),
 		Lease: depotclient.LongestLease, Tag: tag, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
-	}
-	for _, depot := range t.chain.depots {
-		request.Chain = append(request.Chain, depot.Depot)
 	}
 	bodies := newBodyReaders(t.extents, outcomes)
 	for index, extent := range t.extents {
@@ -112,9 +113,7 @@ func (t *transfer) copyExtents(ctx context.Context, client DepotClient, tag uint
 			t.recordProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: processedBytes})
 		}
 	}
-	for _, depot := range t.chain.depots[1:] {
-		request.Next = append(request.Next, depot.Depot)
-	}
+	request.Next = t.chain.listDepots()[1:]
 	for index, extent := range t.extents {
 		keys := outcomes[index].listWriteKeys()
 		request.Items = append(request.Items, depotclient.CopyItem{

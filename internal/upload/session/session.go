@@ -19,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/pbconv"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/streams"
 	"github.com/suvela/depotfs/internal/upload/replicate"
 	"github.com/suvela/depotfs/internal/wait"
 )
@@ -33,12 +34,11 @@ type Cluster struct {
 	Maintenance pbconnect.MaintenanceServiceClient
 	Depots      replicate.DepotClient
 	Detector    *replicate.FailureDetector
+	Streams     *streams.Controller
 	// Site is where the client runs.
 	Site exnode.Site
 	// Timeout limits every wait without progress.
 	Timeout time.Duration
-	// MaxStreams, if positive, limits the streams of each upload.
-	MaxStreams int
 }
 
 // Options describe an upload.
@@ -106,7 +106,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.scheduler = replicate.Start(s.ctx, replicate.Config{
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
-		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, MaxStreams: cluster.MaxStreams,
+		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent:            func(byteCount int64) { s.sentBytes.Add(byteCount) },
 	})

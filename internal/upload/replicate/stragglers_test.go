@@ -9,27 +9,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-func TestStreamLimitFollowsTheBottleneck(t *testing.T) {
-	const byteCount, streamRate = 4 << 20, 10e6
-	limit := newStreamLimit()
-	for _, neededStreams := range []float64{40, 6, 100} {
-		for range 1000 {
-			rate := streamRate * min(1, neededStreams/float64(limit.value))
-			limit.recordTransfer(byteCount, time.Duration(byteCount/rate*float64(time.Second)), limit.completedCount+1-limit.value, true)
-		}
-		require.GreaterOrEqual(t, float64(limit.value), neededStreams)
-		require.LessOrEqual(t, float64(limit.value), 3*neededStreams)
-	}
-}
-
-func TestStreamLimitDoesNotGrowWhileUnused(t *testing.T) {
-	limit := newStreamLimit()
-	for range 100 {
-		limit.recordTransfer(1, time.Millisecond, 0, false)
-	}
-	require.Equal(t, minStreams, limit.value)
-}
-
 func TestStragglerDetection(t *testing.T) {
 	detector := newStragglerDetector()
 	require.True(t, detector.shouldReplace(100e3, 4e6, 2*time.Second, busyStragglerFactor), "the first slow transfer is an experiment")

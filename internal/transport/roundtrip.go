@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+)
+
+// MeasureRoundTrip times a TCP handshake with address. The peer's kernel answers it, so the result
+// includes the network's queues but not the load of the peer's process.
+func (d Dialer) MeasureRoundTrip(ctx context.Context, address string) (time.Duration, error) {
+	startedAt := time.Now()
+	conn, err := d.newNetDialer().DialContext(ctx, "tcp", address)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	socket := conn.(*net.TCPConn)
+	_ = socket.SetLinger(0) // a reset leaves no port in TIME_WAIT
+	return cmp.Or(readKernelRoundTrip(socket), time.Since(startedAt)), nil
+}

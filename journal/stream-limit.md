@@ -1,0 +1,74 @@
+# One stream limit for `put` and `get`
+
+## Problem
+
+`put` started with 8 streams and `get` with 16, and neither went lower. With [100 clients on full links](many-clients.md) they reached
+42% and 39% of the links, against 83% and 85% with one stream each. One client at 80 ms needs 15 to 35. Each direction also had a
+controller of its own: [Little's law](upload-streams.md) and [hill climbing](download-scheduling.md).
+
+All figures are from virtual machines joined by tunnels with BBR and 60,000-byte packets, each capped at 500 Mbit/s. "100 clients" is
+the set-up of [the catalog's manual](../docs/catalog.md#many-clients), as a percentage of 618 MB/s. "Wide area" is a 2.12 GB run at 80 ms
+and 0.1% loss with three followers, for which the link needs 34 s.
+
+## Which signal
+
+| Signal | Outcome |
+|---|---|
+| Whether more streams add goodput | Not enough, by reasoning: on a shared link every added stream gains its owner something |
+| A low rate per stream | Not built: throttled depots look the same, and they need more streams |
+| Retransmissions | Not built: only the sender counts them, and a depot's handler ends while its reply is still in the socket buffer |
+| Time to a request's first byte | Not built: it includes handshakes and the depot's disk, and a chain's first hop is local |
+| **Duration of a TCP handshake, against its recent minimum** | Chosen. A kernel answers it, it is the same for both directions, and it needs no change of protocol |
+
+A delay does not say which direction is full, or whose traffic fills it. So a queue lowers the limit only to a share that is
+proportional to the client's goodput and round-trip time. Little's law remains for bottlenecks that have no network queue: CPUs and disks.
+
+## 100 clients
+
+| Variant | `put`, % | `get`, % |
+|---|---|---|
+| Fixed 1 stream | 89, 91 | 84, 90 |
+| Fixed 2 | 88 | 86 |
+| Fixed 3 | 82 | 74 |
+| Start at 2, x1.5 per clear probe from 40 ms; reads from the client's own site count as clear | 81, 80 | 79, 79 |
+| Probes from 100 ms, and the own site is probed too | 78, 88 | 84, 85 |
+| x1.25, a 4 ms threshold for the first samples, stragglers replaced from 1 s at the end | 91, 86, 89 | 82, 87, 89 |
+| The same, but a straggler waits for twice the raised stall timeout again | 83, 84, 83 | 82, 86, 83 |
+| **A straggler at the end waits 2 s** | 89, 88, 91, 86, 91, 88 | 81, 81, 85, 84, 85, 87 |
+
+The first variant grew too early: chains spend their first 100 ms in handshakes, so the links still looked idle. A client that starts
+later takes a queue for distance, which is why any variation among a path's first samples counts as a queue. In the 78% run, false stalls
+had raised the stall timeout, and the last transfer of the slowest client then waited 6.7 s on idle links.
+
+False stalls remain in the first seconds, before any transfer has shown how long a silence is normal: 334 of 2,509 transfers in the second
+variant. A longer first timeout would remove them at the cost of every dead depot, and [gained nothing](many-clients.md) earlier.
+
+## Wide area: where the seconds went
+
+- **The reference was wrong.** iperf3's 512 Mbit/s is more than the 500 Mbit/s cap. Its sender counts the socket buffers: with 32 streams
+  for 12 s it reported 558, and its receiver 485.
+- **Start, about 1 s:** two manager requests, then handshakes hop by hop.
+- **Idle link, 2 to 3 s.** The writer's interface sent 50 to 63 MB in each second, of a possible 63. BBR overruns this link's queue, a
+  third of the packets are sent again, and streams wait for retransmission timeouts.
+- **Bytes sent twice, 0.5 to 1.3 s.** A follower's downlink is full, so it drops packets that have already crossed the writer's uplink.
+- **Stragglers, 1 to 2.5 s.** They were cancelled after 2 s, and repeated on new connections in another 1.3 s.
+- **Commit, 0.5 to 0.8 s:** the last registration, the commit and the close, in turn.
+
+| Variant | `put`, s | Outcome |
+|---|---|---|
+| Before (about 18 streams) | 40.7 | |
+| At most 6, 9, 12 streams | 49.6, 45.5, 43.6 | The guess that fewer streams, with less loss, are faster was wrong |
+| Starts spread evenly over a transfer's duration | 41.4, 41.4, 42.5, 43.8 | Dropped |
+| The client paces its bytes at a known 60 to 63 MB/s | 40.1, 39.5, 40.9, 39.8 | Dropped: up to 60% fewer retransmissions, but no faster even with the rate given |
+| Cancel stragglers from 1 s, with the peak of recent goodput for the share | 42.6, 40.3, 38.9, 48.6, 41.7, 44.8 | Dropped: it cancelled its own retries, and the limit jumped to 80 |
+| Hedge stragglers on idle chains; share of 16 round trips | 40.4 | |
+| Share of 20, hops in any order | 39.5, 40.1, 39.1, 40.7 | 2,192 to 2,204 MB on the uplink |
+| Share of 20, the slower site last | 40.1, 37.9, 41.4, 38.8, 38.4 | 2,159 to 2,193 MB |
+| **Share of 28** | 39.9, 38.0, 37.5, 37.0 | The link is full in nearly every second |
+| Goodput estimated as streams in flight x rate | 53.9, 62.9, 48.6 | Dropped: the limit swung between 4 and 206. The simulated test failed too |
+
+Hedges were not timed alone. With them, the time from the link's last full second to the last transfer was 1 to 3 s, at 0.2 to 2.2% more bytes.
+
+`get` needs a smaller share, having no chain and no fsync to wait for. 1 GiB took 19.3 to 20.7 s with 28 round trips, 20.0 and 20.3 with 16,
+and 19.8 and 20.3 with 10. One follower lost 4 s because its hedge was cancelled: it started 576 KiB behind a slow request, which counted as
+redundant although it was catching up. A hedge that is faster than the leader is now kept.
