@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// A stream shorter than maxSharedStreamBytes shares a session, and so its requests, with others.
-	maxSharedStreamBytes = 1 << 20
+	// A stream of up to maxSharedStreamBytes shares a session, and so its requests, with others.
+	maxSharedStreamBytes = 16 << 20
+	// maxHeadBytes are read before a session is chosen, which finds the length of a short stream.
+	maxHeadBytes = 1 << 20
 	// maxStreamExtentSize lets enough buffered extents be in flight to fill a fast link.
 	maxStreamExtentSize = 8 << 20
 )
@@ -51,21 +53,22 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
 	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(e.bufferBudget)}
 	defer u.quota.close()
-	if options.SizeHint >= maxSharedStreamBytes {
-		return e.putInOwnSession(ctx, u)
-	}
-	head, isWhole, err := readBuffer(input, 0, maxSharedStreamBytes)
-	if err != nil {
-		return Result{}, err
-	}
-	defer head.release()
-	if u.input = io.NewSectionReader(head, 0, head.end); isWhole {
-		u.SizeHint = head.end
-	} else {
-		u.input = io.MultiReader(u.input, input)
+	isShort := options.SizeHint <= maxSharedStreamBytes
+	if options.SizeHint < maxHeadBytes {
+		head, isWhole, err := readBuffer(input, 0, maxHeadBytes)
+		if err != nil {
+			return Result{}, err
+		}
+		defer head.release()
+		if u.input = io.NewSectionReader(head, 0, head.end); isWhole {
+			u.SizeHint = head.end
+		} else {
+			u.input = io.MultiReader(u.input, input)
+		}
+		isShort = isWhole
 	}
 	// A shared session cannot tell one caller why it waits, nor be interrupted for one.
-	if isWhole && options.OnNotice == nil && !options.FailsFollowers {
+	if isShort && options.OnNotice == nil && !options.FailsFollowers {
 		return e.putInSharedSession(ctx, u)
 	}
 	return e.putInOwnSession(ctx, u)
