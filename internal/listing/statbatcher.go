@@ -15,8 +15,8 @@ import (
 
 // Each request costs a read index round at every manager, however few paths it has (journal/s3-gateway.md).
 const (
-	// maxPromptRequests may be in flight before calls wait for one of them to end.
-	maxPromptRequests = 1
+	// Once maxPromptPaths are in flight, further calls form a batch that waits for their responses.
+	maxPromptPaths = 4
 	// maxStatBatchDelay bounds that wait, which would otherwise be a wide-area round trip or a manager's failover.
 	maxStatBatchDelay = 4 * time.Millisecond
 	maxStatBatchPaths = 256
@@ -28,9 +28,9 @@ type StatBatcher struct {
 	Files          pbconnect.FileServiceClient
 	IncludeExtents bool
 
-	mutex        sync.Mutex
-	requestCount int // in flight
-	unsent       *statBatch
+	mutex         sync.Mutex
+	sentPathCount int // in requests that have not ended
+	unsent        *statBatch
 }
 
 type statBatch struct {
@@ -87,7 +87,7 @@ func (b *StatBatcher) joinBatch(path string, byteRange *pb.StatBatchRequest_Byte
 	batch, index := b.unsent, len(b.unsent.paths)
 	batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
 	batch.waiterCount++
-	if b.requestCount < maxPromptRequests || len(batch.paths) == maxStatBatchPaths {
+	if b.sentPathCount < maxPromptPaths || len(batch.paths) == maxStatBatchPaths {
 		b.startRequestLocked()
 	} else if index == 0 {
 		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
@@ -116,7 +116,7 @@ func (b *StatBatcher) flushBatch(batch *statBatch) {
 }
 
 func (b *StatBatcher) startRequestLocked() {
-	b.requestCount++
+	b.sentPathCount += len(b.unsent.paths)
 	go b.sendBatch(b.unsent)
 	b.unsent = nil
 }
@@ -128,7 +128,7 @@ func (b *StatBatcher) sendBatch(batch *statBatch) {
 	defer close(batch.done)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.requestCount--; b.unsent != nil && b.requestCount < maxPromptRequests {
+	if b.sentPathCount -= len(batch.paths); b.unsent != nil && b.sentPathCount < maxPromptPaths {
 		b.startRequestLocked()
 	}
 }
