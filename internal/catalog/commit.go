@@ -25,11 +25,25 @@ func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (entry E
 	if err := validateAttributes(commit.GetAttributes()); err != nil {
 		return Entry{}, nil, err
 	}
+	if err := t.checkRequiredDirectory(string(commit.GetRequiredDirectory())); err != nil {
+		return Entry{}, nil, err
+	}
 	entry = Entry{Path: path, Attributes: commit.GetAttributes(), Owner: t.caller.GetName()}
 	if existing, err = t.getReplacedEntry(entry); err == nil && commit.IfVersion != nil {
 		err = t.checkUnchangedSince(path, existing, exnode.Version(commit.GetIfVersion()))
 	}
 	return entry, existing, err
+}
+
+func (t *transaction) checkRequiredDirectory(path string) error {
+	if path == "" {
+		return nil
+	}
+	entry, err := t.RequireEntry(path)
+	if err == nil && !entry.IsDirectory() {
+		return reject(connect.CodeNotFound, "%q is not a directory", path)
+	}
+	return err
 }
 
 func (t *transaction) checkUnchangedSince(path string, existing *Entry, version exnode.Version) error {

@@ -194,6 +194,19 @@ func TestIfVersion(t *testing.T) {
 	s.requireRejected(connect.CodeAborted, newAttributes)
 }
 
+func TestRequiredDirectory(t *testing.T) {
+	s := startSession(t)
+	newFileIn := func(directory string) *pb.FileUpdate {
+		update := catalogtest.NewFile(directory+"/parent/file", 1)
+		update.Commit.RequiredDirectory = []byte(directory)
+		return update
+	}
+	s.mustSaveFile(catalogtest.NewFile("/directory/file", 1))
+	s.requireRejected(connect.CodeNotFound, newFileIn("/absent"))
+	s.requireRejected(connect.CodeNotFound, newFileIn("/directory/file"))
+	s.mustSaveFile(newFileIn("/directory"))
+}
+
 func TestRetentionFollowsCatalogTime(t *testing.T) {
 	s := startSession(t)
 	permanent := s.mustSaveFile(catalogtest.NewFile("/permanent", 1))

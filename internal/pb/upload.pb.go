@@ -617,8 +617,10 @@ type FileCommit struct {
 	IfVersion *uint64 `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// If set, only replace the attributes of the saved file, which must still have this content.
 	KeepContentId uint64 `protobuf:"varint,4,opt,name=keep_content_id,json=keepContentId,proto3" json:"keep_content_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, fail with not_found unless this directory exists. Other missing parents are created.
+	RequiredDirectory []byte `protobuf:"bytes,5,opt,name=required_directory,json=requiredDirectory,proto3" json:"required_directory,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -677,6 +679,13 @@ func (x *FileCommit) GetKeepContentId() uint64 {
 		return x.KeepContentId
 	}
 	return 0
+}
+
+func (x *FileCommit) GetRequiredDirectory() []byte {
+	if x != nil {
+		return x.RequiredDirectory
+	}
+	return nil
 }
 
 type SaveFilesResponse struct {
@@ -1138,7 +1147,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xb3\x01\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xe2\x01\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1147,7 +1156,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\"\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12&\n" +
-	"\x0fkeep_content_id\x18\x04 \x01(\x04R\rkeepContentIdB\r\n" +
+	"\x0fkeep_content_id\x18\x04 \x01(\x04R\rkeepContentId\x12-\n" +
+	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectoryB\r\n" +
 	"\v_if_version\"\xab\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +

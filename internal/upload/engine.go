@@ -37,6 +37,8 @@ type Options struct {
 	// IfVersion, if set, fails the upload of a single file if the destination's content or policy
 	// has changed after that version. Version zero requires that the destination does not exist.
 	IfVersion *exnode.Version
+	// RequiredDirectory, if set, is a canonical path. A file is saved only if a directory exists there at its commit.
+	RequiredDirectory string
 	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
 	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
@@ -111,7 +113,10 @@ func (o Options) getPolicy() exnode.Policy {
 }
 
 func (o Options) newCommit(attributes exnode.Attributes, size int64) *pb.FileCommit {
-	return &pb.FileCommit{Attributes: pbconv.EncodeAttributes(attributes), Size: size, IfVersion: (*uint64)(o.IfVersion)}
+	return &pb.FileCommit{
+		Attributes: pbconv.EncodeAttributes(attributes), Size: size,
+		IfVersion: (*uint64)(o.IfVersion), RequiredDirectory: []byte(o.RequiredDirectory),
+	}
 }
 
 func newInvalidArgumentError(format string, values ...any) error {

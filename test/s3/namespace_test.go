@@ -35,7 +35,7 @@ func testBuckets(t *testing.T, f fixture) {
 	for _, request := range [][2]string{{"GET", ""}, {"GET", "?prefix=a%2F%2F"}, {"DELETE", ""}, {"GET", "key"}, {"PUT", "key"}, {"PUT", "marker/"}, {"DELETE", "key"}, {"POST", "key?uploads"}} {
 		f.secure.send(request[0], request[1], "").requireError(404, "NoSuchBucket")
 	}
-	for _, size := range []int{1, 1 << 20, 1<<20 + 1} { // up to 1 MiB is sent to depots during the lookup of its bucket
+	for _, size := range []int{1, 1 << 20, 1<<20 + 1} { // up to 1 MiB, only the commit checks the bucket
 		f.secure.send("PUT", "key", generateContent(size)).requireError(404, "NoSuchBucket")
 	}
 	require.Empty(t, f.plain.listBuckets("prefix=buck"))

@@ -1,11 +1,11 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"io"
-	"sync"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -14,8 +14,8 @@ import (
 	"github.com/suvela/depotfs/internal/gateway/s3error"
 )
 
-// maxSpeculativeBytes is the most content that is sent before its bucket is known to exist.
-const maxSpeculativeBytes = 1 << 20
+// Up to maxUncheckedBytes are sent to depots without a lookup of their bucket, which only the commit checks.
+const maxUncheckedBytes = 1 << 20
 
 // Precondition decides whether a change may replace current, which is nil if the key does not
 // exist. The change then fails if the key changes first. A nil Precondition allows everything.
@@ -55,54 +55,43 @@ func (s Store) writeConditionally(ctx context.Context, destination Destination, 
 
 // PutObject returns once content is saved.
 func (s Store) PutObject(ctx context.Context, destination Destination, content *payload.Reader, headers Headers) (saved Properties, err error) {
-	if size := content.Size(); size >= 0 && size <= maxSpeculativeBytes && destination.Precondition == nil && !destination.isDirectoryMarker() {
-		return s.putSmallObject(ctx, destination.Name, content, headers)
+	if size := content.Size(); size >= 0 && size <= maxUncheckedBytes && destination.Precondition == nil && !destination.isDirectoryMarker() {
+		return s.saveObject(ctx, destination.Name, content, headers, nil)
 	}
 	err = s.writeConditionally(ctx, destination, func(ifVersion *exnode.Version) (err error) {
 		if destination.isDirectoryMarker() {
 			saved, err = s.saveDirectoryMarker(ctx, destination.Name, content, headers)
 		} else {
-			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion}, nil)
+			saved, err = s.saveObject(ctx, destination.Name, content, headers, ifVersion)
 		}
 		return err
 	})
 	return saved, err
 }
 
-// putSmallObject sends content to depots while it looks up the bucket. The commit waits for both.
-func (s Store) putSmallObject(ctx context.Context, name Name, content *payload.Reader, headers Headers) (Properties, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	checkBucket := sync.OnceValue(func() error { return s.CheckBucket(ctx, name.Bucket) })
-	go func() {
-		if checkBucket() != nil {
-			cancel()
-		}
-	}()
-	saved, err := s.saveFile(ctx, name.getPath(), content, headers, client.PutOptions{Replicas: s.Replicas}, checkBucket)
-	// A truncated body also cancels the request, and that must not hide its error.
-	if bucketErr := checkBucket(); bucketErr != nil && !errors.Is(bucketErr, context.Canceled) {
-		return Properties{}, bucketErr
+func (s Store) saveObject(ctx context.Context, name Name, content *payload.Reader, headers Headers, ifVersion *exnode.Version) (Properties, error) {
+	saved, err := s.saveFile(ctx, name.getPath(), content, headers, s.newObjectOptions(name, ifVersion))
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPrecondition) {
+		err = cmp.Or(s.CheckBucket(ctx, name.Bucket), err)
 	}
 	return saved, err
+}
+
+// newObjectOptions requires the bucket, which a commit would otherwise create like any other parent.
+func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version) client.PutOptions {
+	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: "/" + name.Bucket}
 }
 
 func describeContent(content *payload.Reader, headers Headers) Properties {
 	return newProperties(hex.EncodeToString(content.MD5()), content.Checksum(), headers)
 }
 
-// saveFile calls approveCommit, if set, after the last byte of content. Its error prevents the commit.
-func (s Store) saveFile(
-	ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions, approveCommit func() error,
-) (saved Properties, err error) {
+func (s Store) saveFile(ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions) (saved Properties, err error) {
 	_, err = s.Client.PutStream(ctx, content, remotePath, client.PutStreamOptions{
 		Options: options, SizeHint: content.Size(),
-		GetAttributes: func() (_ exnode.Attributes, err error) {
-			if approveCommit != nil {
-				err = approveCommit()
-			}
+		GetAttributes: func() (exnode.Attributes, error) {
 			saved = describeContent(content, headers)
-			return saved.encodeAttributes(), err
+			return saved.encodeAttributes(), nil
 		},
 	})
 	return saved, err
@@ -138,7 +127,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 		if entry.Path == destination.getPath() { // only the headers change, so the replicas are kept
 			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, ifVersion)
 		} else {
-			_, err = s.Client.Copy(ctx, entry, destination.getPath(), client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion})
+			_, err = s.Client.Copy(ctx, entry, destination.getPath(), s.newObjectOptions(destination.Name, ifVersion))
 		}
 		return err
 	})
