@@ -293,6 +293,30 @@ func TestDepotThatCannotBeRenewedGoesOfflineBeforeItsLeasesEnd(t *testing.T) {
 	})
 }
 
+func TestRevokedDepotIsRenewedButStaysOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		manager, depot := s.managers[0], s.depots[0]
+		requireOfflineForALease := func() {
+			offlineSince := manager.resolver.Directory.Get(depot.ID).OfflineSince
+			require.NotZero(t, offlineSince)
+			time.Sleep(testMaxLease)
+			require.Equal(t, offlineSince, manager.resolver.Directory.Get(depot.ID).OfflineSince)
+		}
+		manager.receiveHeartbeat(t, depot, 0)
+		s.revocations.Add(depot.Address)
+		go manager.resolver.Directory.Run(t.Context())
+		time.Sleep(time.Second)
+		requireOfflineForALease()
+
+		s.restartManagers(s.managers, func() {})
+		go manager.resolver.Directory.Run(t.Context())
+		time.Sleep(5 * time.Second)
+		requireOfflineForALease()
+		requireLeaseMargin(t, testMaxLease/2, depot)
+	})
+}
+
 func requireLapseCount(t *testing.T, s *simulation, expected int64) {
 	t.Helper()
 	count, err := s.managers[0].fixture.GetView().GetLapsedLeaseCount()

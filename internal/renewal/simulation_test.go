@@ -29,6 +29,7 @@ import (
 	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/renewal/lease"
+	"github.com/suvela/depotfs/internal/transport"
 )
 
 const (
@@ -42,10 +43,11 @@ var testSettings = catalog.Settings{DefaultReplicas: 1, MinLease: testMaxLease /
 // simulation runs real renewers, gossip and catalog copies against simulated
 // depots. It must be used inside a synctest bubble.
 type simulation struct {
-	t        *testing.T
-	depots   []*simulatedDepot
-	managers []*simulatedManager
-	token    *pb.UploadToken
+	t           *testing.T
+	depots      []*simulatedDepot
+	managers    []*simulatedManager
+	token       *pb.UploadToken
+	revocations identity.Revocations // a depot's node name is its address
 	// noQuorum makes the proposals of the renewers block.
 	noQuorum atomic.Bool
 
@@ -88,7 +90,7 @@ func startSimulation(t *testing.T, managerCount, depotCount int) *simulation {
 		depot := &simulatedDepot{secret: exnode.DepotSecret{byte(index)}, deadlines: map[exnode.ManageKey]time.Time{}, leastLease: testMaxLease}
 		depot.Depot = exnode.Depot{ID: depot.secret.DepotID(), Site: exnode.Site(fmt.Sprint("site-", index)), Address: fmt.Sprint("depot:", index)}
 		s.depots = append(s.depots, depot)
-		registration.Depots = append(registration.Depots, catalog.Depot{Depot: depot.Depot, MaxLease: testMaxLease}.EncodeRecord())
+		registration.Depots = append(registration.Depots, catalog.Depot{Depot: depot.Depot, MaxLease: testMaxLease, NodeName: depot.Address}.EncodeRecord())
 	}
 	s.applyCommand(&pb.Command{Operation: &pb.Command_Configure{Configure: testSettings.Encode()}})
 	s.applyCommand(&pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: registration}})
@@ -128,7 +130,7 @@ func (s *simulation) restartManagers(managers []*simulatedManager, whileDown fun
 		resolver := manager.resolver
 		resolver.Leases.ObserveRevision(math.MaxUint64) // a change of epoch empties the table
 		resolver.Leases.ObserveRevision(0)
-		resolver.Directory, resolver.Gossip = directory.New(slog.New(slog.DiscardHandler), &identity.Revocations{}), NewGossip(resolver.Gossip.config)
+		resolver.Directory, resolver.Gossip = directory.New(slog.New(slog.DiscardHandler), &s.revocations), NewGossip(resolver.Gossip.config)
 		manager.renewer = New(manager.renewer.config)
 		manager.startLoops(s.t)
 	}
@@ -149,7 +151,7 @@ func (s *simulation) newManager(name string) *simulatedManager {
 		}
 		return peers
 	}
-	manager.resolver = &Resolver{Directory: directory.New(logger, &identity.Revocations{}), Leases: leases, Depots: s, Gossip: NewGossip(GossipConfig{
+	manager.resolver = &Resolver{Directory: directory.New(logger, &s.revocations), Leases: leases, Depots: s, Gossip: NewGossip(GossipConfig{
 		Leases: leases, Catalog: replicated, ListPeers: listPeers, Client: &http.Client{Transport: peerTransport{s, manager}}, Logger: logger,
 	})}
 	manager.renewer = New(Config{
@@ -378,7 +380,7 @@ func (m *simulatedManager) listReplicas(t *testing.T) (replicas []exnode.Replica
 
 func (m *simulatedManager) receiveHeartbeat(t *testing.T, depot *simulatedDepot, incarnation uint64) {
 	service := directory.Service{Directory: m.resolver.Directory, ListManagers: func() []string { return nil }}
-	_, err := service.Heartbeat(t.Context(), &pb.HeartbeatRequest{
+	_, err := service.Heartbeat(transport.WithPeer(t.Context(), identity.Identity{Name: depot.Address}), &pb.HeartbeatRequest{
 		DepotSecret: depot.secret[:], Address: depot.Address, Incarnation: incarnation, MaxLeaseNanos: int64(testMaxLease),
 	})
 	require.NoError(t, err)

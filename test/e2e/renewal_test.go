@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -128,20 +127,4 @@ func TestAnotherManagerKnowsLeasesAndDepotFailures(t *testing.T) {
 	harness.WaitUntil(t, "both depots are offline", func() bool { return f.getStatus().OnlineDepots == int64(len(depots)-2) })
 	f.Start(depots...)
 	f.WaitUntilReady()
-}
-
-func TestRevokedDepotStaysOfflineThoughItIsRenewed(t *testing.T) {
-	f := startLeaseFixture(t, time.Hour)
-	depots := f.Depots()
-	revoked := depots[slices.IndexFunc(depots, func(depot localcluster.Node) bool { return depot.Address == f.replicas[0].Depot.Address })]
-	isCounted := func() bool {
-		return slices.ContainsFunc(f.readReplicas(), func(replica exnode.Replica) bool {
-			return replica.Depot.Address == revoked.Address && replica.State == exnode.StateVerified
-		})
-	}
-	f.MustRun("node", "revoke", revoked.Name)
-	harness.WaitUntil(t, "the revoked depot's replica does not count", func() bool { return !isCounted() })
-	_, err := f.admin.Refresh(t.Context(), "/file", nil) // sweeps the file's depots
-	require.NoError(t, err)
-	require.False(t, isCounted())
 }
