@@ -12,9 +12,16 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/identity/identitytest"
+	"github.com/suvela/depotfs/internal/pb"
 	"github.com/suvela/depotfs/internal/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transport"
 )
+
+type heartbeatFunc func(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error)
+
+func (f heartbeatFunc) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	return f(ctx, request)
+}
 
 func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 	authority := identitytest.NewAuthority(t)
@@ -28,9 +35,20 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 		require.NoError(t, err)
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
 	}
+	var revocations identity.Revocations // as the sender learns them
+	ctx, stopSender := context.WithCancel(t.Context())
+	defer stopSender()
+	// The sender stops during a request, because only the silence timeout notices a stop between two.
+	handlers := []heartbeatFunc{services[0].Heartbeat, func(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+		if revocations.Contains("former-user") {
+			stopSender()
+			<-ctx.Done()
+		}
+		return services[1].Heartbeat(ctx, request)
+	}}
 	for index, service := range services {
 		service.ListManagers, service.Stopping = func() []string { return addresses }, t.Context().Done()
-		_, handler := pbconnect.NewDirectoryServiceHandler(service)
+		_, handler := pbconnect.NewDirectoryServiceHandler(handlers[index])
 		credentials := identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")
 		server := transport.Server{Credentials: credentials, Revocations: service.Directory.revocations, Handler: handler}
 		workers.Go(func() { _ = server.Serve(t.Context(), listeners[index]) })
@@ -38,7 +56,6 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 
 	status := Status{CapacityBytes: 10, FreeBytes: 4, AllocationCount: 3, MaxLease: time.Hour, ActiveTransfers: 2}
 	managerLists := make(chan []string, 1)
-	var revocations identity.Revocations
 	sender := Sender{
 		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "depot", "site-02")},
 		Secret: testSecret, Address: "depot.example:7101", GetStatus: func() Status { return status },
@@ -47,8 +64,6 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 		OnRevocations:     func(names []string) { revocations.Add(names...) },
 		Logger:            testLogger,
 	}
-	ctx, stopSender := context.WithCancel(t.Context())
-	defer stopSender()
 	workers.Go(func() { sender.Run(ctx) })
 	waitUntil := func(condition func() bool) { require.Eventually(t, condition, time.Minute, 10*time.Millisecond) }
 
@@ -60,8 +75,6 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 
 	directory.revocations.Add("former-user")
 	waitUntil(func() bool { return revocations.Contains("former-user") })
-
-	stopSender()
 	waitUntil(func() bool { return directory.Get(testID).IsOffline() })
 }
 
