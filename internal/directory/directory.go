@@ -7,6 +7,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -200,10 +201,14 @@ type heartbeat struct {
 }
 
 // recordHeartbeat returns the heartbeat's number and the time until the next is due.
-func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration) {
+func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
+	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
+	if record.Online && record.Address != beat.depot.Address && d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+		return 0, 0, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
+	}
 	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
@@ -219,7 +224,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
 	}
-	return record.heartbeatCount, d.getHeartbeatInterval()
+	return record.heartbeatCount, d.getHeartbeatInterval(), nil
 }
 
 // recordDisconnect marks a depot offline, unless a later heartbeat has arrived

@@ -142,6 +142,21 @@ func TestKnowingADepotIDIsNotEnoughToClaimIt(t *testing.T) {
 	require.Zero(t, service.Directory.Get(testID))
 }
 
+func TestCopyOfADepotIsRefusedUntilTheOriginalFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, copied := newService(), newRequest()
+		go service.Directory.Run(t.Context())
+		copied.Address, copied.Incarnation = "copy.example:7101", 2
+		sendHeartbeat(t, service, newRequest())
+		_, err := service.Heartbeat(t.Context(), copied)
+		require.ErrorContains(t, err, "already online at depot.example:7101")
+
+		time.Sleep(5 * time.Second)
+		sendHeartbeat(t, service, copied)
+		require.Equal(t, copied.Address, service.Directory.Get(testID).Address)
+	})
+}
+
 func TestInvalidHeartbeatIsRejected(t *testing.T) {
 	for name, modify := range map[string]func(*pb.HeartbeatRequest){
 		"short secret":        func(r *pb.HeartbeatRequest) { r.DepotSecret = []byte{1} },

@@ -38,7 +38,10 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	number, interval := s.Directory.recordHeartbeat(beat)
+	number, interval, err := s.Directory.recordHeartbeat(beat)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeAlreadyExists, err)
+	}
 	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
 		return &pb.HeartbeatResponse{Cluster: cluster}, nil
 	}
