@@ -20,7 +20,7 @@ on a 32-vCPU AMD EPYC virtual machine that ran nothing else. The run is 4 GiB, w
 The host was busy during the first runs: the vCPUs waited 70 and 62 s for it in the first pair, 43 and 15 s in the second, and
 under 2 s in the third. The medians therefore overstate the gain in delivery time (26%). The third pair gives 15%.
 
-Range reads on loopback got worse at p99, and the cause is not known. In the `-follow` runs, which end with the same reads, they
+Range reads on loopback seemed worse at p99 (see "Range reads again"). In the `-follow` runs, which end with the same reads, they
 were 39, 58 and 57 ms against 58, 61 and 55 ms.
 
 ## Two late guesses about the CPU cost
@@ -28,3 +28,19 @@ were 39, 58 and 57 ms against 58, 61 and 55 ms.
 A fifth of the nodes' profile is kernel wake-ups, so we suspected idle Go threads, and BBR's pacing timers on loopback. With a 2 GiB
 file on a busy machine (median of three), a put cost 11.2 s/GB unchanged, 11.3 with `GOMAXPROCS=4` on the nodes, and 11.0 with Reno.
 Neither is the cause.
+
+## Range reads again
+
+The same load, on 16 files of 128 MiB, ran five times alternately against a cluster of each version, on 16 cores. p99 in ms:
+
+| | New client | The same client again |
+|---|---|---|
+| `baseline` | 37, 37, 35, 37, 41 | 24, 24, 24, 25, 28 |
+| Just after `623a073` | 36, 31, 34, 35, 41 | 23, 21, 20, 27, 27 |
+| The benchmark reuses its buffers | 30, 34, 28, 31, 44 | 23, 19, 23, 23, 24 |
+| That, and `GOGC=800` | 38, 31, 31, 34, 35 | 20, 19, 22, 21, 30 |
+
+The difference did not reproduce. The benchmark uses a new client, and the first read of each reader is exactly 1% of the reads.
+Those wait for 100 simultaneous TLS handshakes (median 29 to 41 ms), so its p99 mostly samples that burst. The rest is queueing:
+100 readers without pauses kept the cores 70% busy. **Wrong guesses:** garbage collection (last row), and the segment cache's mutex,
+which has a quarter of the contention: starting fetches outside it gave 19 to 28 ms against 18 to 24 ms.

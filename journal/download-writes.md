@@ -43,3 +43,45 @@ writes are queued, and on tmpfs. On ext4 the mutex alone ranged from 1,027 to 3,
 | The same on tmpfs | 1.02, 1.08, 1.08 s | 1.00, 1.00, 1.03 s |
 
 The microbenchmark promised 2.6 times; the real gain on ext4 is 10%, with 1.4 s less system time.
+
+## Durability
+
+`get` did not sync, so after a power cut a final name could hold zeros. Data must be durable before its rename, and names before
+success. A microbenchmark wrote 5,120 files of 64 KiB from 16 writers on 16 cores, to a virtual disk that other work shared.
+"Other writer" keeps rewriting 512 MiB on the same file system. The journaled ext4 was on a loop device. Seconds:
+
+| Variant | ext4, no journal | With the other writer | ext4, journal |
+|---|---|---|---|
+| No sync | 0.10, 0.06, 0.07 | 0.71, 0.20, 0.09 | |
+| `fsync` by each writer | 0.85, 1.23, 1.39 | 1.04, 1.34, 1.15 | 2.05, 1.75, 1.40 |
+| Pool of 128 `fsync`s, `O_TMPFILE` | 1.24, 1.33, 1.27 | 1.23, 1.24, 1.30 | 0.45, 0.49, 0.49 |
+| **The same with a hidden name and a rename** | 0.93, 0.92, 1.25 | 0.99, 1.00, 0.99 | |
+| Rounds of 256: write all back, then `fsync` all; hidden names | 0.67, 0.61, 0.65 | | 0.51, 0.45, 0.47 |
+| Such rounds with `O_TMPFILE` | 0.60, 0.92, 0.95 | | 0.56, 0.58, 0.55 |
+| The same with `fdatasync`, which may lose the attributes | 0.90, 0.87, 0.76 | | |
+| `syncfs` by each writer, per 64 files | 0.44, 0.46, 0.36 | unfinished at the time limit | |
+| One `syncfs` per round of 256 | 0.68, 0.63, 0.46 | 8.08 (one run) | 0.35, 0.38, 0.37 |
+
+`syncfs` wins on an idle file system, but its time is set by other people's writes, and downloads go to shared machines.
+**Wrong guess:** the gain of rounds would carry over to `get`:
+
+| `get` of that tree, ext4 without a journal | Seconds |
+|---|---|
+| Before | 0.31, 0.29, 0.25 |
+| `--no-sync`, without `O_TMPFILE` | 0.31, 0.31, 0.29 |
+| Pool of 32 | 0.75, 0.81, 0.77 |
+| Pool of 128 | 0.73, 0.79, 0.83 |
+| Pool of 128, no early write-back | 0.77, 0.88, 0.75 |
+| Pool of 128, in rounds | 0.72, 0.85, 0.85 |
+| Pool of 256, in rounds | 0.76, 0.82, 1.12 |
+
+**Chosen:** a plain pool of 64, and write-back started after every write. The `O_TMPFILE` path above is removed: a link changes
+the inode, so it needs a second `fsync`, and all files now take one path. A file that is kept as identical is synced too, since
+it may have been hashed from the page cache. A partial file whose sync fails is deleted, for the same reason.
+
+## File systems without locks
+
+With `flock` made to fail, as on Lustre with `noflock`, two downloads of different contents to one name published a mixture in
+4 of 4 tries. Locks that hold on one host only have the same effect. Taking a partial file over by renaming it would not help,
+because its writer keeps the descriptor. The name now includes a key of the content. The partial file of another content is
+unlinked, which makes its writer fail, and its matching extents are copied.

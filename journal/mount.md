@@ -25,3 +25,42 @@ FUSE request, and those are what analysis programs make. Whole files are better 
 `ls -lR` of 2,560 files on a local cluster took 8.24, 7.66 and 7.24 s with a catalog request per lookup, and 0.10, 0.07 and 0.08 s
 with names cached. But a cached name lets a user open the old content right after their own `put` was acknowledged, which
 depotfs promises never to do. So `--name-cache` exists and is off by default.
+
+A trial on 50,640 files, with the whole cluster on two loaded cores, took 95 s for `du -s`. Directories are already cached; the
+cost is one linearizable read per file. Checking only at `open` would remove it, but `stat` could then give a replaced file's size.
+
+## Filling the page cache
+
+The mount stayed at half the rate of `get`. 2 GiB with `dd bs=1M`, cluster and client on 16 cores, two runs each, in seconds:
+
+| Variant | First series | Second series |
+|---|---|---|
+| `get` to tmpfs | 0.94, 0.87 | 0.83, 0.83 |
+| Mount as it was | 1.48, 1.33 | 1.27, 1.06 |
+| Kernel read-ahead of 4 MiB (needs root) | 1.32, 1.52 | |
+| A daemon that replies without fetching anything | 1.01, 1.23 | |
+| Direct I/O | 1.00, 1.23 | |
+| Filling, 4 windows of 4 MiB | 1.51, 1.69 | 0.92, 0.80 |
+| Filling, 6 windows of 4 MiB | | 0.87, 0.85 |
+| **Filling, 3 windows of 8 MiB** | | 0.80, 0.70 |
+| Second read, from the page cache | | 0.24 to 0.48 |
+
+**Wrong guesses:** that the limit was our copies, or the two requests that the kernel keeps in flight. A daemon that does nothing
+was little faster, and 32 times the read-ahead gained nothing, so `MaxBackground` cannot either. The profile showed `dd` itself
+busy: it allocates every 4 KiB page and wakes the daemon, besides copying.
+
+`NOTIFY_STORE` moves that work to other cores. But a reader that finds its pages cached sends no requests, so the daemon would
+lose track of it. Each window therefore keeps a gap of 256 KiB, whose read reports the reader's position. A store waits
+uninterruptibly for a page that a read has locked, so windows are filled backwards and stop short of the reads. In 40 kills of
+the daemon under four sequential readers and a random one, it always exited.
+
+In the first series filling was slower than not filling, and decryption took twice the CPU: a late read made the client's
+read-ahead fetch again what the fills had consumed. Read-ahead now continues where it ended.
+
+| Other loads, three runs, seconds | Before | With filling |
+|---|---|---|
+| 3,000 random reads of 4 KiB | 3.04, 2.92, 3.67 | 3.47, 2.63, 4.04 |
+| CRC of 1 GiB through `mmap` | 1.47, 1.31, 1.42 | 0.94, 0.98, 1.00 |
+| `dd` of 2 GiB, with the mount on the same two cores | 2.96, 2.62, 2.54 | 2.36, 2.55, 2.39 |
+
+h5py's plane cost 2.9 to 4.1 MB in six runs without the read-ahead change, and 2.7 to 4.1 MB with it. Filling starts only after 24 MiB.

@@ -57,6 +57,7 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 - Allocations in flight when a `put` gets SIGKILL keep their space until their leases end. A 280 MB file on three 300 MB depots
   therefore could not resume at once (exit 4).
 - No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
+  Every tree walk now exits 6 if a batch of a move commits during it.
 - After a majority of voters restarts, the catalog waits for every voter or for `manager recover`. The restart rule requires this.
 - The setuid, setgid and sticky bits are not restored.
 - With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The cause was not
