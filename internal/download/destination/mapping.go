@@ -54,8 +54,7 @@ func (m *fileMapping) getWindow(offset int64) (window []byte, err error) {
 		return nil, err
 	}
 	m.windows[offset] = window
-	// This advice spares the kernel from moving each page to the active list when it is unmapped.
-	return window, unix.Madvise(window, unix.MADV_RANDOM)
+	return window, nil
 }
 
 func copyToWindow(window []byte, offset int, data []byte) error {
