@@ -59,3 +59,33 @@ pair for its rates (135 and 183 MB/s) to mean much.
 
 Three copies at 923 MB/s are 2,770 MB/s; 24 synced `dd` writers reached 2,456 (2,344-2,706) straight afterwards. A later pair
 gave 3 x 858 against 2,650. In a quieter minute `dd` alone reached 4,020, and the depot was not measured then.
+
+## What limits a put to one disk
+
+Puts of 1 GiB to 12 depots on one virtio disk (ext4 without a journal), two per new cluster, in MB/s. Straight afterwards
+16 synced `dd` writers reached 3 x 827.
+
+| Variant | Rate | Disk writes in the first put |
+|---|---|---|
+| Unchanged: 768 files of 4 MiB | 623, 598, 616, 670 (787 to 837 on the still unused disk) | 5,360 to 6,231 |
+| No directory sync (unsafe; the bound for sharing it) | 642, 625 | 4,550 |
+| No directory or journal sync (unsafe) | 679, 738, 667, 656 | 3,844 to 4,170 |
+| No early write-back | 575, 580, 610, 603 | 4,997 to 5,460 |
+| Write-back every 1 MiB | 565, 558 | 8,785 |
+| At least 48 streams | 615, 649, 605, 644 | 4,957 to 5,375 |
+| Extents of 32 MiB | 723, 729 | 1,794 |
+
+The guess was that the two syncs after the data's were the limit. Even without them the gain is about 8%, so sharing them between
+requests was not built. The rest is the file system's metadata for each file. `fallocate` before the first write gained nothing
+either (595 against 643 MB/s, one put of 2 GiB each). Appending large allocations to shared files would avoid that metadata, but freeing
+them would then need hole punching and a new format; it was not tried.
+
+## Three faults found by review
+
+- A request that failed before its first byte left an empty, synced segment. The next batch took it, tried to create it again, and
+  failed all its small items.
+- One flipped bit in the active journal header made replay choose the previous generation without a warning, and the start then
+  deleted every file stored since. The first frame repeats the generation, so replay now uses that. A header of zeros still looks
+  like an interrupted snapshot.
+- A process killed between writing and syncing a header left it in the page cache. The next start erased the other header, so a
+  power cut at that moment would have left neither. Replay now syncs the active file. No test covers this one.

@@ -32,6 +32,28 @@ Mapping buys 19% in throughput for a third more CPU, and loses when cores are sc
 writes are queued, and on tmpfs. On ext4 the mutex alone ranged from 1,027 to 3,466 MB/s, so no gain could be shown.
 `MADV_POPULATE_WRITE` turns a full file system into an error instead of SIGBUS.
 
+## Following a put
+
+`get --follow` had only 42% of a 2 GiB file when the put ended. A trace showed about 14 of its 16 batches waiting to write. While the
+put keeps the cores busy, each new holder of the mutex first waits for a core, and a batch that queued for the mutex could not take
+a mapped writer that became free. Now one goroutine drains a shared backlog, and the mapped writers take from the same backlog.
+
+2 GiB on tmpfs, quiet 32-core machine, MB/s; one `get` and two deliveries on a new cluster for each row:
+
+| Variant | Mapped writers | `get` | Its CPU, s/GB | Delivery with `--follow` |
+|---|---|---|---|---|
+| Mutex, one `mmap` per write | 3 | 2,353 | 4.0 | 1,267, 1,133 |
+| Backlog, one `mmap` per write | 7 | 2,389 | 4.1 | 1,374, 1,329 |
+| **Backlog, mappings kept** | 3 | 3,095 | 4.1 | 1,500, 1,457 |
+| Backlog, mappings kept | 7 | 3,294 | 5.0 | 1,507, 1,532 |
+| The same with 32 batches instead of 16 | 7 | 3,082 | 5.1 | 1,537, 1,498 |
+
+So the microbenchmark above misled: in the client, keeping the mapping does help. The likely cause is that `mmap` and `munmap` take the
+address space's lock exclusively, and wait for every populate in progress. `MADV_DONTNEED` after each write keeps the resident set small.
+
+Populating 256 KiB at a time gave 3,040 and 3,067 MB/s against 2,978 and 2,921 for 4 MiB. `MADV_RANDOM` (2,992 and 3,100 without)
+and `MADV_POPULATE_READ` (3,064 and 2,899) gained nothing, and were not kept.
+
 ## Small files
 
 20,000 files of 64 KiB. Creating a hidden name and renaming it takes the directory lock twice; `O_TMPFILE` and `linkat` take it once.
