@@ -61,10 +61,7 @@ func (t *transaction) checkUnchangedSince(path string, existing *Entry, version 
 		}
 		changed = content.PolicyVersion
 	}
-	if changed > version {
-		return reject(connect.CodeAborted, "%q changed at version %d, after version %d", path, changed, version)
-	}
-	return nil
+	return t.checkVersionCondition(path, changed, version)
 }
 
 // commitAttributes saves a directory, a symlink, or new attributes and retention for a saved file.

@@ -10,6 +10,7 @@ import (
 // The first byte of a key selects a table. Integers in keys are big-endian,
 // so byte order is numeric order.
 const (
+	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableHold         = 'H' // -> revision of the last accepted inventory
 	tableLapsedLeases = 'L' // -> count
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date

@@ -72,3 +72,10 @@ func TestLiveClientKeepsItsAllocationsAfterAPauseOrARemoval(t *testing.T) {
 	require.Empty(t, s.findOrphans(file))
 	s.mustSaveFile(file)
 }
+
+func TestRestoredCatalogFindsNoOrphans(t *testing.T) {
+	s := startSession(t).resumeUpload(false)
+	s.startNextLogEpoch()
+	s.resumeUpload(true)
+	require.Empty(t, s.findOrphans(catalogtest.NewFile("/run/committed-after-the-backup", 1)))
+}

@@ -83,8 +83,10 @@ func isSamePlacement(a, b exnode.Policy) bool {
 
 func (r *reader) derivePolicy(content Content, command *pb.ChangePolicyCommand) (_ exnode.Policy, err error) {
 	message := command.GetRequest().GetChange()
-	if message != nil && message.IfVersion != nil && uint64(content.PolicyVersion) > message.GetIfVersion() {
-		return exnode.Policy{}, reject(connect.CodeAborted, "%q changed at version %d, after version %d", content.Path, content.PolicyVersion, message.GetIfVersion())
+	if message != nil && message.IfVersion != nil {
+		if err := r.checkVersionCondition(content.Path, content.PolicyVersion, exnode.Version(message.GetIfVersion())); err != nil {
+			return exnode.Policy{}, err
+		}
 	}
 	var usedSites, completeSites []exnode.Site
 	if len(message.GetSites()) > 0 {

@@ -52,6 +52,7 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 func (s *Store) commitTransaction(t *transaction) error {
 	t.flushDepotUsage()
 	t.flushFrees()
+	t.recordDiscardedRevisions(s.state.revision)
 	t.setMessage(newKey(tableState), t.encodeRecord())
 	if err := cmp.Or(t.flushOwnerUsage(), wrapStorageError(t.writeErr)); err != nil {
 		return err
