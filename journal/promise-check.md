@@ -36,7 +36,7 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 
 | # | Finding | Fix |
 |---|---|---|
-| 1 | **False success.** A repeated `put` skipped a file whose replicas were all corrupt or deleted on disk, because depots answered from their index | It has the first 8 GiB that it skips re-read; `--verify-all` covers the rest |
+| 1 | **False success.** A repeated `put` skipped a file whose replicas were all corrupt or deleted on disk, because depots answered from their index | It has the first 8 GiB that it skips re-read; [later](put-rerun.md), also any other replica not verified within W/2 |
 | 2 | **False success.** After SIGINT or SIGTERM of a `put`, `get --follow` exited 0 with 7 of 100 files. Likewise after a failed `put` or `put -` | An incomplete upload stays interrupted |
 | 3 | **False success.** `put /proc/version` saved an empty file | Bytes past the reported size are an error |
 | 4 | A killed `put -` failed every follower of its tree, even after a successful repeat | A completed upload supersedes it |
@@ -54,8 +54,7 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 
 ### Not fixed
 
-- Allocations in flight when a `put` gets SIGKILL keep their space until their leases end. A 280 MB file on three 300 MB depots
-  therefore could not resume at once (exit 4).
+- A 280 MB `put` on three 300 MB depots could not resume at once after SIGKILL (exit 4). [Fixed later](orphans.md).
 - No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
   Every tree walk now exits 6 if a batch of a move commits during it.
 - After a majority of voters restarts, the catalog waits for every voter or for `manager recover`. The restart rule requires this.
@@ -161,7 +160,7 @@ Within the promise, every failed read overlapped a replacement or removal of its
 | 17 | About 3 s after four machines restarted, `stat` of two just-saved files showed a lease of 0 for two replicas each, in one file as `unknown`. Both files were readable and at k at the end | Fixed after that commit: the manager [asks the depot](lease-evidence.md) |
 | 18 | `lapsed_leases` rises when a depot is rolled back: to 30 in a two-minute run with L = 72 h, in which no lease can end | Fixed after that commit: depots [log their expiries](lease-evidence.md) |
 | 19 | `ls` by a user succeeded immediately after `user revoke`, in both passes | Fixed after that commit: the catalog checks the caller of each read and command; `TestRevocationInvalidatesTokensAndLeavesOneAdmin` |
-| 20 | A killed `put` cannot resume at once in a nearly full pool (exit 4) | The first entry of [Not fixed](#not-fixed) |
+| 20 | A killed `put` cannot resume at once in a nearly full pool (exit 4) | [Fixed later](orphans.md); `TestUnregisteredAllocationsAreFreed` |
 
 Five of the other failed assertions expect exit code 2 where the contract does not ask for it: `cluster` alone prints help, and `cluster up`
 accepts four unusual shapes. Six saw one replica unreachable or corrupt just after a success, each at a site that had just been killed or corrupted.

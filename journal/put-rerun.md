@@ -9,18 +9,27 @@ trust a recent ctime, would make every output that is saved just after it is wri
 the first read waits out the tick (20 ms, or 2 s if the ctime has no fraction), counted on the
 monotonic clock from the stat. Any later write then has another ctime.
 
+That missed a second write to a mapped page that is still dirty: it causes no fault, so the ctime stays,
+even after `msync` and `close`. A check found `put` exiting 0 with the old content. Syncing the source
+before the first read write-protects its pages, but would cost an fsync per new file, so it is skipped
+when a read lease shows that nobody has the file open for writing. tmpfs never write-protects, so its
+files are always hashed. Files unchanged for 10 minutes are assumed to have been written back.
+
 **Still saved.** The first version asked depots to refresh the file's leases. An independent check
 deleted all three replicas from disk, and `put` skipped the file with exit 0: a refresh consults only
-the depot's index. Now up to 8 GiB of skipped files are re-read, and `--verify-all` re-reads all.
+the depot's index. The second version re-read up to 8 GiB of skipped files, and all with `--verify-all`.
 Re-reading everything by default would make saving a run quadratic. The checks are not cheap for tiny
 files: repeating a put of 200,000 takes 9.9, 7.3 and 6.6 s, about as long as sending them.
+
+That left a false success beyond 8 GiB, excused by a caveat. Now a depot remembers, in memory, when it last
+wrote or verified each allocation, and beyond the budget re-reads those older than W/2 and those whose
+file is missing, short or has a later mtime. The audit cannot replace this: it takes weeks over a full
+depot. The cost is bounded by time, not by outputs: if they are over W/2 apart, each `put` of the whole
+tree re-reads all of it. No check that reads less can find silent damage. A skipped read must not clear a
+`corrupt` mark that a manager's own read has set, so this check only ever lowers a replica's state.
 
 **Followers.** The first version closed a failed upload unless it had extents to resume. A follower
 then exited 0 with 7 of 100 files. Keeping every failed upload as interrupted had the opposite fault:
 followers failed for a day after the work was redone. Dropping the old upload when another completes
 would abort a client that is merely paused, so it is only marked as superseded, and only if each of
 its pending files has been saved since.
-
-**Not solved.** Allocations in flight at `kill -9` stay until their leases end; a 280 MB put into a
-300 MB pool could not resume. Deriving their keys again and freeing them is unsafe, since the rerun
-cannot tell them from those of a file that was committed and then moved.
