@@ -49,12 +49,12 @@ type Controller struct {
 }
 
 // NewController returns a controller for a client at localSite.
-func NewController(options Options, localSite exnode.Site, profile Profile) *Controller {
+func NewController(options Options, localSite exnode.Site, streamRange Range) *Controller {
 	if options.MaxStreams > 0 {
-		profile.MaxStreams = min(profile.MaxStreams, options.MaxStreams)
+		streamRange.MaxStreams = min(streamRange.MaxStreams, options.MaxStreams)
 	}
 	return &Controller{
-		options: options, localSite: localSite, limit: newLimit(profile),
+		options: options, localSite: localSite, limit: newLimit(streamRange),
 		paths: map[exnode.Site]*path{}, probedSites: map[exnode.Site]bool{}, raised: make(chan struct{}),
 	}
 }
@@ -155,7 +155,7 @@ func (c *Controller) recordProbe(site exnode.Site, roundTrip time.Duration, err 
 	for _, path := range c.paths {
 		bases = append(bases, path.getBaseRoundTrip())
 	}
-	c.limit.baseRoundTrip = statistics.Percentile(bases, 50)
+	c.limit.baseRoundTrip = statistics.Percentile(bases, 51) // the upper median, since one path may be local
 	switch state {
 	case pathUnknown:
 	case pathClear:

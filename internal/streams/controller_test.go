@@ -86,7 +86,7 @@ func (l *simulatedLink) runClients(clientCount int, random *rand.Rand) (shares [
 	const duration = 30 * time.Second
 	clients := make([]*simulatedClient, clientCount)
 	for index := range clients {
-		clients[index] = &simulatedClient{controller: NewController(Options{MeasureRoundTrip: l.measureRoundTrip}, "a", testProfile)}
+		clients[index] = &simulatedClient{controller: NewController(Options{MeasureRoundTrip: l.measureRoundTrip}, "a", testRange)}
 	}
 	for range duration / simulationStep {
 		meanStreams += l.runStep(clients, random) * simulationStep.Seconds() / duration.Seconds()
@@ -146,7 +146,7 @@ func TestLimitRisesWithoutEvidenceOfAQueue(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			controller := NewController(test.options, "a", testProfile)
+			controller := NewController(test.options, "a", testRange)
 			_, raised := controller.WatchLimit()
 			for range minDemand {
 				finish := controller.StartRequest(test.depots)
@@ -157,4 +157,11 @@ func TestLimitRisesWithoutEvidenceOfAQueue(t *testing.T) {
 			<-raised
 		})
 	}
+}
+
+func TestLocalSiteDoesNotHideALongPath(t *testing.T) {
+	controller := NewController(Options{}, "a", testRange)
+	controller.recordProbe("a", time.Millisecond, nil)
+	controller.recordProbe("b", 80*time.Millisecond, nil)
+	require.Equal(t, 80*time.Millisecond, controller.limit.baseRoundTrip)
 }

@@ -24,18 +24,16 @@ const (
 	// A long path takes longer to probe, so each startupRoundTripUnit adds 1 to startupGrowth.
 	startupRoundTripUnit = 50 * time.Millisecond
 
+	// shareRoundTrips is how many round trips of goodput a client keeps in flight on a full link.
+	// With fewer, the link idles while streams wait for replies and recover from loss. It is the
+	// same for both directions, or a follower would lose its downlink to the upload's chains.
+	shareRoundTrips = 28
 	// nominalRequestBytes converts bytes in flight to streams.
 	nominalRequestBytes = 4 << 20
 )
 
-// Profile describes one direction's requests.
-type Profile struct {
-	// BaseStreams and MaxStreams are the range of the limit after start-up, unless a link is full.
-	BaseStreams, MaxStreams int
-	// ShareRoundTrips is how many round trips of goodput to keep in flight on a full link. With
-	// fewer, the link idles while streams wait for replies and recover from loss. More add loss.
-	ShareRoundTrips float64
-}
+// Range is that of the limit after start-up, unless a link is full.
+type Range struct{ BaseStreams, MaxStreams int }
 
 // limit decides the number of streams from three quantities. It does no I/O and reads no clock.
 //
@@ -50,7 +48,7 @@ type Profile struct {
 // proportional to its goodput. The total of all clients thus depends on the link's capacity, and
 // the added stream makes their rates converge.
 type limit struct {
-	Profile
+	Range
 	demand        int
 	ceiling       float64
 	hasSeenQueue  bool
@@ -72,13 +70,13 @@ type progress struct {
 	byteCount    int64
 }
 
-func newLimit(profile Profile) limit {
-	return limit{Profile: profile, demand: minDemand, neededStreams: minDemand, ceiling: initialCeiling}
+func newLimit(streamRange Range) limit {
+	return limit{Range: streamRange, demand: minDemand, neededStreams: minDemand, ceiling: initialCeiling}
 }
 
 func (l *limit) getValue() int {
 	goodput := statistics.ComputeRate(l.concurrentBytes, l.duration)
-	share := 1 + int(goodput*l.ShareRoundTrips*l.baseRoundTrip.Seconds()/nominalRequestBytes)
+	share := 1 + int(goodput*shareRoundTrips*l.baseRoundTrip.Seconds()/nominalRequestBytes)
 	return min(max(share, min(l.getUsefulStreams(), int(l.ceiling))), l.MaxStreams)
 }
 

@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testProfile = Profile{BaseStreams: minDemand, MaxStreams: 256, ShareRoundTrips: 28}
+var testRange = Range{BaseStreams: minDemand, MaxStreams: 256}
 
 func TestLimitStaysInRangeAndFollowsEachProbe(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		maxStreams := 1 + random.IntN(256)
-		l := newLimit(Profile{BaseStreams: random.IntN(32), MaxStreams: maxStreams, ShareRoundTrips: 32 * random.Float64()})
+		l := newLimit(Range{BaseStreams: random.IntN(32), MaxStreams: maxStreams})
 		for range 1000 {
 			before := l.getValue()
 			switch random.IntN(4) {
@@ -37,7 +37,7 @@ func TestLimitStaysInRangeAndFollowsEachProbe(t *testing.T) {
 
 func TestLimitFollowsABottleneckThatProbesCannotSee(t *testing.T) {
 	const streamRate = 10e6
-	l := newLimit(testProfile)
+	l := newLimit(testRange)
 	for _, neededStreams := range []float64{40, 6, 100} {
 		for range 1000 {
 			rate := streamRate * min(1, neededStreams/float64(l.getValue()))
@@ -50,7 +50,7 @@ func TestLimitFollowsABottleneckThatProbesCannotSee(t *testing.T) {
 }
 
 func TestLimitDoesNotGrowWhileUnused(t *testing.T) {
-	l := newLimit(testProfile)
+	l := newLimit(testRange)
 	for range 100 {
 		l.recordRequest(1, time.Millisecond, l.completed)
 	}

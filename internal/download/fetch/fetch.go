@@ -91,7 +91,7 @@ type Fetcher struct {
 func New(config Config) *Fetcher {
 	return &Fetcher{
 		config: config, scores: newScoreboard(config.Site), hashes: newHashCache(),
-		streams: streams.NewController(config.Streams, config.Site, streams.Profile{BaseStreams: MinStreams, MaxStreams: MaxStreams, ShareRoundTrips: 14}),
+		streams: streams.NewController(config.Streams, config.Site, streams.Range{BaseStreams: MinStreams, MaxStreams: MaxStreams}),
 	}
 }
 

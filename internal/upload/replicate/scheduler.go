@@ -21,7 +21,7 @@ const tickInterval = 100 * time.Millisecond
 
 // NewStreamController returns a controller for Config.Streams, which the uploads of one client share.
 func NewStreamController(options streams.Options, writerSite exnode.Site) *streams.Controller {
-	return streams.NewController(options, writerSite, streams.Profile{BaseStreams: 8, MaxStreams: 256, ShareRoundTrips: 28})
+	return streams.NewController(options, writerSite, streams.Range{BaseStreams: 8, MaxStreams: 256})
 }
 
 // DepotClient is the part of [depotclient.Client] that uploads use.
