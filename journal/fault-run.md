@@ -50,5 +50,12 @@ inside the race detector, whose context for `testing/synctest` timers is shared 
 After seeds 1 to 40 had passed, seed 55 left one extent below k for 12.7 s, with W = 12 s. A source whose site could not connect
 outwards was chosen again after a 5 s stall, because the failure is charged to the target. That is right for the replica's state and
 wrong for the next choice, so the reconciler now prefers sources that have not just failed to reach a target.
-Seeds 41 to 60 then passed, but the failure was rare before too (1 run in 60), so that is weak evidence. The preference applies only
-among the sources whose links admit another copy; if the others are full, the cut-off one is still chosen.
+Seeds 41 to 60 then passed, but the failure was rare before too (1 run in 60), so that is weak evidence. The preference applied only
+among the sources whose links admitted another copy; [the reconciler's journal](reconciler.md#choosing-a-source) has the full fix.
+
+## Silent depots
+
+A depot that missed the observer's 500 ms timeout counted toward "saved", so a replica on a hung depot would have passed. Failing on
+that timeout would turn load into violations. A longer timeout would slow the client that waits for the observation, and let more
+replicas be excused as delisted. So only the silent depot is asked again, in the background. With `-config`, the faults are
+unknown and the allowance remains.

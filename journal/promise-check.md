@@ -59,8 +59,8 @@ manager alone for more than two leases; restarted the whole cluster; and used le
   Every tree walk now exits 6 if a batch of a move commits during it.
 - After a majority of voters restarts, the catalog waits for every voter or for `manager recover`. The restart rule requires this.
 - The setuid, setgid and sticky bits are not restored.
-- With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The cause was not
-  investigated; the files stayed at k or more.
+- With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The files stayed
+  at k or more. The likely causes have since been [fixed](reconciler.md#trims-behind-a-slow-disk).
 
 ## Review of the fault run
 
@@ -70,10 +70,11 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 | A depot that was damaged once excused every later replica of an older file | Only replicas that can have existed during the fault |
 | A corrupt replica on an undamaged depot passed | A violation |
 | The final downloads could fail, within the 10% allowed for all requests | Each must succeed |
+| A depot that did not answer within 500 ms counted toward "saved" | It is asked again for 30 s, and excused only while a fault stops its process |
 | Any conflict counted as served | It needs an overlapping change |
 | A `put` could repeat a version | The version must grow |
 
-Three allowances remain. A depot that does not answer within 500 ms counts toward "saved". A partition longer than L excuses
+Two allowances remain. A partition longer than L excuses
 lapses even at a site with a manager; the 215 s partition below covers that case. A successful `augment` is checked against the policy
 and not against the replica count, which the checker's load and `TestAugmentTrimAndDrain` check.
 

@@ -21,6 +21,46 @@ Single runs on 8 sites, on a shared machine at load averages of 20 to 100. The p
 - Each replica change rewrote the file's content record, leaving 450,000 versions of one key, and each scanned extent read it again.
 - Tests with a few extents showed neither fault.
 
+## 200,000 small files
+
+Files of 100 to 1,099 bytes, on a default local cluster with 16 cores; three alternating runs. The put took 6.4 to 9.8 s.
+
+| Version | Augment | Trim | Leader's CPU time for both |
+|---|---|---|---|
+| Before | 20.0, 14.2, 15.7 s | 19.0, 15.3, 16.1 s | 94, 71, 77 s |
+| After | 9.9, 9.8, 9.0 s | 9.9, 9.2, 8.3 s | 56, 54, 50 s |
+
+The profile showed Pebble lookups, not copies. Each file was planned three times in sequence (dry run, space check, apply), each time
+with a point lookup and a new iterator, and then read again to enter the unsettled set. Four changes were measured only together:
+one iterator serves ascending lookups; extents are sampled only if the change names a site; small files skip the reassessment
+queue; and tasks are ordered by size class, because exact sizes made the lookups random. The single apply thread now needs 4.5 s of
+an augment, which is the limit of this design.
+
+## Choosing a source
+
+The first fix compared penalties only among sources whose links had room, and a cut-off source always has room. A source that the
+leader could not reach had no penalty at all, only a 250 ms backoff after a 5 s stall. The least penalty is now chosen first, and the
+copy waits for it. The cost is that a failing target can idle an innocent source for a minute, so an offline target charges nobody.
+
+## Trims behind a slow disk
+
+With one site cut off and another's disk at 10 operations a second, 4 of 231 trims had timed out after 20 s. The code had three ways
+to wait that long: the survivors were the oldest replicas however slow their depots, and a depot blocked on its disk was given 20 s
+and then more; a batch of up to 1,024 extents waited for its slowest depot; and a removal waited for any running copy of its extent.
+A survivor that sent heartbeats but never answered blocked its trim for good. Now a depot that reads nothing for 5 s yields to another
+replica, removals that still need it run in batches of their own, and copies and removals are independent.
+
+The fault was emulated on 7 sites for 80 s, with 12 clients that augment and trim. nftables cut off one site, and `strace` delayed each
+sync of the leader and its site's depot. At 1 s a sync, the slowest trim took 6.0 s. At 5 s, in three runs of 467 to 812 trims each:
+
+| Version | Slowest trim | Augments that timed out after 20 s |
+|---|---|---|
+| Before | 19.1, 3.5, 4.2 s | 3, 5, 4 |
+| After (the first run before the change to [batches](repair-pacing.md#filling-batches)) | 5.4, 7.2, 5.1 s | 5, 0, 0 |
+
+No trim timed out in either version, so the original cause is likely but not proved. Augments still took up to 20 s, as a copy to
+the slow depot waits for its syncs. A second copy elsewhere would hide that, but would also duplicate copies on every slow link; it was not built.
+
 ## Smaller decisions
 
 - An absent replica is delisted at once. Kept as a state, it would be reported again by every sweep for as long as its extent was lost.

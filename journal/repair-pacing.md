@@ -83,3 +83,33 @@ Three earlier runs, without logging, had a median of 69% and a worst of 58%.
 - Detection is not the cause (the first copy starts within 0.2 s of W/8), nor are uneven sites (123 to 153 MB sent each).
 - A larger window has little room on these 50 ms queues: at 80% to 86% use, the emulator already dropped packets worth 16% to 22% of
   capacity. Nothing was changed. Longer batches, and a window driven by delivered rate instead of duration, are untried.
+
+## Filling batches
+
+The window counted bytes. The room that one batch freed went to the next tasks in the queue, which are on different depots, so
+a batch held about one extent. Now the window counts streams, and later tasks join an open batch. Two to five runs went at a time on
+16 reserved cores. The divisor shrinks the last batches: a batch is at most a site's backlog over divisor times streams.
+
+| Streams | Batch | Divisor | Share of the links |
+|---|---|---|---|
+| Unchanged | | | 71%, 69%, 71%, 70%, 69%, 70% |
+| 3 | 8 MiB | 2 | 72% |
+| 4 | 4 MiB | 2 | 71% |
+| 6 | 4 MiB | 2 | 78% |
+| 8 | 4 MiB | 2 | 68% |
+| 12 | 4 MiB | 2 | 74% |
+| 6, 8 | 8 MiB | 1 | 62%, 74% |
+| 6 to 64, adapted | 4 MiB | 4 | 74%, 73% |
+| **6 to 64, adapted** | **4 MiB** | **2** | 77%, 76%; in the final build 74%, 77%, 73% |
+
+Beside three loaded runs on 32 cores, the old build gave 68% and 70%, and the new one 71% and 72%.
+
+- **Wrong guess: 58% was the code's figure.** On reserved cores the unchanged code reaches 70%. The change adds 2 to 7 points.
+- The tail now decides a run. In the 62% and 68% runs, the last 5 MB took 6.3 s and 3.3 s. Hedging the last streams is untried.
+- With two sites lost, the benchmark printed 1.03x to 1.11x copied. Its divisor is the highest backlog seen, which is too low if
+  last replicas are copied before every killed depot has been noticed; in other runs some were noticed 3 s late.
+
+## Where the deadline starts
+
+It counted from when the leader marked a depot offline. A leader that had just started, or a depot that fails only its renewals, made
+that late, and one run with W = 12 s missed W. It now counts from the last heartbeat or sweep, and is already due if neither is known.
