@@ -24,15 +24,18 @@ const (
 	// saveRequestInterval spaces out concurrent requests. Each costs a round of consensus and a
 	// call to every depot involved, however few files it has (journal/s3-gateway.md).
 	saveRequestInterval = 4 * time.Millisecond
-	maxConfirmTimeout   = 16 * time.Second
+	// maxUnpacedUpdates are too few to be worth that wait.
+	maxUnpacedUpdates = 4
+	maxConfirmTimeout = 16 * time.Second
 )
 
-// saver combines concurrent file updates into SaveFiles requests. A lone update is sent at once.
+// saver combines concurrent file updates into SaveFiles requests. A few updates are sent at once.
 // Otherwise a request takes whatever has queued while it waited for its turn.
 type saver struct {
 	mutex        sync.Mutex
 	queue        []*queuedUpdate
 	requestCount int
+	updateCount  int // queued or in a request
 	lastTurnTime time.Time
 }
 
@@ -78,6 +81,7 @@ func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.queue = append(q.queue, update)
+	q.updateCount++
 	if q.requestCount == maxSaveRequests {
 		return false
 	}
@@ -92,7 +96,7 @@ func (q *saver) reserveTurn() (delay time.Duration) {
 	if len(q.queue) == 0 {
 		return 0
 	}
-	if q.requestCount > 1 {
+	if q.requestCount > 1 && q.updateCount > maxUnpacedUpdates {
 		delay = max(0, saveRequestInterval-time.Since(q.lastTurnTime))
 	}
 	q.lastTurnTime = time.Now().Add(delay)
@@ -115,6 +119,12 @@ func (q *saver) takeBatch() (batch []*queuedUpdate) {
 	return batch
 }
 
+func (q *saver) finishBatch(batch []*queuedUpdate) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.updateCount -= len(batch)
+}
+
 // sendQueuedUpdates ends the session if a whole request fails: the manager client has already
 // retried it for the timeout, or the upload is no longer this client's.
 func (s *Session) sendQueuedUpdates() {
@@ -122,6 +132,7 @@ func (s *Session) sendQueuedUpdates() {
 		if err := s.sendSaveRequest(batch); err != nil {
 			s.cancel(err)
 		}
+		s.saver.finishBatch(batch)
 	}
 }
 
