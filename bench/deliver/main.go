@@ -23,6 +23,7 @@ import (
 type options struct {
 	workload       string
 	size           units.Size
+	smallFileSize  units.Size
 	writerCount    int
 	readerCount    int
 	runCount       int
@@ -41,14 +42,16 @@ type options struct {
 	depotRoot      string
 	useGateway     bool
 	s3Endpoint     string
+	s3WorkerCount  int
 	s3Bucket       string
 	s3PIDFilesGlob string
 }
 
 func parseOptions() options {
-	o := options{size: 4 << 30}
-	flag.StringVar(&o.workload, "workload", "run", "run (mixed sizes, uneven demand), large (one file) or small (64 KiB files)")
+	o := options{size: 4 << 30, smallFileSize: 64 << 10}
+	flag.StringVar(&o.workload, "workload", "run", "run (mixed sizes, uneven demand), large (one file) or small (files of -file-size)")
 	flag.Var(&o.size, "size", "total size of the tree")
+	flag.Var(&o.smallFileSize, "file-size", "size of each file of the small workload")
 	flag.IntVar(&o.writerCount, "writers", 1, "writers, spread over the sites, each saving its own copy of the tree")
 	flag.IntVar(&o.readerCount, "readers", 0, "readers, each at another site (default 3 for run, otherwise one per writer)")
 	flag.IntVar(&o.runCount, "runs", 3, "repetitions, each on new data")
@@ -67,6 +70,7 @@ func parseOptions() options {
 	flag.StringVar(&o.depotRoot, "depots", "", "directory for the cluster (default: as -scratch)")
 	flag.BoolVar(&o.useGateway, "gateway", false, "reach depotfs through its S3 gateway, driven by s5cmd with the AWS_* variables")
 	flag.StringVar(&o.s3Endpoint, "s3-endpoint", "", "URL of an S3 peer, driven by s5cmd with the AWS_* variables")
+	flag.IntVar(&o.s3WorkerCount, "s3-workers", 128, "files that s5cmd transfers at once")
 	flag.StringVar(&o.s3Bucket, "s3-bucket", "bench", "existing bucket of the S3 peer")
 	flag.StringVar(&o.s3PIDFilesGlob, "s3-pid-files", "", "glob of files with the peer's process IDs, to count their CPU time")
 	flag.Parse()
@@ -125,7 +129,10 @@ func runOnce(ctx context.Context, o options, systems []system, reports []report)
 	case "large":
 		d.files = sampledata.PlanUniform(1, int64(o.size))
 	case "small":
-		d.files = sampledata.PlanUniform(int(o.size>>16), 1<<16)
+		if o.smallFileSize <= 0 {
+			return fmt.Errorf("-file-size is %v, expected a positive size", o.smallFileSize)
+		}
+		d.files = sampledata.PlanUniform(int(o.size/o.smallFileSize), int64(o.smallFileSize))
 	default:
 		return fmt.Errorf("unknown workload %q: expected run, large or small", o.workload)
 	}

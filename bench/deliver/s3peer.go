@@ -46,5 +46,5 @@ func (p s3Peer) ListServerPIDs() ([]int, error) {
 func (p s3Peer) formatURL(name string) string { return "s3://" + p.s3Bucket + "/" + name + "/" }
 
 func (p s3Peer) buildCommand(arguments ...string) []string {
-	return append([]string{"s5cmd", "--endpoint-url", p.s3Endpoint, "--log", "error", "--numworkers", "128"}, arguments...)
+	return append([]string{"s5cmd", "--endpoint-url", p.s3Endpoint, "--log", "error", "--numworkers", strconv.Itoa(p.s3WorkerCount)}, arguments...)
 }
