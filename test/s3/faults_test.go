@@ -40,12 +40,28 @@ func (c bucketClient) putBeforeReading(size, omittedBytes int, afterSend func(*n
 }
 
 func testTruncatedBody(t *testing.T, f fixture) {
-	for _, size := range []int{100, 9 << 20} {
+	for _, size := range []int{100, 17 << 20, 9 << 20} {
 		require.Equal(t, http.StatusBadRequest, f.plain.putBeforeReading(size, 1, (*net.TCPConn).CloseWrite))
 	}
+	f.plain.requireKeys("")
+	// The last body shared its session, in which its extents must not join those of the next one.
+	f.plain.mustSend("PUT", "key", "whole")
+	f.plain.requireContent("key", "whole")
+	f.plain.mustSend("DELETE", "key", "")
+
 	stalled := newBucketClient(t, f.cli.StartGateway("--timeout", "5s"), f.plain.bucket)
 	require.Equal(t, http.StatusBadRequest, stalled.putBeforeReading(100, 1, func(*net.TCPConn) error { return nil }))
 	f.plain.requireKeys("")
+}
+
+func testBucketDeletedDuringPut(t *testing.T, f fixture) {
+	status := f.plain.putBeforeReading(9<<20, 1, func(connection *net.TCPConn) error {
+		f.secure.mustSend("DELETE", "", "")
+		_, err := connection.Write([]byte{0})
+		return err
+	})
+	require.Equal(t, http.StatusNotFound, status)
+	f.plain.send("GET", "", "").requireError(404, "NoSuchBucket")
 }
 
 func testReadsDuringOverwrites(t *testing.T, f fixture) {

@@ -32,6 +32,7 @@ func TestAPI(t *testing.T) {
 		"conditional-reads":  testConditionalReads,
 		"conditional-writes": testConditionalWrites,
 		"copy":               testCopy,
+		"deleted-during-put": testBucketDeletedDuringPut,
 		"directories":        testDirectories,
 		"keys":               testKeys,
 		"listing":            testListing,
