@@ -60,8 +60,6 @@ The variants ran one after another, not alternately, and the host drifted: pacin
 above the first. So the CPU columns are the better evidence for each single change. GOGC=400 is within that drift and would multiply
 the memory of large transfers, so it was not adopted.
 
-The large-file figures on tmpfs in `docs/gateway.md` were measured before these three changes.
-
 ## The remaining gap to SeaweedFS
 
 Small gets still trailed by 9 to 14%, small puts to disk by 8%, and one of three large puts to disk ran at 198 MB/s instead of about
@@ -127,3 +125,67 @@ Depots on disk; files/s, as the medians of three rounds of three runs. The rows 
 
 Gets gained 2 to 10%, and still trail by 8% at the median, with less CPU time; the cause of that remainder is not established. Puts are
 unchanged. SeaweedFS's take about 1.7 s and leave 0.42 s of syncing, ours 0.01 s, which is more than the gap.
+
+## Tracing the requests
+
+A throwaway build timed about 40 functions in the gateway, the managers and the depots. Unless stated, figures are milliseconds for
+5,000 x 64 KiB with 128 workers on 32 cores, as the median (range) of alternating runs.
+
+| Request, on 16 cores and tmpfs | Mean, ms | Of which |
+|---|---|---|
+| Put | 29.5 | Bucket lookup 6.7, growing the reservation 3.0, chain 7.9, commit 11.2 |
+| Get | 7.5 | Lookup 5.6 (window 2.8, read index 0.7), depot 1.6 |
+| Listing page, while s5cmd starts no get | 37 | Manager 8.7, transfer and decoding 7.7, XML 2.8, s5cmd's parser 18 |
+
+### What the client allows
+
+A server that returns constant bytes gives the roofline: 785 (769-834) for the gets, 1,280 (1,227-1,344) for the puts, and 1,503
+(1,499-1,508) for a get of 2 GiB, which took 1,570 through the gateway and 1,451 from SeaweedFS. So the large get measures s5cmd. Beside
+the small-file figures SeaweedFS took 1,103 and 1,995. Varying that server showed what s5cmd reacts to (16 cores, 4 runs):
+
+| Constant server | 5,000 gets |
+|---|---|
+| Plain | 611 (603-637) |
+| Three more headers; `Connection: close`; header 3 ms before the body | 590; 616; 611 |
+| 3 ms per get | 603 (599-696) |
+| 8 ms per get; the same in bursts every 4 ms | 721 (668-737); 744 (660-768) |
+| 10 ms per listing page | 664 (603-711) |
+
+We guessed that a header in its own segment would speed up the large get, by aligning s5cmd's writes with pages: 1,471 against 1,468.
+
+The virtual machine returns free pages to its host. Without `-warm-memory`, the same large get took 6.2 to 8.5 s through the gateway
+and 1.7 to 3.9 s from SeaweedFS.
+
+### The large put to disk
+
+Twelve `dd` processes wrote and synced 6 GiB in 3,252 ms, or 3,463 with direct I/O. The put of 2 GiB took 3,423 (3,279-3,567) on the
+same machine, and SeaweedFS's 2,848 plus 2,200 of `sync`. Four times the buffer memory gave 3,717. The disk is the limit.
+
+### Changes
+
+| Change | Effect | Kept |
+|---|---|---|
+| Metadata as repeated entries instead of a protobuf map, listings without content records, XML in 32 KiB writes | The manager's part of a page 8.7 to 4.2 ms, the page 19 to 14 ms (different machines; not measured one by one) | Yes |
+| A ranged get fetches only its own extents, not the first 4,096 | Lookup for a part of 2 GiB 8.3 to 3.4 ms (different machines) | Yes |
+| Lookups wait for the request in flight, not for a timer | 1,157 (1,112-1,194) to 1,086 (1,046-1,107), with the first row and the small savings below | Yes |
+| The same with two requests in flight | 1,129 (1,116-1,163), and 2.2 instead of 1.6 CPU s in the managers | No |
+| That wait limited to 2 or 0.7 ms instead of 4 | 994 and 981 against 979 (9 runs) | No |
+| No wait for up to four lookups | 4 workers: 1.11 to 1.02 ms per file (separate runs) | Yes |
+| Small loads share a request to their depot | 2.0 of 6.8 server CPU s saved, but 1,023 and 1,012 against 1,014 and 975 | No: no faster, and one slow read would delay others |
+| Bucket lookup concurrent with the transfer | Puts 1,918 to 1,890 | No |
+| Bucket checked by the commit | No lookup at all. A put that races with DeleteBucket no longer creates the bucket again | Yes |
+| A shared session starts with a larger reservation | The wait for growth fell from 3.0 ms per put to none | Yes, 16 MiB |
+| Small transfers 8 ms apart instead of 2 | Puts 1,473 (1,438-1,612) to 1,421 (1,374-1,575); depots 6.3 to 5.4 CPU s | Yes |
+| Commits 8 ms apart instead of 4 | 1,448 to 1,534; with 4 workers 20% slower | No |
+| Commits never paced | 4 workers, 300 files: 961 to 760. 128 workers: 1,580 to 1,694 | For up to four commits |
+| Streams of up to 16 MiB share a session, instead of 1 MiB | 250 x 2 MiB: 1,056 to 819, managers 4.5 to 1.6 CPU s (separate runs, with the 8 ms) | Yes |
+| GOGC of 400 or 600 in every process | Nothing | No |
+| GOMAXPROCS=6 in the gateway and managers | Gets 942 (889-1,082) against 981; gateway 3.7 to 2.7 CPU s | No: a large put needs 12 CPU s in the gateway |
+
+Four small savings were chosen from profiles and not timed alone: reusing the signing key (verification was 4% of the gateway's samples),
+no TCP keep-alive on accepted connections (accepting was 3%), `Content-Length` on a short load response, and no scan of uploads for an
+owner without a quota (3.5% of the managers').
+
+We expected the timers to be the cause, and most were not. With 128 workers s5cmd is nearly saturated by itself, so fewer and larger
+batches did as well as prompt ones. With few workers the round trips count: with two, a get spends 1.7 of its 2.6 ms in the linearizable
+lookup, and a put waits for the syncs of data, depot journal and Raft log in series. SeaweedFS has one filer, and does neither.
