@@ -46,6 +46,9 @@ These were not built:
 
 ## Wrong guesses
 
+A held request does not notice every exit. A depot that was killed between a reply and its next request stayed online until the silence
+timeout, 3 s later in a small cluster. That gap lasts a round trip, and the groups put it at the same instant on every manager. Managers now watch the connection too.
+
 Heartbeats were at first the only way back online. On separate machines, for 7 to 9 s after a partition healed, `put` succeeded
 while `stat` called one of its fresh replicas unreachable: the heartbeat was still waiting on its old TCP connection. A lease
 granted to any manager after the depot went offline now brings it back.

@@ -38,11 +38,11 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 	var revocations identity.Revocations // as the sender learns them
 	ctx, stopSender := context.WithCancel(t.Context())
 	defer stopSender()
-	// The sender stops during a request, because only the silence timeout notices a stop between two.
 	handlers := []heartbeatFunc{services[0].Heartbeat, func(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
-		if revocations.Contains("former-user") {
+		if revocations.Contains("former-user") { // to the service, the sender stops between two heartbeats
 			stopSender()
 			<-ctx.Done()
+			return nil, ctx.Err()
 		}
 		return services[1].Heartbeat(ctx, request)
 	}}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,8 @@ type Service struct {
 	ListManagers func() []string
 	// Stopping is closed when the manager stops, which releases the held requests.
 	Stopping <-chan struct{}
+
+	watches sync.Map // exnode.DepotID to the function that stops its latest watchConnection
 }
 
 var _ pbconnect.DirectoryServiceHandler = (*Service)(nil)
@@ -42,6 +45,7 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
 	}
+	s.watchConnection(ctx, beat.depot.ID, number, interval)
 	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
 		return &pb.HeartbeatResponse{Cluster: cluster}, nil
 	}
@@ -53,6 +57,29 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	case <-ctx.Done():
 		s.Directory.recordDisconnect(beat.depot.ID, number)
 		return nil, ctx.Err()
+	}
+}
+
+// watchConnection notices a depot that exits after the reply to a heartbeat and before its next one.
+// It ignores a close that comes much later, because a live depot also closes after its timeout.
+func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, heartbeatNumber uint64, interval time.Duration) {
+	deadline := time.Now().Add(interval + heartbeatGracePeriod/2)
+	stop := context.AfterFunc(transport.GetConnectionContext(ctx), func() {
+		if time.Now().Before(deadline) && !s.isStopping() {
+			s.Directory.recordDisconnect(depot, heartbeatNumber)
+		}
+	})
+	if stopPrevious, found := s.watches.Swap(depot, stop); found {
+		stopPrevious.(func() bool)()
+	}
+}
+
+func (s *Service) isStopping() bool {
+	select {
+	case <-s.Stopping:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -49,6 +49,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	trackConnections(server)
 	listener = netutil.LimitListener(listener, cmp.Or(s.MaxConnections, DefaultMaxConnections))
 
 	return ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(bulkListener{listener}, "", "") })

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+)
+
+type connectionContextKey struct{}
+
+// GetConnectionContext returns a context that ends when the connection of a Server's
+// request closes, even after the request. For any other ctx, it never ends.
+func GetConnectionContext(ctx context.Context) context.Context {
+	if connectionCtx, found := ctx.Value(connectionContextKey{}).(context.Context); found {
+		return connectionCtx
+	}
+	return context.Background()
+}
+
+// trackConnections adds the hooks for GetConnectionContext to a server that has a ConnContext.
+func trackConnections(server *http.Server) {
+	var cancels sync.Map // net.Conn to context.CancelFunc
+	next := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		connectionCtx, cancel := context.WithCancel(context.Background())
+		cancels.Store(conn, cancel)
+		return next(context.WithValue(ctx, connectionContextKey{}, connectionCtx), conn)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			if cancel, found := cancels.LoadAndDelete(conn); found {
+				cancel.(context.CancelFunc)()
+			}
+		}
+	}
+}
