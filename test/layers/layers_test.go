@@ -29,10 +29,10 @@ type layer struct {
 }
 
 var layers = []layer{
-	{"base", []string{"exnode", "pb", "pbconv", "identity", "transport", "clock", "wait", "units", "jsonfile", "platform"}, nil},
+	{"base", []string{"exnode", "pb", "pbconv", "identity", "transport", "clock", "wait", "units", "statistics", "jsonfile", "platform"}, nil},
 	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/depoterr"}, []string{"base"}},
 	{"depot", []string{"depot"}, []string{"base", "depot protocol"}},
-	{"policy", []string{"placement", "admission"}, []string{"base"}},
+	{"policy", []string{"placement", "admission", "streams"}, []string{"base"}},
 	{"consensus", []string{"consensus"}, []string{"base"}},
 	{"catalog", []string{"catalog"}, []string{"base", "policy", "consensus"}},
 	{
@@ -41,10 +41,10 @@ var layers = []layer{
 	},
 	{"manager", []string{"manager"}, []string{"base", "depot protocol", "policy", "consensus", "catalog", "maintenance"}},
 	{"transfer", []string{"upload", "download", "listing", "managerclient", "errorkind"}, []string{"base", "depot protocol", "policy"}},
-	{"client", []string{"client", "access"}, []string{"base", "depot protocol", "transfer"}},
+	{"client", []string{"client", "access"}, []string{"base", "depot protocol", "policy", "transfer"}},
 	{"front end", []string{"gateway", "mount", "dashboard", "terminal"}, []string{"base", "client"}},
 	{
-		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "statistics", "testbinary"},
+		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "testbinary"},
 		[]string{"base", "depot", "consensus", "catalog", "maintenance", "manager", "transfer", "client", "front end"},
 	},
 }
