@@ -122,6 +122,11 @@ func saveUnreplicatedFile(t *testing.T, c *client.Client, remotePath, content st
 		partPath, options := fmt.Sprint(remotePath, sites), client.PutOptions{Replicas: 1, Sites: sites}
 		result, err := c.PutStream(t.Context(), strings.NewReader(content), partPath, client.PutStreamOptions{Options: options})
 		require.NoError(t, err)
+		// A put replaces a pinned site that stalls. These calls wait until the only replica is there.
+		_, err = c.Augment(t.Context(), partPath, client.PolicyOptions{Replicas: 1, Sites: sites})
+		require.NoError(t, err)
+		_, err = c.Trim(t.Context(), partPath, client.PolicyOptions{})
+		require.NoError(t, err)
 		return exnode.File{Path: partPath, Content: result.Content, Size: result.Bytes}
 	}
 	parts := []exnode.File{savePart("")} // the file takes this part's policy, which pins no site
