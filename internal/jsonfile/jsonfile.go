@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -57,9 +58,9 @@ func ReadVersioned(path string, expectedVersion int, value any) error {
 	return Read(path, value)
 }
 
-// CheckVersion reads only a file's version field, so that a newer file is
-// reported by its version and not by the first field that it added.
-func CheckVersion(path, fieldName string, expectedVersion int) error {
+// CheckVersion fails unless a file's version field is one of supportedVersions. It reads only
+// that field, so that a newer file is reported by its version and not by the first field that it added.
+func CheckVersion(path, fieldName string, supportedVersions ...int) error {
 	var fields map[string]any
 	if err := Read(path, &fields); err != nil {
 		return err
@@ -70,8 +71,12 @@ func CheckVersion(path, fieldName string, expectedVersion int) error {
 			version = value
 		}
 	}
-	if version != float64(expectedVersion) {
-		return fmt.Errorf("%s: %q is %v, expected %d", path, fieldName, version, expectedVersion)
+	var expected []string
+	for _, supported := range supportedVersions {
+		if version == float64(supported) {
+			return nil
+		}
+		expected = append(expected, strconv.Itoa(supported))
 	}
-	return nil
+	return fmt.Errorf("%s: %q is %v, expected %s", path, fieldName, version, strings.Join(expected, " or "))
 }

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// Format 2 only adds recordPut to the journal, so a directory of format 1 needs just a new manifest.
+	untaggedFormatVersion = 1
+	formatVersion         = 2
 
 	manifestName    = "depot.json"
 	lockName        = "depot.lock"
@@ -52,7 +54,7 @@ func lockDirectory(path string) (*dataDirectory, error) {
 		return nil, cmp.Or(err, errors.New("another depot process is using it"))
 	}
 	if d.lockInfo, err = os.Stat(d.lock.Path()); err == nil {
-		err = d.readManifest()
+		err = d.loadManifest()
 	}
 	if err != nil {
 		d.unlock()
@@ -63,10 +65,10 @@ func lockDirectory(path string) (*dataDirectory, error) {
 
 func (d *dataDirectory) unlock() { _ = d.lock.Close() }
 
-func (d *dataDirectory) readManifest() error {
+func (d *dataDirectory) loadManifest() error {
 	var content manifest
 	path := filepath.Join(d.path, manifestName)
-	err := cmp.Or(jsonfile.CheckVersion(path, "format", formatVersion), jsonfile.Read(path, &content))
+	err := cmp.Or(jsonfile.CheckVersion(path, "format", untaggedFormatVersion, formatVersion), jsonfile.Read(path, &content))
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.checkUnused()
 	} else if err != nil {
@@ -75,7 +77,18 @@ func (d *dataDirectory) readManifest() error {
 	if d.secret, err = exnode.ParseHex[exnode.DepotSecret](content.Secret); err != nil || d.secret.DepotID() != content.ID {
 		return fmt.Errorf("%s is damaged: its secret does not match ID %s", manifestName, content.ID)
 	}
+	if content.Format < formatVersion {
+		return d.writeManifest() // an older binary would take the new records for damage
+	}
 	return nil
+}
+
+func (d *dataDirectory) writeManifest() error {
+	content := manifest{Format: formatVersion, ID: d.secret.DepotID(), Secret: exnode.FormatHex(d.secret)}
+	if err := jsonfile.Write(filepath.Join(d.path, manifestName), content); err != nil {
+		return err
+	}
+	return platform.SyncDirectory(d.path)
 }
 
 // checkUnused keeps a new store from deleting, as unlisted, files that it did not write.
@@ -95,13 +108,10 @@ func (d *dataDirectory) initialise() error {
 	if err := platform.SyncDirectory(d.path); err != nil {
 		return err
 	}
-	if err := jsonfile.Write(filepath.Join(d.path, manifestName), manifest{Format: formatVersion, ID: d.secret.DepotID(), Secret: exnode.FormatHex(d.secret)}); err != nil {
-		return err
-	}
 	if err := platform.SyncDirectory(filepath.Join(d.path, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	return platform.SyncDirectory(d.path)
+	return d.writeManifest()
 }
 
 // checkAttached fails if the directory was emptied or replaced under the

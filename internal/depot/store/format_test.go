@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,9 +15,10 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/jsonfile"
 )
 
-// The archive was written by the first release, at the start of synctest's
+// The archive was written at the start of synctest's
 // clock, and has every kind of record but recordPut. Do not regenerate it.
 func TestFormat1DirectoryOpens(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/format1.zip")
@@ -28,6 +30,7 @@ func TestFormat1DirectoryOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestStore(t, directory, 1<<20)
 		require.Equal(t, "075d04aa7b7a9d86135f751209a7dd4a", s.GetSecret().DepotID().String())
+		require.NoError(t, jsonfile.CheckVersion(filepath.Join(directory, manifestName), "format", 2))
 		small := testAllocation{exnode.AllocationID{1}, []byte("supernova")}
 		large := testAllocation{exnode.AllocationID{2}, bytes.Repeat([]byte("supernova"), 40_000)}
 		s.requireReadable(small, large)

@@ -171,7 +171,7 @@ func TestOpenRefusesUnsafeDirectoriesAndDeletesNothing(t *testing.T) {
 	require.ErrorContains(t, err, "another depot process")
 	for _, test := range []struct{ name, replacement, expected string }{
 		{manifestName, "", "depot.json is missing"},
-		{manifestName, `{"format": 2}`, `"format" is 2, expected 1`},
+		{manifestName, `{"format": 3}`, `"format" is 3, expected 1 or 2`},
 		{"journal.1", "damaged", "neither journal file"},
 	} {
 		config := s.config
