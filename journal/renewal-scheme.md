@@ -67,3 +67,6 @@ At L = 60 s, sweeps were 7.5% of a manager's CPU profile, and the HTTP server, m
 renewal gives 5.4 CPU s per million at L = 60 s, 2.4 at 10 s and 2.1 at 5 s, so the fixed costs dominate; see
 [heartbeats](heartbeats.md). Five million allocations held at L = 5 s. At L = 3 s leases expired, while the cluster got 10 cores of
 a machine whose load average rose above 200. The limit on a quiet machine was not found.
+
+With heartbeats released in groups, three runs on 16 shared cores gave 4.67, 4.99 and 4.82 s per million at L = 60 s. The 5.4 s above
+is from a quiet machine, so the two are not a controlled comparison. The goal of 3 s leaves 0.86 cores for 1,005 processes, and the empty cluster used 0.71.
