@@ -26,6 +26,8 @@ which tries twice or half the count and keeps what pays.
 iperf3. `ss` showed BBR estimating 170 to 230 Mbit/s on warm connections and 43 on a new one. Each stream also idles one
 round trip per request, and `cat` waits for its slowest segment. Pipelining requests on fewer connections is untried.
 
+Hill climbing was later replaced by [the limit that `put` uses too](stream-limit.md).
+
 ## Request size and batching
 
 Loopback, quiet 32 cores, to tmpfs, three runs each, seconds.

@@ -1,5 +1,7 @@
 # One hundred clients on full links
 
+The defaults described here were later replaced by an [automatic limit](stream-limit.md).
+
 ## Problem
 
 With 100 clients of 40 MiB each on 1,000 depots, and every machine capped at 500 Mbit/s, the links allow a put in 20.3 s and a get in

@@ -69,6 +69,48 @@ variant. A longer first timeout would remove them at the cost of every dead depo
 
 Hedges were not timed alone. With them, the time from the link's last full second to the last transfer was 1 to 3 s, at 0.2 to 2.2% more bytes.
 
-`get` needs a smaller share, having no chain and no fsync to wait for. 1 GiB took 19.3 to 20.7 s with 28 round trips, 20.0 and 20.3 with 16,
-and 19.8 and 20.3 with 10. One follower lost 4 s because its hedge was cancelled: it started 576 KiB behind a slow request, which counted as
-redundant although it was catching up. A hedge that is faster than the leader is now kept.
+One follower lost 4 s because its hedge was cancelled: it started 576 KiB behind a slow request, which counted as redundant although
+it was catching up. A hedge that is faster than the leader is now kept.
+
+## The share of `get`
+
+I guessed that `get` needs a smaller share, having no chain and no fsync to wait for, and first gave it 14 round trips. No comparison
+separates the values, so both directions use 28.
+
+| Work | Smaller share | 28 |
+|---|---|---|
+| 1 GiB alone, s | 10: 19.8, 20.3; 16: 20.3, 20.0 | 20.2, 19.6, 20.7, 20.2, 19.8, 19.3 |
+| 100 clients, % | 14: 84, 81, 87, 84, 84, 86 | 85, 81, 82, 86, 85, 84 |
+| Delivery of 4.3 GB, % of 494 Mbit/s | 14: 82, 89, 91, 88 | 88, 86, 90, 89 |
+
+In the 82% run the follower lost 10 s in its first 20 s, with no trace. One possible cause was fixed afterwards: with one local and one
+remote path probed, the local round trip was taken as typical, which makes the share one stream.
+
+## Result
+
+The first two columns alternated on one cluster, with `get`'s share at 14. The last is the final code.
+
+| Work | Before | After | Final |
+|---|---|---|---|
+| 100 clients, `put`, % | 38, 45, 46 | 89, 88, 84 | 86, 87, 83 |
+| 100 clients, `get`, % | 39, 59, 26 | 83, 80, 82 | 86, 84, 84 |
+| 4.3 GB with followers, `put`, % of 494 Mbit/s | 82, 88, 86 | 95, 94, 93 | 88, 92, 93 |
+| Its delivery, % | 82, 87, 85 | 82, 89, 91 | 86, 90, 89 |
+| Delivery with dead depots and a lost site, % | | 87, 88, 77 | 77, 85, 80 |
+
+The final `put` is slower than the one before it, so the follower's larger share may cost the writer 2%. Three runs do not settle that.
+
+| Cost elsewhere | Before | After |
+|---|---|---|
+| **One `get` of 1 GiB at 80 ms, s** | 19.1, 19.0 | 20.6, 20.0 |
+| `cat` of 16 MiB from a new process, median of six, s | 2.0 | 2.3 |
+| Loopback `put` of 2 GiB on 16 cores, four runs, MB/s | 1,316 to 1,391 | 1,254 to 1,424 |
+| Loopback `get` | 2,055 to 2,209 | 2,070 to 2,220 |
+| `bench/wan`, 2 GiB on 4 cores, medians of six, `put` and delivery, s | 46.9, 47.8 | 44.1, 47.0 |
+| `bench/wan` at 10 Gbit/s, 4 GiB, one run, `put` and `get`, MB/s | 152, 765 | 241, 686 |
+
+**Missed:** a lone wide-area `get` is 1 s slower. Two probes delay all but two streams by 0.18 s, and the limit dips to 9 during the first
+requests, because the ceiling decays before goodput is known. That explains about half. Counting the bytes of unfinished requests
+towards goodput is untried.
+
+Also open, and as slow before: a 1 GiB `put` pinned to three remote sites takes 28 s where the link needs 17.
