@@ -113,4 +113,4 @@ The final `put` is slower than the one before it, so the follower's larger share
 requests, because the ceiling decays before goodput is known. That explains about half. Counting the bytes of unfinished requests
 towards goodput is untried.
 
-Also open, and as slow before: a 1 GiB `put` pinned to three remote sites takes 28 s where the link needs 17.
+Also open: a 1 GiB `put` pinned to three remote sites took 27 to 32 s (28 and 30 before), where the link needs 17.
