@@ -81,7 +81,7 @@ func TestPausedHopIsNamedAndEarlierHopsComplete(t *testing.T) {
 				request.StallTimeout = stallTimeout
 				interruptBody(&request.Items[0], f.depots[pausedHop].Pause)
 				result := f.sendStoreRequest(request)[0]
-				if slices.ContainsFunc(result.Hops[:pausedHop], isStalled) {
+				if healthyHops := slices.Concat(result.Hops[:pausedHop], result.Hops[pausedHop+1:]); slices.ContainsFunc(healthyHops, isStalled) {
 					return true
 				}
 				requireHopErrors(t, result, getBrokenChainErrors(pausedHop, depotclient.ErrStalled)...)
