@@ -115,7 +115,9 @@ func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, 
 	for number, depotChecks := range checksByDepot {
 		queries.Go(func() {
 			depot, _ := depots.Get(number)
-			a.queryDepot(ctx, depot.Depot, depotChecks, ask)
+			if !a.config.Resolver.Directory.IsRevoked(depot.NodeName) {
+				a.queryDepot(ctx, depot.Depot, depotChecks, ask)
+			}
 			a.recordChanges(ctx, depot.Depot, depotChecks)
 		})
 	}

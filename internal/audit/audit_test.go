@@ -45,6 +45,19 @@ func TestVerifyKeepsAbsentCorruptAndUnreachableApart(t *testing.T) {
 	require.Equal(t, []exnode.ReplicaState{"verified", "verified", "verified"}, listStoredStates(c))
 }
 
+func TestRevokedDepotCountsAsUnreachable(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.SaveFile("/file", 1, 1, 2)
+	revoked, _ := c.Catalog.GetView().Depots().Get(2)
+	revoked.NodeName = "depot-002"
+	registration := &pb.RegisterDepotsCommand{Depots: []*pb.DepotRecord{revoked.EncodeRecord()}}
+	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: registration}})
+	c.Revocations.Add(revoked.NodeName)
+
+	require.Equal(t, []exnode.ReplicaState{"verified", "unreachable"}, verifyFile(t, c))
+}
+
 func TestReportedReplicaIsMarkedOnlyIfItIsBad(t *testing.T) {
 	t.Parallel()
 	c := audittest.Start(t, 3, 1<<20)

@@ -36,6 +36,7 @@ const ExtentLength = 4096
 type Cluster struct {
 	Catalog     *catalogtest.Fixture
 	Resolver    *renewal.Resolver
+	Revocations identity.Revocations
 	Auditor     *audit.Auditor
 	DepotClient *depotclient.Client
 	Logger      *slog.Logger
@@ -50,7 +51,7 @@ func Start(t testing.TB, siteCount int, capacity int64) *Cluster {
 	c := &Cluster{Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
 	c.DepotClient = depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")})
 	t.Cleanup(c.DepotClient.Close)
-	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger, &identity.Revocations{}), Leases: lease.NewTable(), Depots: c.DepotClient}
+	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger, &c.Revocations), Leases: lease.NewTable(), Depots: c.DepotClient}
 	c.Auditor = audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: c.Logger})
 	for index := range siteCount {
 		number := catalog.DepotNumber(index + 1)
