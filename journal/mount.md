@@ -64,3 +64,12 @@ read-ahead fetch again what the fills had consumed. Read-ahead now continues whe
 | `dd` of 2 GiB, with the mount on the same two cores | 2.96, 2.62, 2.54 | 2.36, 2.55, 2.39 |
 
 h5py's plane cost 2.9 to 4.1 MB in six runs without the read-ahead change, and 2.7 to 4.1 MB with it. Filling starts only after 24 MiB.
+
+`bench/read -mount` on 16 cores, alternating, in MB/s. The old mount's ratio is far higher here than the 49% on 32 cores.
+
+| | `get` | Mount | Ratio |
+|---|---|---|---|
+| `72d30f0` | 1,890, 1,964, 1,788 | 1,428, 1,336, 1,457 | 0.76, 0.68, 0.81 |
+| `18730a8` | 2,475, 2,136, 2,294 | 2,322, 1,621, 2,430 | 0.94, 0.76, 1.06 |
+
+At 80 ms the network is the limit, and filling changed nothing: 86 MB/s for 512 MiB, against 79 and 91 before.

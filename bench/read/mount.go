@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,15 +22,17 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 	source, output, mountPoint := b.getPath("source"), b.getPath("output"), b.getPath("mount")
 	defer os.RemoveAll(output)
 	mount := b.buildCommand("mount", remoteRoot, mountPoint)
+	var mountLog bytes.Buffer
+	mount.Stderr = &mountLog
 	if err := errors.Join(os.MkdirAll(mountPoint, 0o700), mount.Start()); err != nil {
 		return err
 	}
-	defer func() { _, _ = mount.Process.Signal(os.Interrupt), mount.Wait() }()
+	stopMount := func() { _, _ = mount.Process.Signal(os.Interrupt), mount.Wait() }
+	defer stopMount()
 	mountedFile := b.getPath("mount", "chk")
-	for startedAt := time.Now(); time.Since(startedAt) < mountTimeout; time.Sleep(10 * time.Millisecond) {
-		if _, err := os.Stat(mountedFile); err == nil {
-			break
-		}
+	if err := waitForFile(mountedFile); err != nil {
+		stopMount() // completes mountLog
+		return fmt.Errorf("%w: %s", err, &mountLog)
 	}
 
 	getRate, getErr := b.measureRate(b.buildCommand("get", remoteRoot, output))
@@ -39,6 +42,14 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 	}
 	fmt.Printf("get %.0f MB/s, mount %.0f MB/s, ratio %.2f\n", getRate, mountRate, mountRate/getRate)
 	return nil
+}
+
+func waitForFile(path string) error {
+	for startedAt := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(path); err == nil || time.Since(startedAt) > mountTimeout {
+			return err
+		}
+	}
 }
 
 func (b *benchmark) buildCommand(arguments ...string) *exec.Cmd {
