@@ -48,7 +48,10 @@ a mapped writer that became free. Now one goroutine drains a shared backlog, and
 | Backlog, mappings kept | 7 | 3,294 | 5.0 | 1,507, 1,532 |
 | The same with 32 batches instead of 16 | 7 | 3,082 | 5.1 | 1,537, 1,498 |
 
-So the microbenchmark above misled: in the client, keeping the mapping does help. The likely cause is that `mmap` and `munmap` take the
+With 4 GiB, the finished version delivered 1,527 (1,473-1,559) MB/s against 1,384 (1,252-1,427) for 72d30f0, three runs of one and then
+of the other. On an overloaded host there was no gain: 1,116 (1,032-1,143) against 1,149 (892-1,177).
+
+The microbenchmark above misled: in the client, keeping the mapping does help. The likely cause is that `mmap` and `munmap` take the
 address space's lock exclusively, and wait for every populate in progress. `MADV_DONTNEED` after each write keeps the resident set small.
 
 Populating 256 KiB at a time gave 3,040 and 3,067 MB/s against 2,978 and 2,921 for 4 MiB. `MADV_RANDOM` (2,992 and 3,100 without)
