@@ -3,8 +3,8 @@
 The checker is a model that wrote none of the code under test. It listed the promises, drove the real binary through the
 command line with Python scripts of its own (not in this repository), and compared the record with each promise.
 
-No run returned wrong bytes, a stale version, or lost an acknowledged file within the promises. Three kinds of false success
-were found and fixed. [What remains](#not-fixed) is listed below. The [second check](#second-check) covers the final code and every front end.
+The first check saw no wrong bytes, stale version or lost file within the promises, but three kinds of false success. The
+[second](#second-check) added every front end. The [third](#third-check) added administration and the documents' caveats, and covers the final code.
 
 ## Promises and method
 
@@ -53,6 +53,8 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 | 15 | `drain` accepted neither a depot's address nor its node name, and did not say what it accepts | It accepts the address, and says so |
 
 ### Not fixed
+
+The first, second and last of these were fixed before the [third check](#third-check).
 
 - A 280 MB `put` on three 300 MB depots could not resume at once after SIGKILL (exit 4). [Fixed later](orphans.md).
 - No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
@@ -191,3 +193,89 @@ from before and after it, a revoked caller's command could be applied by the old
 On `195e1be`, the cross-front-end program (19,545 operations) found no violation; `chaos.py` failed 2 of 42,625 assertions, both on replicas unreachable at sites just killed.
 A model that wrote neither commit found the test in `701f524` as strict as before, and `195e1be` safe but partial: `chooseSource` drops paced or full links before it compares
 penalties, so under load it can still retry a cut-off source. That comes from reading the code: the new test covers only the penalty table, and these runs have no one-way partition.
+
+## Third check
+
+A model that wrote none of the code checked commit `22cbc63`. **No assertion failed.**
+
+| Run on that commit | Size | Result |
+|---|---|---|
+| One machine: all earlier scripts and the tests below, at a load average of 74 on 16 cores | 65 tests, 44,159 assertions, 283 s | Clean |
+| Nine virtual machines: the cross-front-end program on two clients, and a third that downloads | 40,341 operations | No violation; all 1,407 extents at k; no lapse |
+| `test/fault -seed 8801 -duration 2m`, without root | 14 checks | No violation |
+| A clean clone, without root, on 2 loaded cores | `demo`; `go test ./...` in 6.5 min | Passed |
+
+Six 2-core machines were one site each; L = 2 min, T = 30 s, W = 20 s. Two sites at a time lost power, were paused, wiped or corrupted,
+or were cut off: both ways, in each single direction, and from the other servers only. Clocks were stepped by 100 h each way. No request
+failed, other than by a concurrent change of its path. Then, past the promise, one client was cut off with two sites for 23 s, which failed
+six of its requests with explicit errors; all servers lost power and started with their clocks 200 h further ahead; and four lost power
+again. Each start after a power cut had a new boot ID and an uptime of zero, through namespaces. The downloading client lost power twice
+just after a `get`, and kept all 501 files; and once within a `get`, and had no wrong file under a final name.
+
+### Promises driven for the first time
+
+| Promise | Check |
+|---|---|
+| `manager recover` | Refused beside a leader or a more advanced manager. The old majority then returns, and serves nothing stale |
+| `catalog backup`, `restore` | Four damaged backups; three sites drained after the backup; the hold outlasts a lease, and its release frees the rest |
+| Drain, retention | An upload open during a drain; a drain with no room; retention across a repeated put, overwrite, `mv`, `augment` and `import` |
+| Certificates | The clock stepped to days 150, 300 and 450, with an active and an idle user |
+| Depot maintenance | A new address, capacity, lease and credentials; a cloned or foreign data directory; revocation while it runs |
+| Metrics | Every documented name exists, and the counts follow the faults; access without a certificate, or with a revoked one |
+| Dashboard | 1,012 pages reached by links, over 25 hostile names: no markup injected, no read key shown, every replica reachable |
+| Gateway over TLS | Presigned URLs that are valid, expired or altered; truncated bodies; unsupported requests change nothing |
+| Packages (commit `b55c7de`) | `packaging/release`, then install, use and purge of the amd64 package |
+| The commands in the user, deployment and monitoring guides (`a549ec8`) | Run without root. On `700315f`, 58 variants of a topology and a client configuration were read correctly or rejected |
+
+Not covered: running under systemd, arm64, macOS, a real kernel reboot, a real network file system, and the speed figures.
+
+### Findings
+
+All are fixed. Findings 21 and 22 came from testing caveats in the documents: each excused a wrong result.
+
+| # | Finding | Fix |
+|---|---|---|
+| 21 | **Wrong bytes.** Where `flock` fails, two `get`s of different contents to one name published a mixture, with exit 0, in 4 of 4 tries | The partial file's name includes the content |
+| 22 | **False success.** A repeated `put` skipped a synced, closed file that had been changed through a dirty mapped page | The source is synced before it is read; on tmpfs it is hashed |
+| 23 | **False success.** A revoked depot that kept running stayed online, received new uploads and counted toward k | It goes offline for good, and is repaired |
+| 24 | Racing uploads filled four 20 MB sites with 21 MB, so the loss of a site could not be repaired | Admission counts what was committed since its estimate |
+| 25 | Three extents were below k after W = 12 s. Pacing counted from when a new leader noticed the outage, 3.7 s late | It counts from when the depot last worked |
+| 26 | A copy of a depot's data directory, started at another site, took over the original's ID | Refused while the original is online |
+| 27 | After a restore, `--if-version` accepted a version that had been discarded | Exit 6 |
+| 28 | A local cluster's admin was locked out after a year; an expired login reported "broken pipe"; a running gateway never renewed (from reading the code) | Renewal in both cases, and an error with the date |
+
+These tests of known faults fail on `72d30f0` and pass now: findings 17, 18 and 20; `get` across a power cut (a copy of a mounted ext4 image);
+a repeated `put` over damage past its first 8 GiB; a reboot with the clock 100 h ahead; `ls` and `stat` during `mv` (6,000 of 12,000 files);
+`import` naming 30 of 577 missing extents; and a leader that reaches no depot. The old `lapsed_leases` also missed real lapses: 0 for 20.
+The reboot test first passed on the old commit, because a newline in its clock offset disabled the step. Running each test there found that.
+
+### Replaced assertions
+
+Earlier verdicts had failures that needed an explanation. The scripts now state the exact condition.
+
+| Was | Is |
+|---|---|
+| `cluster` alone, and four unusual shapes, exit 2 | Help and exit 0. A shape either accepts uploads, or warns and refuses them with exit 4 and no file |
+| k replicas are `verified` just after a success; skipped if `stat` took 0.5 s | No time limit. Another state counts only at a site where the script injected a fault during that `put` or `stat`, or whose fault overlapped that `augment` |
+| The cross-front-end program counted a lease in any state | The replica is `verified` with T, or its site is in the fault log. `verified` with no lease is a violation |
+| Failed requests, a missing mount and exceptions in threads were only printed | Each fails the run. A request may fail only with k sites down, or by a concurrent change |
+| An error in a 200 response to CompleteMultipartUpload was unclassified | It is classified by its code, as S3 specifies. This was the only violation in a multi-machine run of 44,293 operations on `da779dc`: a correct `PreconditionFailed` |
+
+Three new assertions were wrong too. `manager list` prints its table but exits 7 without a quorum, like `status`; `dashboard` refuses a
+non-loopback address with exit 1; and an upload is rightly refused after the test has shrunk a site that repair would need.
+
+### Slowest commands
+
+One run each on `700315f`, with the client and 17 nodes on 2 loaded cores and one disk. On 14 files, no command took over 0.31 s.
+
+| Command | `/usr/share`: 50,640 files, 795 MiB | One file of 1 GiB |
+|---|---|---|
+| `put`, and repeated | 17.6 s, 6.7 s | 6.3 s, 1.5 s |
+| `get` (before it synced), and repeated | 9.7 s, 4.7 s | 7.4 s, 0.5 s |
+| `import` | 23.1 s | 6.4 s |
+| `augment`, `trim` | 10.8 s, 9.2 s | 2.6 s, 1.9 s |
+| Any other depotfs command | at most 5.3 s | at most 2.1 s |
+| `s5cmd cp`, `rm` through the gateway | 40 s, 31 s | 4.3 s, 0.1 s |
+| `du`, `tar` through the mount | 95 s, over 200 s | 0.04 s, 5.2 s |
+
+The mount's figures were not improved: each `stat` of a file is one linearizable read, unless `--name-cache` is given.
