@@ -54,8 +54,6 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 
 ### Not fixed
 
-The first, second and last of these were fixed before the [third check](#third-check).
-
 - A 280 MB `put` on three 300 MB depots could not resume at once after SIGKILL (exit 4). [Fixed later](orphans.md).
 - No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
   Every tree walk now exits 6 if a batch of a move commits during it.
@@ -208,7 +206,7 @@ A model that wrote none of the code checked commit `22cbc63`. **No assertion fai
 Six 2-core machines were one site each; L = 2 min, T = 30 s, W = 20 s. Two sites at a time lost power, were paused, wiped or corrupted,
 or were cut off: both ways, in each single direction, and from the other servers only. Clocks were stepped by 100 h each way. No request
 failed, other than by a concurrent change of its path. Then, past the promise, one client was cut off with two sites for 23 s, which failed
-six of its requests with explicit errors; all servers lost power and started with their clocks 200 h further ahead; and four lost power
+seven of its requests with explicit errors; all servers lost power and started with their clocks 200 h further ahead; and four lost power
 again. Each start after a power cut had a new boot ID and an uptime of zero, through namespaces. The downloading client lost power twice
 just after a `get`, and kept all 501 files; and once within a `get`, and had no wrong file under a final name.
 
@@ -227,7 +225,8 @@ just after a `get`, and kept all 501 files; and once within a `get`, and had no 
 | Packages (commit `b55c7de`) | `packaging/release`, then install, use and purge of the amd64 package |
 | The commands in the user, deployment and monitoring guides (`a549ec8`) | Run without root. On `700315f`, 58 variants of a topology and a client configuration were read correctly or rejected |
 
-Not covered: running under systemd, arm64, macOS, a real kernel reboot, a real network file system, and the speed figures.
+Not covered: running under systemd, arm64, macOS, a real kernel reboot, a real network file system, the benchmarks and their figures, and the
+long and interop tests.
 
 ### Findings
 
