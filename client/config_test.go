@@ -24,6 +24,7 @@ func TestLoadConfig(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                              "invalid JSON on line 1",
 		"{\n\"version\": 1,\n}":         "invalid JSON on line 3",
+		`{"version": "1"}`:              `"version" is "1", expected 1`,
 		`{"version": 2}`:                `"version" is 2, expected 1`,
 		`{"version": 1, "manager": []}`: `unknown field "manager"`,
 		`{"version": 1, "credentials_file": "a", "managers": [{"address": "host"}]}`: "missing port",

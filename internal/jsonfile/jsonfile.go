@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -61,22 +62,22 @@ func ReadVersioned(path string, expectedVersion int, value any) error {
 // CheckVersion fails unless a file's version field is one of supportedVersions. It reads only
 // that field, so that a newer file is reported by its version and not by the first field that it added.
 func CheckVersion(path, fieldName string, supportedVersions ...int) error {
-	var fields map[string]any
+	var fields map[string]json.RawMessage
 	if err := Read(path, &fields); err != nil {
 		return err
 	}
-	var version any = "missing"
+	version := "missing"
 	for name, value := range fields {
 		if strings.EqualFold(name, fieldName) { // as in Read
-			version = value
+			version = string(value)
 		}
 	}
 	var expected []string
 	for _, supported := range supportedVersions {
-		if version == float64(supported) {
-			return nil
-		}
 		expected = append(expected, strconv.Itoa(supported))
 	}
-	return fmt.Errorf("%s: %q is %v, expected %s", path, fieldName, version, strings.Join(expected, " or "))
+	if slices.Contains(expected, version) {
+		return nil
+	}
+	return fmt.Errorf("%s: %q is %s, expected %s", path, fieldName, version, strings.Join(expected, " or "))
 }

@@ -95,7 +95,7 @@ func (d *dataDirectory) writeManifest() error {
 func (d *dataDirectory) checkUnused() error {
 	paths, err := d.listDataFiles()
 	if len(paths) > 0 {
-		return fmt.Errorf("%s is missing but %s exists; empty the directory to start a new depot", manifestName, paths[0])
+		return fmt.Errorf("%s is missing but %s exists; restore %[1]s, or give a new depot a directory of its own", manifestName, paths[0])
 	}
 	return err
 }
