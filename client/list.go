@@ -26,6 +26,17 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 	return entry, classifyError(err)
 }
 
+// StatRange is Stat, but includes the extents of length bytes at offset, or the first extents if length
+// is not positive. After [Client.OpenEntry], a read of them needs no further request to a manager.
+func (c *Client) StatRange(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
+	return entry, classifyError(err)
+}
+
 // List yields the entries of a directory, or the entry at remotePath if that is
 // not a directory. Paths are in byte order, with a directory sorted as if it
 // ended in "/". An error ends the sequence.

@@ -30,13 +30,9 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 // OpenRange is Open for a caller that expects to read length bytes at offset. If length is positive, it
 // fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
 func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
-	remotePath, err := cleanPath(remotePath)
+	entry, err := c.StatRange(ctx, remotePath, offset, length)
 	if err != nil {
 		return nil, err
-	}
-	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
-	if err != nil {
-		return nil, classifyError(err)
 	}
 	return c.OpenEntry(ctx, entry)
 }

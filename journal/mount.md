@@ -29,6 +29,9 @@ depotfs promises never to do. So `--name-cache` exists and is off by default.
 A trial on 50,640 files, with the whole cluster on two loaded cores, took 95 s for `du -s`. Directories are already cached; the
 cost is one linearizable read per file. Checking only at `open` would remove it, but `stat` could then give a replaced file's size.
 
+Reading a small file took a second catalog request, for its extent. A lookup now brings the first extent along, and only that one,
+because every inode keeps it. `tar` of 4,355 files, alternating on a saturated machine: 49.8, 46.0 and 46.5 s before; 38.3, 35.6 and 38.0 s after.
+
 ## Filling the page cache
 
 The mount stayed at half the rate of `get`. 2 GiB with `dd bs=1M`, cluster and client on 16 cores, two runs each, in seconds:

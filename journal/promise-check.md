@@ -277,4 +277,4 @@ One run each on `700315f`, with the client and 17 nodes on 2 loaded cores and on
 | `s5cmd cp`, `rm` through the gateway | 40 s, 31 s | 4.3 s, 0.1 s |
 | `du`, `tar` through the mount | 95 s, over 200 s | 0.04 s, 5.2 s |
 
-The mount's figures were not improved: each `stat` of a file is one linearizable read, unless `--name-cache` is given.
+The mount's `tar` was later made [a fifth faster](mount.md#name-cache). Each `stat` of a file is one linearizable read, unless `--name-cache` is given.

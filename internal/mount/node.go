@@ -59,7 +59,8 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
-	entry, err := n.fileSystem.Client.Stat(ctx, childPath)
+	// The first extent is all of a small file, so reading one takes no second catalog request.
+	entry, err := n.fileSystem.Client.StatRange(ctx, childPath, 0, 1)
 	if err != nil {
 		return nil, n.fileSystem.convertError("lookup", childPath, err)
 	}
