@@ -11,8 +11,21 @@ import (
 	"github.com/suvela/depotfs/internal/download/fetch"
 )
 
-// minPipelineDepth is how many segments a stream may hold when others have spent the read-ahead budget.
-const minPipelineDepth = 2
+const (
+	// minPipelineDepth is how many segments a stream may hold when others have spent the read-ahead budget.
+	minPipelineDepth = 2
+	// A segment is written only once it is whole, so a long stream starts with short ones (journal/s3-gateway.md).
+	firstSegmentSize    = 256 << 10
+	segmentGrowthFactor = 4
+)
+
+// limitSegmentEnd returns the furthest end of the segment at next, in a stream from offset to end.
+func limitSegmentEnd(offset, next, end int64) int64 {
+	if end-offset <= fetch.MaxRequestBytes {
+		return end
+	}
+	return min(end, offset+max(firstSegmentSize, segmentGrowthFactor*(next-offset)))
+}
 
 // WriteRange writes length bytes from offset to output, in order, stopping at
 // the end of the file. If an extent is missing, it writes everything before
@@ -36,7 +49,7 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 	for next := offset; offset+written < end; {
 		limit, raised := r.engine.fetcher.WatchStreamLimit()
 		for next < end && len(pipeline) < limit {
-			segment := r.startSegment(ctx, next, end, len(pipeline) >= minPipelineDepth)
+			segment := r.startSegment(ctx, next, limitSegmentEnd(offset, next, end), len(pipeline) >= minPipelineDepth)
 			if segment == nil {
 				break
 			}
