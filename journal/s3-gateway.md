@@ -159,7 +159,9 @@ and 1.7 to 3.9 s from SeaweedFS.
 ### The large put to disk
 
 Twelve `dd` processes wrote and synced 6 GiB in 3,252 ms, or 3,463 with direct I/O. The put of 2 GiB took 3,423 (3,279-3,567) on the
-same machine, and SeaweedFS's 2,848 plus 2,200 of `sync`. Four times the buffer memory gave 3,717. The disk is the limit.
+same machine, and SeaweedFS's 2,848 plus 2,200 of `sync`. Four times the buffer memory gave 3,717. We concluded that the disk was the
+limit, but on the machine of the final table `fio` reached 2,705 MB/s and the put only 70% of a third of that. About 0.35 of its 3.4 s
+pass before s5cmd sends a byte; the rest of the gap is unexplained.
 
 ### Changes
 
@@ -189,3 +191,6 @@ owner without a quota (3.5% of the managers').
 We expected the timers to be the cause, and most were not. With 128 workers s5cmd is nearly saturated by itself, so fewer and larger
 batches did as well as prompt ones. With few workers the round trips count: with two, a get spends 1.7 of its 2.6 ms in the linearizable
 lookup, and a put waits for the syncs of data, depot journal and Raft log in series. SeaweedFS has one filer, and does neither.
+
+The batching constants were chosen with 128 and with 4 workers. With 32 workers and 4 KiB files, measured only afterwards, puts trail
+SeaweedFS by 41% and gets by 23%. That case was not traced; the waits of up to 8 ms for a transfer and 4 ms for a commit are the first suspects.
