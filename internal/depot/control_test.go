@@ -56,12 +56,12 @@ func TestAllocatedSpaceIsHeldUntilStoredAndFreed(t *testing.T) {
 
 func TestExtremeLeasesAreCappedAndKeptAcrossRestart(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
 	for _, lease := range []time.Duration{depotclient.LongestLease, time.Hour + 1, math.MaxInt64} {
+		f := newFixture(t, 1) // a store just after a restart can fail on a connection to the previous run
 		extents := f.generateExtents(smallLength)
 		request := f.buildStoreRequest(extents)
 		request.Lease = 10 * time.Minute
-		f.sendStoreRequest(request)
+		requireHopErrors(t, f.sendStoreRequest(request)[0], nil)
 		start := time.Now()
 		result, err := f.client.Refresh(t.Context(), f.depots[0].Depot, extents[0].keys, lease)
 		require.NoError(t, err)
