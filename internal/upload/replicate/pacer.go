@@ -8,7 +8,7 @@ const (
 	maxUnpacedTransfers = 2
 	smallBatchBytes     = 1 << 20
 	smallBatchExtents   = 32
-	smallBatchInterval  = 8 * time.Millisecond
+	smallBatchInterval  = 2 * time.Millisecond
 )
 
 // pacer spaces out the transfers of small batches.
