@@ -4,7 +4,8 @@ The checker is a model that wrote none of the code under test. It listed the pro
 command line with Python scripts of its own (not in this repository), and compared the record with each promise.
 
 The first check saw no wrong bytes, stale version or lost file within the promises, but three kinds of false success. The
-[second](#second-check) added every front end. The [third](#third-check) added administration and the documents' caveats, and covers the final code.
+[second](#second-check) added every front end. The [third](#third-check) added administration and the documents' caveats.
+Its [repeat](#repeat-on-the-final-code) found two more faults, and gives the verdict on the final code.
 
 ## Promises and method
 
@@ -52,15 +53,15 @@ manager alone for more than two leases; restarted the whole cluster; and used le
 | 14 | Depots of 10 kB admitted a 20 kB file and then refused its only extent | Extents shrink to 1 KiB |
 | 15 | `drain` accepted neither a depot's address nor its node name, and did not say what it accepts | It accepts the address, and says so |
 
-### Not fixed
+### Not fixed at the time
 
-- A 280 MB `put` on three 300 MB depots could not resume at once after SIGKILL (exit 4). [Fixed later](orphans.md).
-- No command sees a snapshot of a tree. A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files.
-  Every tree walk now exits 6 if a batch of a move commits during it.
-- After a majority of voters restarts, the catalog waits for every voter or for `manager recover`. The restart rule requires this.
-- The setuid, setgid and sticky bits are not restored.
-- With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The files stayed
-  at k or more. The likely causes have since been [fixed](reconciler.md#trims-behind-a-slow-disk).
+| Limit | Now |
+|---|---|
+| A 280 MB `put` on three 300 MB depots could not resume at once after SIGKILL (exit 4) | [Fixed later](orphans.md) |
+| A `get` that overlapped an `mv` of its tree exited 0 with 9,785 of 20,000 files | Fixed later: every tree walk exits 6 if a batch of a move commits during it. Still, no command sees a snapshot of a tree |
+| With one site cut off and another's disk at 10 operations a second, 4 of 231 trims timed out after 20 s. The files stayed at k or more | The likely causes were [fixed later](reconciler.md#trims-behind-a-slow-disk) |
+| After a majority of voters restarts, the catalog waits for every voter or for `manager recover` | Remains: the restart rule requires it |
+| The setuid, setgid and sticky bits are not restored | Remains, and is documented |
 
 ## Review of the fault run
 
@@ -278,3 +279,27 @@ One run each on `700315f`, with the client and 17 nodes on 2 loaded cores and on
 | `du`, `tar` through the mount | 95 s, over 200 s | 0.04 s, 5.2 s |
 
 The mount's `tar` was later made [a fifth faster](mount.md#name-cache). Each `stat` of a file is one linearizable read, unless `--name-cache` is given.
+
+## Repeat on the final code
+
+Another model that wrote none of the code repeated the third check, once per commit, with the same scripts, limits and seed.
+
+| Run | `ca3bb44` |
+|---|---|
+| One machine, 65 tests | 2 of 41,264 assertions failed: finding 29 |
+| Nine virtual machines | 1 violation in 42,039 operations: finding 30. All 1,527 extents at k; no lapse |
+| `test/fault -seed 8801 -duration 2m`, 14 checks | No violation |
+
+Neither finding lost a file or returned a wrong byte. Both depend on timing, and their code had not changed since the clean third check.
+
+| # | Finding | Fix |
+|---|---|---|
+| 29 | Depots filled a disk that they shared with managers, and two of five managers panicked on `ENOSPC` | Open |
+| 30 | 12 s after a one-way partition healed, four managers took two working depots offline for up to 0.5 s, so `stat` called a new replica unreachable. By the logs and the code, TCP retransmitted an abandoned heartbeat and its cancellation after newer heartbeats, a case that the fix of finding 7 missed | Open |
+
+Three new tests ran on `ca3bb44`:
+
+- `cat` and the gateway read 136 ranges of over 4 MiB each, nearly all unaligned, at four extent sizes. All bytes were exact. For the 62 that met a
+  destroyed extent, `cat` named exactly the missing extents, and the gateway named the first or ended the response early.
+- A mount with `--name-cache 1h` read 20 files exactly after `trim` or `drain` had moved all their replicas since the lookup.
+- Another program filled the disk, and all five managers panicked. After space was freed and they were restarted, every acknowledged file existed.
