@@ -20,9 +20,9 @@ func SyncDirectory(path string) error {
 	return directory.Sync()
 }
 
-// GetFreeSpace returns the bytes available to an unprivileged user on the file system of path.
-func GetFreeSpace(path string) (int64, error) {
+// GetDiskSpace returns the bytes available to an unprivileged user on the file system of path, and its size.
+func GetDiskSpace(path string) (freeBytes, totalBytes int64, err error) {
 	var stat unix.Statfs_t
-	err := unix.Statfs(path, &stat)
-	return int64(stat.Bavail * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
+	err = unix.Statfs(path, &stat)
+	return int64(stat.Bavail * uint64(stat.Bsize)), int64(stat.Blocks * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
 }

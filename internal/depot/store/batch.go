@@ -85,6 +85,11 @@ func (b *Batch) receiveItem(item *batchItem, source Source) error {
 		if err != nil {
 			return err
 		}
+		if item.err == nil {
+			if item.err = b.store.disk.admitWrite(int64(len(data))); item.err != nil {
+				destination = io.Discard
+			}
+		}
 		b.hashes = b.hashes.AppendBlocks(data)
 		_, _ = destination.Write(data)
 		remaining -= int64(len(data))

@@ -66,3 +66,26 @@ func TestFullDiskStillReadsRefreshesRestartsAndFrees(t *testing.T) {
 		s.requireReadable(s.storeAllocations(1, largeLength, 0)...)
 	})
 }
+
+func TestAllocationsLeaveDiskSpaceForOtherPrograms(t *testing.T) {
+	runOnSmallFileSystem(t, func(t *testing.T, directory string) {
+		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
+		allocations := slices.Concat(s.generateAllocations(4<<20/largeLength, largeLength), s.generateAllocations(100, 10_000))
+		var results []error
+		for _, allocation := range allocations {
+			batchResults, _ := s.buildBatch(allocation).Commit(0)
+			results = append(results, batchResults...)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "other"), make([]byte, 256<<10), 0o600))
+
+		require.NoError(t, results[0])
+		require.ErrorIs(t, results[len(results)-1], depoterr.ErrNoSpace)
+		for index, err := range results {
+			if err == nil {
+				s.requireReadable(allocations[index])
+			} else {
+				s.requireReadError(depoterr.ErrAbsent, allocations[index])
+			}
+		}
+	})
+}

@@ -25,7 +25,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/journal"
-	"github.com/suvela/depotfs/internal/platform"
 )
 
 const (
@@ -54,6 +53,7 @@ type Store struct {
 	clock           leaseClock
 	readMachineTime func() machineTime
 	expiries        expiryLog
+	disk            diskReserve
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
@@ -97,6 +97,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{
 		config: config, readMachineTime: readMachineTime, expiries: expiryLog{path: filepath.Join(config.Directory, expiryLogName)},
+		disk:  diskReserve{directory: config.Directory},
 		index: newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
 	}
@@ -138,14 +139,14 @@ func (s *Store) GetSecret() exnode.DepotSecret { return s.directory.secret }
 // Usage is a snapshot of a store's counters.
 type Usage struct {
 	UsedBytes       int64 // including stores in progress
-	FreeBytes       int64 // also limited by the free space of the disk
+	FreeBytes       int64 // also limited by the free space of the disk, less its reserve
 	AllocationCount int64
 	ExpiredCount    int64 // since Open
 }
 
-// GetUsage returns the current counters. A disk that cannot be queried has no free space.
+// GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	diskFreeBytes, _ := platform.GetFreeSpace(s.config.Directory)
+	diskFreeBytes := s.disk.readUsableBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Usage{
