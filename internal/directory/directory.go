@@ -62,6 +62,7 @@ func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
 type record struct {
 	Entry
 	incarnation    uint64
+	uptime         time.Duration // in the last heartbeat
 	heartbeatCount uint64
 	heardAt        time.Duration // in Directory.runningTime
 	grantedAt      time.Time     // of the latest lease known
@@ -200,11 +201,15 @@ type heartbeat struct {
 	uptime      time.Duration
 }
 
-// recordHeartbeat returns the heartbeat's number and the time until the next is due.
+// recordHeartbeat returns the heartbeat's number and the time until the next is due. A heartbeat that
+// a later one has overtaken, as on a connection from before a partition, is ignored and has number zero.
 func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
+	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
+		return 0, d.getHeartbeatInterval(), nil
+	}
 	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
 	if record.Online && record.Address != beat.depot.Address && d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
 		return 0, 0, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
@@ -215,7 +220,7 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.runningTime
 	record.heartbeatCount++
 	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
-	record.heartbeatAt = d.runningTime
+	record.heartbeatAt, record.uptime = d.runningTime, beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}

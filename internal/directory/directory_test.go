@@ -109,6 +109,20 @@ func TestHeartbeatAbandonedDuringAPartitionDoesNotMarkADepotOffline(t *testing.T
 	})
 }
 
+func TestOvertakenHeartbeatDoesNotMarkADepotOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, earlier, later := newService(), newRequest(), newRequest()
+		earlier.UptimeNanos, later.UptimeNanos = int64(time.Second), int64(time.Minute)
+		earlier.ClusterDigest = sendHeartbeat(t, service, later).GetCluster().GetDigest()
+		ctx, disconnect := context.WithCancel(t.Context())
+		go func() { _, _ = service.Heartbeat(ctx, earlier) }()
+		synctest.Wait()
+		disconnect()
+		synctest.Wait()
+		require.True(t, service.Directory.Get(testID).Online)
+	})
+}
+
 func TestManagersReleaseADepotsHeartbeatsTogetherOncePerInterval(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 1000 {

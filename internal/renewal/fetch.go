@@ -35,31 +35,39 @@ func (r *Resolver) FetchExtents(ctx context.Context, view *catalog.View, stored 
 	return extents
 }
 
-// isLeaseMissing reports whether another node may know more about a replica's lease than this manager.
-func (r *Resolver) isLeaseMissing(view *catalog.View, replica catalog.Replica) bool {
+// isInDoubt reports whether another node may know more about a replica than this manager.
+func (r *Resolver) isInDoubt(view *catalog.View, replica catalog.Replica) bool {
 	status := getLeaseStatus(r.Leases, view, replica)
-	if replica.State != exnode.StateVerified || status.Absent || time.Until(status.Deadline) >= view.Settings().MinLease {
+	if replica.State != exnode.StateVerified || status.Absent {
 		return false
 	}
-	// A depot that has just taken a replica may be offline only in this manager's directory.
 	depot, _ := view.Depots().Get(replica.Depot)
-	return !r.Directory.Get(depot.ID).IsOffline() || !status.IsKnown() && time.Since(status.AppliedAt) < 2*maxPollInterval
+	if !r.Directory.Get(depot.ID).IsOffline() {
+		return time.Until(status.Deadline) < view.Settings().MinLease
+	}
+	// A depot that has just taken a replica or granted a lease may be offline only in this manager's
+	// directory. After a partition, for example, an old connection can fail later than a new one succeeds.
+	activeAt := status.AppliedAt
+	if status.IsKnown() {
+		activeAt = status.Deadline.Add(-depot.MaxLease)
+	}
+	return time.Since(activeAt) < 2*maxPollInterval && !r.Directory.IsRevoked(depot.NodeName)
 }
 
-// awaitPeers polls the other managers, and returns the replicas whose leases are still missing.
-func (r *Resolver) awaitPeers(ctx context.Context, view *catalog.View, extents []catalog.Extent) (missing []catalog.Replica) {
+// awaitPeers polls the other managers, and returns the replicas that are still in doubt.
+func (r *Resolver) awaitPeers(ctx context.Context, view *catalog.View, extents []catalog.Extent) (doubtful []catalog.Replica) {
 	for _, extent := range extents {
 		for _, replica := range extent.Replicas {
-			if r.isLeaseMissing(view, replica) {
-				missing = append(missing, replica)
+			if r.isInDoubt(view, replica) {
+				doubtful = append(doubtful, replica)
 			}
 		}
 	}
-	for startedAt := time.Now(); len(missing) > 0 && r.Gossip != nil && time.Since(startedAt) < peerWaitTimeout && ctx.Err() == nil; {
+	for startedAt := time.Now(); len(doubtful) > 0 && r.Gossip != nil && time.Since(startedAt) < peerWaitTimeout && ctx.Err() == nil; {
 		<-r.Gossip.requestPoll()
-		missing = slices.DeleteFunc(missing, func(replica catalog.Replica) bool { return !r.isLeaseMissing(view, replica) })
+		doubtful = slices.DeleteFunc(doubtful, func(replica catalog.Replica) bool { return !r.isInDoubt(view, replica) })
 	}
-	return missing
+	return doubtful
 }
 
 // probeReplicas asks all the depots of replicas at once. The error of a failed request becomes that of each of its replicas.

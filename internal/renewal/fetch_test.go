@@ -50,3 +50,20 @@ func TestFetchExtentsReplacesTheOutdatedBoundOfAPausedManager(t *testing.T) {
 		require.GreaterOrEqual(t, replica.LeaseRemaining, testSettings.MinLease)
 	})
 }
+
+func TestFetchExtentsAsksAnOfflineDepotThatHasJustGrantedALease(t *testing.T) {
+	for expected, damageDepot := range map[exnode.ReplicaState]func(*simulatedDepot){
+		exnode.StateVerified:    func(*simulatedDepot) {},
+		exnode.StateUnreachable: func(depot *simulatedDepot) { depot.setFault(stallRequest) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startSimulation(t, 1, 1)
+			time.Sleep(10 * time.Second)
+			s.saveFile(s.managers[0], s.depots[0], 1)
+			time.Sleep(100 * time.Millisecond)
+			damageDepot(s.depots[0])
+			s.managers[0].resolver.Directory.ReportUnreachable(s.depots[0].ID)
+			require.Equal(t, expected, s.managers[0].listReplicas(t)[1].State)
+		})
+	}
+}

@@ -236,10 +236,11 @@ func TestConfirmationBringsAnOfflineDepotBackAtEveryManager(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		manager.resolver.Directory.ReportUnreachable(depot.ID)
 		time.Sleep(time.Second)
-		require.Equal(t, exnode.StateUnreachable, manager.listReplicas(t)[1].State, "the confirmation preceded the failure")
+		require.True(t, manager.resolver.Directory.Get(depot.ID).IsOffline(), "the confirmation preceded the failure")
 
 		s.saveFile(s.managers[0], depot, 1)
 		require.Equal(t, exnode.StateVerified, manager.listReplicas(t)[2].State)
+		require.False(t, manager.resolver.Directory.Get(depot.ID).IsOffline())
 	})
 }
 
