@@ -23,6 +23,25 @@ under 2 s in the third. The medians therefore overstate the gain in delivery tim
 Range reads on loopback seemed worse at p99 (see "Range reads again"). In the `-follow` runs, which end with the same reads, they
 were 39, 58 and 57 ms against 58, 61 and 55 ms.
 
+## The final version
+
+The same commands on `ea90313`, with the small files after `-warm-memory 2GiB`. The vCPUs waited 1 to 22 s for the host per run.
+
+| | `baseline` | `ea90313` |
+|---|---|---|
+| Time to saved, s | 2.65, 2.28, 2.41 | 1.94, 1.94, 1.86 |
+| Delivery, s | 3.97, 3.47, 3.69 | 3.14, 3.11, 2.99 |
+| Delivery with `-follow`, s | 3.39, 3.17, 3.39 | 3.03, 2.98, 2.86 |
+| CPU of put, s/GB | 15.0, 13.3, 13.9 | 11.9, 12.3, 11.8 |
+| CPU of get, s/GB | 4.9, 4.4, 4.4 | 4.4, 4.2, 4.2 |
+| Range read p99, ms | 54, 50, 44 | 36, 39, 48 |
+| The same after `-follow`, ms | 50, 43, 49 | 55, 55, 63 |
+| 5,120 files of 64 KiB on disk: put, s | 0.67, 0.85, 0.83 | 0.70, 0.66, 0.82 |
+| The same, get, s | 0.35, 0.37, 0.34 | 0.33, 0.28, 0.30 |
+
+Delivery takes 16% less time at the median, although `get` now syncs. The range reads' p99 is better in one series and worse in the
+other; it mostly samples a new client's 100 TLS handshakes.
+
 ## Two late guesses about the CPU cost
 
 A fifth of the nodes' profile is kernel wake-ups, so we suspected idle Go threads, and BBR's pacing timers on loopback. With a 2 GiB

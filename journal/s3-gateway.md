@@ -177,7 +177,7 @@ pass before s5cmd sends a byte; the rest of the gap is unexplained.
 | Bucket lookup concurrent with the transfer | Puts 1,918 to 1,890 | No |
 | Bucket checked by the commit | No lookup at all. A put that races with DeleteBucket no longer creates the bucket again | Yes |
 | A shared session starts with a larger reservation | The wait for growth fell from 3.0 ms per put to none | Yes, 16 MiB |
-| Small transfers 8 ms apart instead of 2 | Puts 1,473 (1,438-1,612) to 1,421 (1,374-1,575); depots 6.3 to 5.4 CPU s | Yes |
+| Small transfers 8 ms apart instead of 2 | Puts 1,473 (1,438-1,612) to 1,421 (1,374-1,575); depots 6.3 to 5.4 CPU s | No: see below |
 | Commits 8 ms apart instead of 4 | 1,448 to 1,534; with 4 workers 20% slower | No |
 | Commits never paced | 4 workers, 300 files: 961 to 760. 128 workers: 1,580 to 1,694 | For up to four commits |
 | Streams of up to 16 MiB share a session, instead of 1 MiB | 250 x 2 MiB: 1,056 to 819, managers 4.5 to 1.6 CPU s (separate runs, with the 8 ms) | Yes |
@@ -193,4 +193,23 @@ batches did as well as prompt ones. With few workers the round trips count: with
 lookup, and a put waits for the syncs of data, depot journal and Raft log in series. SeaweedFS has one filer, and does neither.
 
 The batching constants were chosen with 128 and with 4 workers. With 32 workers and 4 KiB files, measured only afterwards, puts trail
-SeaweedFS by 41% and gets by 23%. That case was not traced; the waits of up to 8 ms for a transfer and 4 ms for a commit are the first suspects.
+SeaweedFS by 41% and gets by 23%. There, the 8 ms between transfers gave 1,522 and 1,681 puts/s, and 2 ms gave 1,805 and 1,843
+(medians of three, alternating). The longer wait suited only the benchmark's 128 workers, so it is 2 ms again.
+
+## The first byte of a range
+
+s5cmd fetches four parts at a time, and each part waited for a whole 4 MiB segment, in competition with 15 others. Milliseconds for
+2 GiB, five alternating runs from gateways on one cluster:
+
+| Variant | Median (range) | Peak memory, MiB |
+|---|---|---|
+| SeaweedFS | 1,669 (1,555-1,840) | |
+| Unchanged | 1,734 (1,662-1,795) | 493 |
+| **Segments grow from 256 KiB** | 1,600 (1,515-1,675) | 496 |
+| Segments of 1 MiB | 1,698 (1,568-1,911) | 253 |
+| Concurrent streams divide the stream limit | 1,674 (1,569-1,700) | 266 |
+| That, and growing segments | 1,617 (1,612-1,738) | 352 |
+
+Growing segments were kept, with a factor of 4 instead of this trial's 2, which adds two requests instead of four. We expected that to
+close the gap, but `bench/deliver` does not confirm it. Against SeaweedFS, its large gets on tmpfs and on disk were -9% and -7% before.
+Afterwards they were -18% and -6% (five runs), +8% and -5% (seven runs), and +25% on tmpfs on another machine (three runs).
