@@ -42,6 +42,8 @@ The same commands on `ea90313`, with the small files after `-warm-memory 2GiB`. 
 Delivery takes 16% less time at the median, although `get` now syncs. The range reads' p99 is better in one series and worse in the
 other; it mostly samples a new client's 100 TLS handshakes.
 
+After the last two fixes (`41f7b94`), delivery took 3.25, 3.16 and 3.05 s, alternating with 3.73, 3.57 and 3.69 s for `baseline`: 14% less.
+
 ## Two late guesses about the CPU cost
 
 A fifth of the nodes' profile is kernel wake-ups, so we suspected idle Go threads, and BBR's pacing timers on loopback. With a 2 GiB
