@@ -5,7 +5,7 @@ command line with Python scripts of its own (not in this repository), and compar
 
 The first check saw no wrong bytes, stale version or lost file within the promises, but three kinds of false success. The
 [second](#second-check) added every front end. The [third](#third-check) added administration and the documents' caveats.
-Its [repeat](#repeat-on-the-final-code) found two more faults, and gives the verdict on the final code.
+Its [repeat](#repeat-on-the-final-code) found two more faults. With their fixes, the final code passed.
 
 ## Promises and method
 
@@ -283,23 +283,31 @@ The mount's `tar` was later made [a fifth faster](mount.md#name-cache). Each `st
 ## Repeat on the final code
 
 Another model that wrote none of the code repeated the third check, once per commit, with the same scripts, limits and seed.
+It failed on `ca3bb44`. **On `41f7b94`, which has both fixes, no assertion failed.**
 
-| Run | `ca3bb44` |
-|---|---|
-| One machine, 65 tests | 2 of 41,264 assertions failed: finding 29 |
-| Nine virtual machines | 1 violation in 42,039 operations: finding 30. All 1,527 extents at k; no lapse |
-| `test/fault -seed 8801 -duration 2m`, 14 checks | No violation |
+| Run | `ca3bb44` | `41f7b94` |
+|---|---|---|
+| One machine, 65 tests | 2 of 41,264 assertions failed: finding 29 | None of 47,564 failed |
+| Nine virtual machines | 1 violation in 42,039 operations: finding 30 | None in 43,943; all 1,480 extents at k; no lapse |
+| `test/fault -seed 8801 -duration 2m`, 14 checks | No violation | No violation |
 
 Neither finding lost a file or returned a wrong byte. Both depend on timing, and their code had not changed since the clean third check.
 
 | # | Finding | Fix |
 |---|---|---|
-| 29 | Depots filled a disk that they shared with managers, and two of five managers panicked on `ENOSPC` | Open |
-| 30 | 12 s after a one-way partition healed, four managers took two working depots offline for up to 0.5 s, so `stat` called a new replica unreachable. By the logs and the code, TCP retransmitted an abandoned heartbeat and its cancellation after newer heartbeats, a case that the fix of finding 7 missed | Open |
+| 29 | Depots filled a disk that they shared with managers, and two of five managers panicked on `ENOSPC` | A depot leaves a tenth of its file system free, up to 512 MiB |
+| 30 | 12 s after a one-way partition healed, four managers took two working depots offline for up to 0.5 s, so `stat` called a new replica unreachable. By the logs and the code, TCP retransmitted an abandoned heartbeat and its cancellation after newer heartbeats, a case that the fix of finding 7 missed | An overtaken heartbeat is ignored, and `stat` asks an offline depot that has just granted a lease. The managers logged 16 such closes before, and none after |
 
-Three new tests ran on `ca3bb44`:
+Three new tests passed on `41f7b94`:
 
-- `cat` and the gateway read 136 ranges of over 4 MiB each, nearly all unaligned, at four extent sizes. All bytes were exact. For the 62 that met a
+- `cat` and the gateway read 136 ranges of over 4 MiB each, nearly all unaligned, at four extent sizes. All bytes were exact. For the 61 that met a
   destroyed extent, `cat` named exactly the missing extents, and the gateway named the first or ended the response early.
 - A mount with `--name-cache 1h` read 20 files exactly after `trim` or `drain` had moved all their replicas since the lookup.
-- Another program filled the disk, and all five managers panicked. After space was freed and they were restarted, every acknowledged file existed.
+- Four concurrent uploads overfilled a 600 MiB disk that 12 depots and five managers shared. In four runs, no node exited and every saved file was exact.
+
+**The fix of finding 29 is partial on a small disk.** In that last test, free space still fell to between 0 and 23 MiB: each manager grows in steps
+of 35 MiB, probably preallocated log files, and the reserve was 60 MiB. A manager still panics if a write finds the disk full. When another program
+filled it on `ca3bb44`, all five did; after space was freed and they were restarted, every acknowledged file existed.
+
+Two changed tests were reviewed. `TestExtremeLeasesAreCappedAndKeptAcrossRestart` keeps every assertion and now also checks the store.
+`TestConfirmationBringsAnOfflineDepotBackAtEveryManager` still fails, in 20 of 20 runs, if a confirmation from before a failure brings a depot online.
