@@ -1,6 +1,7 @@
 package exnode
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -10,6 +11,11 @@ type MissingExtent struct {
 	Path   string `json:"path"`
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
+}
+
+// Compare orders extents by path, and then by offset.
+func (e MissingExtent) Compare(other MissingExtent) int {
+	return cmp.Or(cmp.Compare(e.Path, other.Path), cmp.Compare(e.Offset, other.Offset))
 }
 
 // MissingExtentsError names the extents that could not be read.

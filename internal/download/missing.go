@@ -1,10 +1,8 @@
 package download
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -22,8 +20,6 @@ func (s missingSet) toError() error {
 	if len(s) == 0 {
 		return nil
 	}
-	extents := slices.SortedFunc(maps.Keys(s), func(a, b exnode.MissingExtent) int {
-		return cmp.Or(strings.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset))
-	})
+	extents := slices.SortedFunc(maps.Keys(s), exnode.MissingExtent.Compare)
 	return &exnode.MissingExtentsError{Extents: extents, Cause: s[extents[0]]}
 }

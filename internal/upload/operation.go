@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,9 +79,7 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
 	}
 	if len(o.missing) > 0 {
-		slices.SortFunc(o.missing, func(a, b exnode.MissingExtent) int {
-			return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset))
-		})
+		slices.SortFunc(o.missing, exnode.MissingExtent.Compare)
 		o.errs = append(o.errs, &exnode.MissingExtentsError{Extents: o.missing})
 	}
 	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
