@@ -21,6 +21,7 @@ const (
 // FetchExtents is [Resolver.ResolveExtent] for a response that reports leases.
 // If this manager cannot show T on a replica, as after its restart or another
 // manager's commit, it first asks the other managers, and then the depot.
+// It does the same for an offline depot that has just granted a lease.
 func (r *Resolver) FetchExtents(ctx context.Context, view *catalog.View, stored []catalog.Extent) []exnode.Extent {
 	probes := r.probeReplicas(ctx, view, r.awaitPeers(ctx, view, stored))
 	extents := make([]exnode.Extent, len(stored))
