@@ -107,7 +107,7 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 }
 
 func (f *Fetcher) listLikelySources(requested *Range) (depots []exnode.Depot) {
-	for _, replica := range f.scores.keepBestRanked(slices.Clone(requested.Extent.Replicas), requested.AvoidedSites, time.Now()) {
+	for _, replica := range f.scores.listBestRanked(requested.Extent.Replicas, requested.AvoidedSites, time.Now()) {
 		depots = append(depots, replica.Depot)
 	}
 	return depots

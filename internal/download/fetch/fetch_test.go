@@ -146,6 +146,21 @@ func TestDepotThatFailsMidTransferIsReplaced(t *testing.T) {
 	}
 }
 
+func TestConcurrentJobsSendOneProbeToASuspectDepot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.data = f.data[:100]
+		f.extent = f.StoreExtent(0, f.data, f.Depots[:3]...)
+		f.SetBehavior(fetchtest.Behavior{Latency: time.Millisecond, IsUnreachable: true}, f.Depots[0])
+		f.requireFetchWithin(1, time.Second)
+		for range 200 {
+			time.Sleep(maxSuspicion)
+			before := f.GetTraffic(f.Depots[0])
+			f.requireFetchWithin(MaxStreams, time.Second)
+			require.Equal(t, before.RequestCount+1, f.GetTraffic(f.Depots[0]).RequestCount)
+		}
+	})
+}
+
 func TestHedgeThatStartsBehindASlowRequestCatchesUp(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.extent.Replicas = f.extent.Replicas[:2]

@@ -90,10 +90,10 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 	return len(j.tasks) > 0 || len(j.attempts) > 0
 }
 
-// choice is a task that needs an attempt, and its best untried replicas.
+// choice is a task that needs an attempt, its untried replicas, and the best-ranked of those.
 type choice struct {
-	task     *task
-	replicas []exnode.Replica
+	task          *task
+	untried, best []exnode.Replica
 }
 
 // listChoices also returns the exhausted tasks: those whose every replica has failed or stalled.
@@ -103,7 +103,7 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 			continue
 		}
 		if replicas := j.listUntriedReplicas(task, now); len(replicas) > 0 {
-			choices = append(choices, choice{task, j.scores.keepBestRanked(replicas, task.AvoidedSites, now)})
+			choices = append(choices, choice{task, replicas, j.scores.listBestRanked(replicas, task.AvoidedSites, now)})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return a.pace != paceStalled }) {
 			exhausted = append(exhausted, task)
 		}
@@ -129,16 +129,18 @@ func (j *job) countHealthyAttempts() (count int) {
 // startAttempt picks a depot for the first choice, adds every other choice
 // that the same depot can serve, and returns the rest.
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) []choice {
-	started := &attempt{job: j, depot: j.scores.acquireDepot(choices[0].replicas, int64(len(choices[0].task.Buffer)))}
+	first := &choices[0]
+	first.best = []exnode.Replica{j.scores.acquireDepot(first.untried, first.task.Range, now)}
+	started := &attempt{job: j, depot: first.best[0].Depot}
 	var byteCount int
 	rest := choices[:0]
 	for _, choice := range choices {
-		index := slices.IndexFunc(choice.replicas, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
+		index := slices.IndexFunc(choice.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
 		if index < 0 || byteCount >= MaxRequestBytes || len(started.requests) == MaxRequestRanges {
 			rest = append(rest, choice)
 			continue
 		}
-		request := &replicaRequest{task: choice.task, attempt: started, replica: choice.replicas[index]}
+		request := &replicaRequest{task: choice.task, attempt: started, replica: choice.best[index]}
 		choice.task.requests, started.requests = append(choice.task.requests, request), append(started.requests, request)
 		byteCount += len(choice.task.Buffer)
 		if !choice.task.isRetrying {

@@ -103,11 +103,15 @@ func (s *scoreboard) getBaseline(depot exnode.Depot) baseline {
 	return *s.getScore(depot).site.baseline
 }
 
-// keepBestRanked filters replicas in place, to those that share the best rank.
-func (s *scoreboard) keepBestRanked(replicas []exnode.Replica, avoidedSites []exnode.Site, now time.Time) []exnode.Replica {
+// listBestRanked returns the replicas that share the best rank.
+func (s *scoreboard) listBestRanked(replicas []exnode.Replica, avoidedSites []exnode.Site, now time.Time) []exnode.Replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	best, bestRank := replicas[:0], rankBad
+	return s.listBestRankedLocked(replicas, avoidedSites, now)
+}
+
+func (s *scoreboard) listBestRankedLocked(replicas []exnode.Replica, avoidedSites []exnode.Site, now time.Time) (best []exnode.Replica) {
+	bestRank := rankBad
 	for _, replica := range replicas {
 		switch rank := s.rankReplica(replica, avoidedSites, now); {
 		case rank < bestRank:
@@ -134,23 +138,24 @@ func (s *scoreboard) rankReplica(replica exnode.Replica, avoidedSites []exnode.S
 	}
 }
 
-// acquireDepot returns the depot that is expected to deliver byteCount bytes
-// first, and counts a request in flight there until releaseDepot. Load counts
-// at the site too, because its link is shared.
-func (s *scoreboard) acquireDepot(replicas []exnode.Replica, byteCount int64) exnode.Depot {
+// acquireDepot returns the best-ranked replica that is expected to deliver requested first, and
+// counts a request in flight at its depot until releaseDepot. Load counts at the site too, because
+// its link is shared. Ranking and counting are atomic, so concurrent jobs send only one probe.
+func (s *scoreboard) acquireDepot(replicas []exnode.Replica, requested *Range, now time.Time) exnode.Replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var best exnode.Depot
+	byteCount := int64(len(requested.Buffer))
+	var best exnode.Replica
 	var bestCost float64
-	for index, replica := range replicas {
+	for index, replica := range s.listBestRankedLocked(replicas, requested.AvoidedSites, now) {
 		score := s.getScore(replica.Depot)
 		idleTime := score.site.latency + estimateTransferTime(byteCount, cmp.Or(score.site.streamRate, score.site.baseline.streamRate))
 		cost := float64(idleTime+1) * float64(1+score.site.requestCount+score.requestCount) * (1 + costJitter*rand.Float64())
 		if index == 0 || cost < bestCost {
-			best, bestCost = replica.Depot, cost
+			best, bestCost = replica, cost
 		}
 	}
-	s.getScore(best).addRequests(1)
+	s.getScore(best.Depot).addRequests(1)
 	return best
 }
 
