@@ -10,29 +10,48 @@ import (
 	"github.com/suvela/depotfs/internal/pbconv"
 )
 
+// ChangeOption adds a condition to [Client.Concatenate] or [Client.SetDirectoryMetadata].
+type ChangeOption func(*changeConditions)
+
+type changeConditions struct {
+	requiredDirectory string
+}
+
+// WithRequiredDirectory makes a change fail with [ErrNotFound] unless a directory exists at the
+// canonical path directory when the change commits. By default, missing parents are created.
+func WithRequiredDirectory(directory string) ChangeOption {
+	return func(conditions *changeConditions) { conditions.requiredDirectory = directory }
+}
+
+func applyChangeOptions(options []ChangeOption) (conditions changeConditions) {
+	for _, apply := range options {
+		apply(&conditions)
+	}
+	return conditions
+}
+
 // MakeDirectory creates a directory and any missing parents. It reports
 // whether the directory is new; an existing one is left unchanged.
 func (c *Client) MakeDirectory(ctx context.Context, remotePath string, metadata map[string]string) (created bool, err error) {
-	return c.makeDirectory(ctx, remotePath, metadata, false)
+	return c.makeDirectory(ctx, remotePath, metadata, &pb.MakeDirectoryRequest{})
 }
 
 // SetDirectoryMetadata is [Client.MakeDirectory], but it replaces the metadata
 // of an existing directory, which only its owner or an admin may do.
-func (c *Client) SetDirectoryMetadata(ctx context.Context, remotePath string, metadata map[string]string) error {
-	_, err := c.makeDirectory(ctx, remotePath, metadata, true)
+func (c *Client) SetDirectoryMetadata(ctx context.Context, remotePath string, metadata map[string]string, options ...ChangeOption) error {
+	request := &pb.MakeDirectoryRequest{ReplaceMetadata: true, RequiredDirectory: []byte(applyChangeOptions(options).requiredDirectory)}
+	_, err := c.makeDirectory(ctx, remotePath, metadata, request)
 	return err
 }
 
-func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata map[string]string, replaceMetadata bool) (created bool, err error) {
+func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata map[string]string, request *pb.MakeDirectoryRequest) (created bool, err error) {
 	remotePath, err = cleanPath(remotePath)
 	if err != nil {
 		return false, err
 	}
 	attributes := exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now(), Metadata: metadata}
-	response, err := c.files.MakeDirectory(ctx, &pb.MakeDirectoryRequest{
-		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Attributes: pbconv.EncodeAttributes(attributes),
-		ReplaceMetadata: replaceMetadata,
-	})
+	request.RequestId, request.Path, request.Attributes = managerclient.NewRequestID(), []byte(remotePath), pbconv.EncodeAttributes(attributes)
+	response, err := c.files.MakeDirectory(ctx, request)
 	return response.GetCreated(), classifyError(err)
 }
 

@@ -64,12 +64,13 @@ func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePa
 // their bytes in order, and moves no data. The file has the policy of the first
 // part, but no retention. Of each part it uses Path, Content and Size. ifVersion
 // is as in [PutOptions].
-func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version) (exnode.Version, error) {
+func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version, options ...ChangeOption) (exnode.Version, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return 0, err
 	}
-	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, ifVersion)
+	conditions := PutOptions{IfVersion: ifVersion, RequiredDirectory: applyChangeOptions(options).requiredDirectory}
+	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, conditions)
 	return version, classifyError(err)
 }
 

@@ -34,3 +34,18 @@ func TestNewDirectoryMetadataAbortsAConditionalRemoval(t *testing.T) {
 	requireErrorCode(t, connect.CodeAborted, removeIfUnchanged(uint64(before.Revision)))
 	require.NoError(t, removeIfUnchanged(uint64(after.Revision)))
 }
+
+func TestMakeDirectoryChecksTheRequiredDirectory(t *testing.T) {
+	s := startSession(t)
+	makeDirectory := func(path, requiredDirectory string) error {
+		attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY}
+		request := &pb.MakeDirectoryRequest{Path: []byte(path), Attributes: attributes, RequiredDirectory: []byte(requiredDirectory)}
+		_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_MakeDirectory{MakeDirectory: request}})
+		return err
+	}
+	requireErrorCode(t, connect.CodeNotFound, makeDirectory("/a/b/c", "/a"))
+	requireErrorCode(t, connect.CodeNotFound, makeDirectory("/a", "/a"))
+	require.Empty(t, listEntries(t, s.GetView()))
+	require.NoError(t, makeDirectory("/a", ""))
+	require.NoError(t, makeDirectory("/a/b/c", "/a"))
+}

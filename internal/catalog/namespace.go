@@ -42,6 +42,9 @@ func (t *transaction) makeDirectory(request *pb.MakeDirectoryRequest) (*pb.MakeD
 	if !entry.IsDirectory() {
 		return nil, reject(connect.CodeInvalidArgument, "attributes of directory %q have type %s", entry.Path, entry.Attributes.GetType())
 	}
+	if err := t.checkRequiredDirectory(string(request.GetRequiredDirectory())); err != nil {
+		return nil, err
+	}
 	existing, err := t.getReplacedEntry(entry)
 	switch {
 	case err != nil:

@@ -960,13 +960,14 @@ func (x *GetUsageResponse) GetNextCursor() []byte {
 
 // MakeDirectoryRequest also creates missing parents.
 type MakeDirectoryRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RequestId       []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Path            []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Attributes      *Attributes            `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	ReplaceMetadata bool                   `protobuf:"varint,4,opt,name=replace_metadata,json=replaceMetadata,proto3" json:"replace_metadata,omitempty"` // give an existing directory the metadata of attributes
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RequestId         []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path              []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Attributes        *Attributes            `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	ReplaceMetadata   bool                   `protobuf:"varint,4,opt,name=replace_metadata,json=replaceMetadata,proto3" json:"replace_metadata,omitempty"`      // give an existing directory the metadata of attributes
+	RequiredDirectory []byte                 `protobuf:"bytes,5,opt,name=required_directory,json=requiredDirectory,proto3" json:"required_directory,omitempty"` // as in FileCommit
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MakeDirectoryRequest) Reset() {
@@ -1025,6 +1026,13 @@ func (x *MakeDirectoryRequest) GetReplaceMetadata() bool {
 		return x.ReplaceMetadata
 	}
 	return false
+}
+
+func (x *MakeDirectoryRequest) GetRequiredDirectory() []byte {
+	if x != nil {
+		return x.RequiredDirectory
+	}
+	return nil
 }
 
 type MakeDirectoryResponse struct {
@@ -1476,7 +1484,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x01(\x03R\vdirectories\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x04 \x01(\fR\n" +
-	"nextCursor\"\xac\x01\n" +
+	"nextCursor\"\xdb\x01\n" +
 	"\x14MakeDirectoryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1484,7 +1492,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
 	"attributes\x12)\n" +
-	"\x10replace_metadata\x18\x04 \x01(\bR\x0freplaceMetadata\"1\n" +
+	"\x10replace_metadata\x18\x04 \x01(\bR\x0freplaceMetadata\x12-\n" +
+	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectory\"1\n" +
 	"\x15MakeDirectoryResponse\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"~\n" +
 	"\vMoveRequest\x12\x1d\n" +

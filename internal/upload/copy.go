@@ -50,10 +50,10 @@ func newCopiedFile(node exnode.ExNode, remotePath string, registered map[int64]e
 
 // Concatenate atomically replaces the saved files parts by one file that has their bytes, in
 // order, and the policy of the first without its retention. No data moves. It fails
-// if a part's Content has changed.
-func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version) (exnode.Version, error) {
+// if a part's Content has changed. Of options it uses IfVersion and RequiredDirectory.
+func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, options Options) (exnode.Version, error) {
 	attributes.Type = exnode.TypeFile
-	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: Options{IfVersion: ifVersion}.newCommit(attributes, 0)}
+	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: options.newCommit(attributes, 0)}
 	for _, part := range parts {
 		request.Sources = append(request.Sources, &pb.ConcatenateRequest_Source{Path: []byte(part.Path), ContentId: uint64(part.Content)})
 		request.Commit.Size += part.Size

@@ -64,6 +64,36 @@ func testBucketDeletedDuringPut(t *testing.T, f fixture) {
 	f.plain.send("GET", "", "").requireError(404, "NoSuchBucket")
 }
 
+// Whichever of a write and DeleteBucket is second must fail. A write must never create the bucket again.
+func testWritesRacingWithDeleteBucket(t *testing.T, f fixture) {
+	source := f.plain
+	source.bucket += "-source"
+	source.mustSend("PUT", "", "")
+	source.mustSend("PUT", "key", "content")
+	runRace := func(key string, write func() response) {
+		var deletion response
+		var deleter sync.WaitGroup
+		deleter.Go(func() { deletion = f.secure.send("DELETE", "", "") })
+		written := write()
+		deleter.Wait()
+		if deletion.status == http.StatusNoContent {
+			require.Contains(t, written.body, "<Code>NoSuchBucket</Code>", key)
+			f.plain.mustSend("PUT", "", "")
+		} else {
+			deletion.requireError(409, "BucketNotEmpty")
+			written.requireSuccess()
+			f.plain.mustSend("DELETE", key, "")
+		}
+	}
+	for range 5 {
+		_, target := f.plain.createUpload("multipart", "X-Amz-Checksum-Algorithm", "CRC32")
+		f.plain.mustSend("PUT", target+"&partNumber=1", "part")
+		runRace("multipart", func() response { return f.plain.completeUpload(target, formatPart(1, "part")) })
+		runRace("marker/", func() response { return f.plain.send("PUT", "marker/", "") })
+		runRace("copy", func() response { return f.plain.send("PUT", "copy", "", "X-Amz-Copy-Source", source.bucket+"/key") })
+	}
+}
+
 func testReadsDuringOverwrites(t *testing.T, f fixture) {
 	f.plain.mustSend("PUT", "key", "first")
 	var writer sync.WaitGroup

@@ -33,6 +33,7 @@ func TestAPI(t *testing.T) {
 		"conditional-writes": testConditionalWrites,
 		"copy":               testCopy,
 		"deleted-during-put": testBucketDeletedDuringPut,
+		"deleted-in-race":    testWritesRacingWithDeleteBucket,
 		"directories":        testDirectories,
 		"keys":               testKeys,
 		"listing":            testListing,

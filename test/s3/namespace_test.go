@@ -30,8 +30,11 @@ func testBuckets(t *testing.T, f fixture) {
 	emptyTree := t.TempDir()
 	require.NoError(t, os.MkdirAll(emptyTree+"/a/b", 0o755))
 	f.cli.MustRun("put", emptyTree, "/buckets")
+	_, target := f.plain.createUpload("key", "X-Amz-Checksum-Algorithm", "CRC32")
 	f.plain.mustSend("DELETE", "", "")
 
+	f.plain.mustSend("PUT", target+"&partNumber=1", "part") // parts are outside the bucket
+	f.plain.completeUpload(target, formatPart(1, "part")).requireError(404, "NoSuchBucket")
 	for _, request := range [][2]string{{"GET", ""}, {"GET", "?prefix=a%2F%2F"}, {"DELETE", ""}, {"GET", "key"}, {"PUT", "key"}, {"PUT", "marker/"}, {"DELETE", "key"}, {"POST", "key?uploads"}} {
 		f.secure.send(request[0], request[1], "").requireError(404, "NoSuchBucket")
 	}

@@ -74,8 +74,8 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	for _, part := range selected {
 		sources = append(sources, part.entry.File)
 	}
-	err = s.writeConditionally(ctx, completion.Destination, func(ifVersion *exnode.Version) error {
-		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, ifVersion)
+	err = s.writeObject(ctx, completion.Destination, 0, func(ifVersion *exnode.Version) error {
+		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, ifVersion, client.WithRequiredDirectory(upload.getBucketPath()))
 		return err
 	})
 	if err == nil {

@@ -66,7 +66,7 @@ func (s Store) deleteObject(ctx context.Context, target Destination) error {
 		if err != nil || entry.Type != exnode.TypeDirectory || !isObject(entry.File) {
 			return ignoreNotFound(err)
 		}
-		return s.Client.SetDirectoryMetadata(ctx, entry.Path, nil)
+		return ignoreNotFound(s.Client.SetDirectoryMetadata(ctx, entry.Path, nil, client.WithRequiredDirectory(entry.Path)))
 	default:
 		return s.removeFile(ctx, target.getPath(), 0)
 	}

@@ -27,12 +27,23 @@ type Destination struct {
 	Precondition Precondition
 }
 
-// writeConditionally checks the bucket and the precondition, and calls write with the version that passed, if any.
-func (s Store) writeConditionally(ctx context.Context, destination Destination, write func(ifVersion *exnode.Version) error) error {
-	if destination.Precondition == nil {
+// writeObject is writeConditionally for a write that requires its bucket, and that first sends byteCount bytes to depots (-1 if unknown).
+func (s Store) writeObject(ctx context.Context, destination Destination, byteCount int64, write func(ifVersion *exnode.Version) error) error {
+	if destination.Precondition == nil && (byteCount < 0 || byteCount > maxUncheckedBytes) {
 		if err := s.CheckBucket(ctx, destination.Bucket); err != nil {
 			return err
 		}
+	}
+	err := s.writeConditionally(ctx, destination, write)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPrecondition) {
+		return cmp.Or(s.CheckBucket(ctx, destination.Bucket), err)
+	}
+	return err
+}
+
+// writeConditionally checks the precondition, and calls write with the version that passed, if any.
+func (s Store) writeConditionally(ctx context.Context, destination Destination, write func(ifVersion *exnode.Version) error) error {
+	if destination.Precondition == nil {
 		return write(nil)
 	}
 	if destination.isDirectoryMarker() {
@@ -55,31 +66,19 @@ func (s Store) writeConditionally(ctx context.Context, destination Destination, 
 
 // PutObject returns once content is saved.
 func (s Store) PutObject(ctx context.Context, destination Destination, content *payload.Reader, headers Headers) (saved Properties, err error) {
-	if size := content.Size(); size >= 0 && size <= maxUncheckedBytes && destination.Precondition == nil && !destination.isDirectoryMarker() {
-		return s.saveObject(ctx, destination.Name, content, headers, nil)
-	}
-	err = s.writeConditionally(ctx, destination, func(ifVersion *exnode.Version) (err error) {
+	err = s.writeObject(ctx, destination, content.Size(), func(ifVersion *exnode.Version) (err error) {
 		if destination.isDirectoryMarker() {
 			saved, err = s.saveDirectoryMarker(ctx, destination.Name, content, headers)
 		} else {
-			saved, err = s.saveObject(ctx, destination.Name, content, headers, ifVersion)
+			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, s.newObjectOptions(destination.Name, ifVersion))
 		}
 		return err
 	})
 	return saved, err
 }
 
-func (s Store) saveObject(ctx context.Context, name Name, content *payload.Reader, headers Headers, ifVersion *exnode.Version) (Properties, error) {
-	saved, err := s.saveFile(ctx, name.getPath(), content, headers, s.newObjectOptions(name, ifVersion))
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPrecondition) {
-		err = cmp.Or(s.CheckBucket(ctx, name.Bucket), err)
-	}
-	return saved, err
-}
-
-// newObjectOptions requires the bucket, which a commit would otherwise create like any other parent.
 func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version) client.PutOptions {
-	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: "/" + name.Bucket}
+	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: name.getBucketPath()}
 }
 
 func describeContent(content *payload.Reader, headers Headers) Properties {
@@ -104,7 +103,7 @@ func (s Store) saveDirectoryMarker(ctx context.Context, name Name, content *payl
 		return Properties{}, newMarkerContentError(name)
 	}
 	saved := describeContent(content, headers)
-	return saved, s.Client.SetDirectoryMetadata(ctx, name.getPath(), saved.encodeAttributes().Metadata)
+	return saved, s.Client.SetDirectoryMetadata(ctx, name.getPath(), saved.encodeAttributes().Metadata, client.WithRequiredDirectory(name.getBucketPath()))
 }
 
 func newMarkerContentError(name Name) error {
@@ -123,7 +122,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 	entry := source.entry
 	entry.Attributes = saved.encodeAttributes()
 	entry.Mode = source.entry.Mode
-	return saved, s.writeConditionally(ctx, destination, func(ifVersion *exnode.Version) (err error) {
+	return saved, s.writeObject(ctx, destination, source.Size, func(ifVersion *exnode.Version) (err error) {
 		if entry.Path == destination.getPath() { // only the headers change, so the replicas are kept
 			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, ifVersion)
 		} else {

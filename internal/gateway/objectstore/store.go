@@ -64,6 +64,9 @@ func (n Name) Validate() error {
 
 func (n Name) isDirectoryMarker() bool { return strings.HasSuffix(n.Key, "/") }
 
+// getBucketPath returns the directory that each write requires. A commit would otherwise create a deleted bucket, like any other parent.
+func (n Name) getBucketPath() string { return "/" + n.Bucket }
+
 func (n Name) getPath() string { return strings.TrimSuffix(n.getSortKey(), "/") }
 
 // getSortKey returns the position of the name in a catalog listing.
