@@ -54,6 +54,8 @@ type Result struct {
 	Bytes int64 `json:"bytes"`
 	// TransferredBytes is what this client sent to depots, repeats included.
 	TransferredBytes int64 `json:"transferred_bytes"`
+	// RepeatedBytes is the part of TransferredBytes that was sent again because a depot failed or was slow.
+	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`

@@ -74,7 +74,7 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 	fatalErr := o.session.Err()
 	o.session.Close(o.getOutcome())
 
-	o.result.TransferredBytes = o.session.GetSentBytes()
+	o.result.TransferredBytes, o.result.RepeatedBytes = o.session.GetSentBytes()
 	if omittedCount := o.errorCount - len(o.errs); omittedCount > 0 {
 		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
 	}

@@ -88,7 +88,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	default:
 		s.Close(session.Dropped)
 	}
-	result.TransferredBytes = s.GetSentBytes()
+	result.TransferredBytes, result.RepeatedBytes = s.GetSentBytes()
 	return result, err
 }
 

@@ -86,17 +86,24 @@ func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	}
 	delete(s.transfers, t)
 
-	var sentBytes int64
-	for index := range outcomes {
-		sentBytes += outcomes[index].readBytes
-	}
-	s.config.OnSent(sentBytes)
+	s.reportSentBytes(t)
 	if winner := s.chooseWinner(t); winner != nil {
 		for index, extent := range winner.extents {
 			s.applyOutcome(winner, extent, &winner.outcomes[index])
 			s.advanceExtent(extent)
 		}
 	}
+}
+
+func (s *Scheduler) reportSentBytes(t *transfer) {
+	var sentBytes, repeatedBytes int64
+	for index, extent := range t.extents {
+		readBytes := t.outcomes[index].readBytes
+		sentBytes += readBytes
+		repeatedBytes += min(readBytes, extent.sentLength)
+		extent.sentLength = max(readBytes, extent.sentLength)
+	}
+	s.config.OnSent(sentBytes, repeatedBytes)
 }
 
 // recordDepotResults informs the failure detector, and returns the bytes that each hop did not store.

@@ -47,9 +47,10 @@ type fakeAllocation struct {
 
 // fakeDepots simulates a cluster's depots on the clock of a synctest bubble.
 type fakeDepots struct {
-	candidates []placement.Candidate
-	sentBytes  atomic.Int64
-	storeCount atomic.Int64
+	candidates    []placement.Candidate
+	sentBytes     atomic.Int64
+	repeatedBytes atomic.Int64
+	storeCount    atomic.Int64
 	// storeFaults apply to every hop of the store requests with these numbers, counted from 1.
 	storeFaults map[int64]fault
 
@@ -75,7 +76,11 @@ func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 		Depots: f, Detector: NewFailureDetector(t.Context(), f, testTimeout/4), Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
 		Streams:           NewStreamController(streams.Options{MaxStreams: testStreamCount}, "site-0"),
-		GetRemainingBytes: func() int64 { return 0 }, OnSent: func(byteCount int64) { f.sentBytes.Add(byteCount) },
+		GetRemainingBytes: func() int64 { return 0 },
+		OnSent: func(sentBytes, repeatedBytes int64) {
+			f.sentBytes.Add(sentBytes)
+			f.repeatedBytes.Add(repeatedBytes)
+		},
 	})
 	t.Cleanup(scheduler.Close)
 	return scheduler

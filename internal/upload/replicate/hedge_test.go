@@ -33,6 +33,7 @@ func TestHedgeAtTheEndLeavesOneReplicaSet(t *testing.T) {
 				depots.storeFaults = map[int64]fault{4: test.original, 5: test.hedge}
 				require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, extentSize)), test.maxDuration)
 				require.GreaterOrEqual(t, depots.storeCount.Load(), int64(5))
+				require.EqualValues(t, 3*MaxBatchBytes+extentSize, depots.sentBytes.Load()-depots.repeatedBytes.Load())
 				time.Sleep(testLease / 2)
 				require.Equal(t, 4*3, depots.countAllocations())
 			})

@@ -44,6 +44,7 @@ type Extent struct {
 	Replicas []Replica
 
 	job          *Job
+	sentLength   int64 // of the longest prefix that a store request has sent
 	failureCount int
 	lastErr      error
 	// blockedTime is the time since its last new replica for which the extent could not be placed,

@@ -47,8 +47,9 @@ type Config struct {
 	Timeout time.Duration
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
 	GetRemainingBytes func() int64
-	// OnSent receives the number of bytes that each store request sent. It must not block.
-	OnSent func(byteCount int64)
+	// OnSent receives the number of bytes that each store request sent, and how many of those an
+	// earlier request had sent too. It must not block.
+	OnSent func(sentBytes, repeatedBytes int64)
 }
 
 // Scheduler replicates the extents of one upload. It is safe for concurrent use.

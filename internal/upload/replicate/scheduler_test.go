@@ -27,6 +27,7 @@ func TestTinyExtentsAreBatchedAndSentOnce(t *testing.T) {
 		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(3*MaxBatchExtents, 64))
 		require.EqualValues(t, 3, depots.storeCount.Load())
 		require.EqualValues(t, 3*MaxBatchExtents*64, depots.sentBytes.Load())
+		require.Zero(t, depots.repeatedBytes.Load())
 	})
 }
 

@@ -77,6 +77,7 @@ type Session struct {
 	reservation    reservation
 	depotFreeBytes atomic.Int64
 	sentBytes      atomic.Int64
+	repeatedBytes  atomic.Int64
 	isAdmitted     atomic.Bool // a call of Reserve has succeeded
 }
 
@@ -108,7 +109,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
 		GetRemainingBytes: s.reservation.getRemainingBytes,
-		OnSent:            func(byteCount int64) { s.sentBytes.Add(byteCount) },
+		OnSent:            s.addSentBytes,
 	})
 	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })
 	return s, nil
@@ -159,8 +160,15 @@ func (s *Session) Close(outcome Outcome) {
 // Err returns the reason why the session can save no more files, or nil.
 func (s *Session) Err() error { return context.Cause(s.ctx) }
 
-// GetSentBytes returns the bytes that the client has sent to depots, repeats included.
-func (s *Session) GetSentBytes() int64 { return s.sentBytes.Load() }
+func (s *Session) addSentBytes(sentBytes, repeatedBytes int64) {
+	s.sentBytes.Add(sentBytes)
+	s.repeatedBytes.Add(repeatedBytes)
+}
+
+// GetSentBytes returns the bytes that the client has sent to depots, and how many of those were repeats.
+func (s *Session) GetSentBytes() (sentBytes, repeatedBytes int64) {
+	return s.sentBytes.Load(), s.repeatedBytes.Load()
+}
 
 func (s *Session) sendHeartbeats(interval time.Duration) {
 	wasBlocked := false
