@@ -233,6 +233,7 @@ func TestRevocationEndsAWaitingListChanges(t *testing.T) {
 		_, err := f.service.ListChanges(catalogtest.WithUser(t.Context(), "bob"), request)
 		require.ErrorContains(t, err, "bob is revoked")
 		require.Equal(t, time.Second, time.Since(start))
+		synctest.Wait() // RevokeUser must return before the catalog closes
 	})
 }
 
