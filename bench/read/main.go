@@ -1,6 +1,7 @@
 // Command read measures the ways of reading a saved tree other than get: the
-// latency of concurrent range reads, healthy and with a site paused, or the
-// rate of a sequential read through the mount. It checks every byte.
+// latency of concurrent range reads, healthy and with a site paused, the
+// rate of a sequential read through the mount, or the time that common tools
+// take on small files there. It checks every byte.
 package main
 
 import (
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
@@ -25,10 +27,11 @@ const (
 )
 
 type benchmark struct {
-	measuresMount, usesSiteAddresses bool
-	size                             units.Size
-	runCount                         int
-	directory, configPath            string
+	measuresMount, measuresTools, usesSiteAddresses bool
+	size                                            units.Size
+	runCount, fileCount                             int
+	directory, configPath, readerBinary             string
+	nameCacheTime                                   time.Duration
 
 	cluster *localcluster.Cluster
 }
@@ -36,6 +39,10 @@ type benchmark struct {
 func main() {
 	b := benchmark{size: 1 << 30}
 	flag.BoolVar(&b.measuresMount, "mount", false, "compare a sequential read through the mount with get")
+	flag.BoolVar(&b.measuresTools, "tools", false, "time ls, du, find, tar and others on small files through the mount")
+	flag.IntVar(&b.fileCount, "files", 2000, "number of small files for -tools")
+	flag.DurationVar(&b.nameCacheTime, "name-cache", 0, "--name-cache of the mount")
+	flag.StringVar(&b.readerBinary, "binary", "", "depotfs binary for mount and get, instead of this checkout's")
 	flag.BoolVar(&b.usesSiteAddresses, "wan", false, "use the site addresses of bench/wan, which must run this command")
 	flag.Var(&b.size, "size", "total size of the tree")
 	flag.IntVar(&b.runCount, "runs", 3, "repetitions, each on new data")
@@ -58,9 +65,12 @@ func (b *benchmark) runMeasurements(ctx context.Context) (err error) {
 		return err
 	}
 	for runIndex := 0; runIndex < b.runCount && err == nil; runIndex++ {
-		if b.measuresMount {
+		switch {
+		case b.measuresMount:
 			err = b.measureMount(ctx)
-		} else {
+		case b.measuresTools:
+			err = b.measureTools(ctx)
+		default:
 			err = b.measureRangeReads(ctx)
 		}
 	}

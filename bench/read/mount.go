@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,27 +22,35 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 	}
 	source, output, mountPoint := b.getPath("source"), b.getPath("output"), b.getPath("mount")
 	defer os.RemoveAll(output)
-	mount := b.buildCommand("mount", remoteRoot, mountPoint)
-	var mountLog bytes.Buffer
-	mount.Stderr = &mountLog
-	if err := errors.Join(os.MkdirAll(mountPoint, 0o700), mount.Start()); err != nil {
+	stopMount, err := b.startMount(mountPoint, "chk")
+	if err != nil {
 		return err
 	}
-	stopMount := func() { _, _ = mount.Process.Signal(os.Interrupt), mount.Wait() }
 	defer stopMount()
-	mountedFile := b.getPath("mount", "chk")
-	if err := waitForFile(mountedFile); err != nil {
-		stopMount() // completes mountLog
-		return fmt.Errorf("%w: %s", err, &mountLog)
-	}
 
 	getRate, getErr := b.measureRate(b.buildCommand("get", remoteRoot, output))
-	mountRate, mountErr := b.measureRate(exec.Command("dd", "if="+mountedFile, "of=/dev/null", "bs=1M"))
+	mountRate, mountErr := b.measureRate(exec.Command("dd", "if="+mountPoint+"/chk", "of=/dev/null", "bs=1M"))
 	if err := errors.Join(getErr, mountErr, sampledata.Compare(source, output), sampledata.Compare(source, mountPoint)); err != nil {
 		return err
 	}
 	fmt.Printf("get %.0f MB/s, mount %.0f MB/s, ratio %.2f\n", getRate, mountRate, mountRate/getRate)
 	return nil
+}
+
+// startMount mounts remoteRoot, and returns once the file expectedName is visible in mountPoint.
+func (b *benchmark) startMount(mountPoint, expectedName string) (stopMount func(), _ error) {
+	mount := b.buildCommand("mount", remoteRoot, mountPoint, "--name-cache", b.nameCacheTime.String())
+	var mountLog bytes.Buffer
+	mount.Stderr = &mountLog
+	if err := errors.Join(os.MkdirAll(mountPoint, 0o700), mount.Start()); err != nil {
+		return nil, err
+	}
+	stopMount = func() { _, _ = mount.Process.Signal(os.Interrupt), mount.Wait() }
+	if err := waitForFile(mountPoint + "/" + expectedName); err != nil {
+		stopMount() // completes mountLog
+		return nil, fmt.Errorf("%w: %s", err, &mountLog)
+	}
+	return stopMount, nil
 }
 
 func waitForFile(path string) error {
@@ -53,7 +62,7 @@ func waitForFile(path string) error {
 }
 
 func (b *benchmark) buildCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(b.cluster.Binary(), append([]string{"--config", b.cluster.ClientConfigPath(b.getReaderSite())}, arguments...)...)
+	return exec.Command(cmp.Or(b.readerBinary, b.cluster.Binary()), append([]string{"--config", b.cluster.ClientConfigPath(b.getReaderSite())}, arguments...)...)
 }
 
 func (b *benchmark) measureRate(command *exec.Cmd) (megabytesPerSecond float64, err error) {

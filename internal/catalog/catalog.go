@@ -95,6 +95,7 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 // OpenView returns a linearizable view: it includes every change that any
 // manager acknowledged before the call. The caller must close it.
 func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
+	c.store.metrics.readCount.Inc()
 	if err := c.log.ReadBarrier(ctx); err != nil {
 		return nil, wrapUnavailable(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 type storeMetrics struct {
 	applyDuration prometheus.Histogram
+	readCount     prometheus.Counter
 }
 
 func newStoreMetrics(store *Store) *storeMetrics {
@@ -24,5 +25,8 @@ func newStoreMetrics(store *Store) *storeMetrics {
 	return &storeMetrics{applyDuration: factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "depotfs_catalog_apply_duration_seconds",
 		Help: "Time to apply one batch of log entries.",
+	}), readCount: factory.NewCounter(prometheus.CounterOpts{
+		Name: "depotfs_catalog_reads_total",
+		Help: "Linearizable reads that this manager started.",
 	})}
 }
