@@ -7,6 +7,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/download"
@@ -64,6 +65,10 @@ func New(config Config) (*Client, error) {
 	}, streamOptions)
 	return c, nil
 }
+
+// SelectFastestManager times a read at each manager, and sends later requests to the fastest. It helps a program
+// that makes many requests in sequence, far from the managers. A change of leader can outdate the choice.
+func (c *Client) SelectFastestManager(ctx context.Context) { c.managers.SelectFastest(ctx) }
 
 // Close releases the client's connections.
 func (c *Client) Close() error {

@@ -55,6 +55,7 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	expired := time.After(timeout)
+	firstIndex := c.idle[0]
 	lastErr := errors.New("no reply")
 	unsuspectedCount, isOverdue := 0, false
 	for needsAttempt := true; !isOverdue || unsuspectedCount > 0; {
@@ -66,7 +67,7 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 		select {
 		case result := <-c.outcomes:
 			if result.err == nil {
-				c.client.preferred.Store(int64(result.index))
+				c.client.preferred.CompareAndSwap(int64(firstIndex), int64(result.index)) // keeps a choice made meanwhile
 				return result.response, nil
 			}
 			// A manager's own reason says more than the failure to reach another, which may be long retired.

@@ -76,12 +76,23 @@ func (e *endpoint) isReady() bool {
 	e.probeMutex.Lock()
 	defer e.probeMutex.Unlock()
 	if time.Since(e.probedAt) >= probeInterval/2 {
-		client := http.Client{Transport: e.transport, Timeout: probeTimeout}
-		response, err := client.Get("https://" + e.address + ReadyPath)
-		if err == nil {
-			defer response.Body.Close()
-		}
-		e.probedAt, e.wasReady = time.Now(), err == nil && response.StatusCode == http.StatusOK
+		e.wasReady = e.sendProbe(context.Background(), probeTimeout)
+		e.probedAt = time.Now()
 	}
 	return e.wasReady
+}
+
+// sendProbe reports whether the manager completes a linearizable read within timeout.
+func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	client := http.Client{Transport: e.transport, Timeout: timeout}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }

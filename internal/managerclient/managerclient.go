@@ -37,7 +37,7 @@ type Client struct {
 	transport *http.Transport
 	timeout   time.Duration
 	endpoints []*endpoint
-	preferred atomic.Int64 // index of the endpoint that answered last
+	preferred atomic.Int64 // index of the endpoint at which calls start
 }
 
 // New returns a client that prefers a manager at site. A call that no manager

@@ -1,0 +1,44 @@
+package managerclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// selectionProbeTimeout covers the handshakes of a new connection as well.
+	selectionProbeTimeout = 3 * time.Second
+	// minLatencyGain keeps jitter from moving clients to the leader, or away from their own site.
+	minLatencyGain = 20 * time.Millisecond
+)
+
+// SelectFastest times a linearizable read at each manager, and makes calls start at the fastest
+// if that saves minLatencyGain. A follower needs a round trip to the leader for each read.
+func (c *Client) SelectFastest(ctx context.Context) {
+	if len(c.endpoints) < 2 {
+		return
+	}
+	latencies := make([]time.Duration, len(c.endpoints))
+	var probes sync.WaitGroup
+	for index, endpoint := range c.endpoints {
+		probes.Go(func() { latencies[index] = endpoint.measureReadLatency(ctx) })
+	}
+	probes.Wait()
+	if lowest := slices.Min(latencies); latencies[c.preferred.Load()]-lowest >= minLatencyGain {
+		c.preferred.Store(int64(slices.Index(latencies, lowest)))
+	}
+}
+
+// measureReadLatency times the second of two probes, because the first may have to connect.
+// It returns selectionProbeTimeout if either fails.
+func (e *endpoint) measureReadLatency(ctx context.Context) time.Duration {
+	var sentAt time.Time
+	for range 2 {
+		if sentAt = time.Now(); !e.sendProbe(ctx, selectionProbeTimeout) {
+			return selectionProbeTimeout
+		}
+	}
+	return time.Since(sentAt)
+}
