@@ -30,6 +30,8 @@ type Options struct {
 	Recursive bool
 	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
 	IncludeExtents bool
+	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
+	SkipLeaseWait bool
 	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
@@ -69,7 +71,7 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 	return func(yield func(Entry, error) bool) {
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
-			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait,
+			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
 		}
 		if options.Prefetch && options.PageSize == 0 {
 			request.Limit = firstPrefetchPageSize
