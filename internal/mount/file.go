@@ -29,7 +29,10 @@ var _ interface {
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	if n.fileSystem.NameCacheTime > 0 {
+		n.prefetchSiblingExtents(requestCtx)
+	}
 	entry := n.entry.Load()
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
 	file, err := n.fileSystem.Client.OpenEntry(ctx, *entry)

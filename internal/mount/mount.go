@@ -17,11 +17,14 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/wait"
 )
 
 const (
 	maxReadSize          = 1 << 20
 	unmountRetryInterval = time.Second
+	// managerSelectionInterval bounds how long lookups stay slower after a change of leader.
+	managerSelectionInterval = time.Minute
 )
 
 // Config configures a mount.
@@ -30,7 +33,7 @@ type Config struct {
 	RemotePath string
 	Directory  string
 	// NameCacheTime is how long the kernel may reuse the result of looking up a
-	// file name. With zero, every open sees the latest acknowledged content.
+	// name. With zero, every stat and open sees the latest acknowledged change.
 	NameCacheTime time.Duration
 	// Logger gets the cause of each EIO, such as the missing extents.
 	Logger *slog.Logger
@@ -39,12 +42,16 @@ type Config struct {
 // fileSystem is the state that all nodes share.
 type fileSystem struct {
 	Config
-	ctx context.Context // ends after the unmount
+	ctx         context.Context // ends after the unmount
+	directories directoryCache
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
 // While a process still uses the mount, it goes on serving and retries the unmount.
 func Run(ctx context.Context, config Config) error {
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	go trackFastestManager(serveCtx, config.Client)
 	entry, err := config.Client.Stat(ctx, config.RemotePath)
 	if err != nil {
 		return err
@@ -55,12 +62,10 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := os.Stat(config.Directory + "/"); err != nil {
 		return fmt.Errorf("mount point: %w", err)
 	}
-	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopServing()
 	server, err := fs.Mount(config.Directory, newNode(&fileSystem{Config: config, ctx: serveCtx}, entry), &fs.Options{
 		MountOptions: fuse.MountOptions{
 			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
-			MaxWrite: maxReadSize, DisableXAttrs: true, ExplicitDataCacheControl: true,
+			MaxWrite: maxReadSize, ExplicitDataCacheControl: true,
 			DisableSplice: true, // replies come from memory, and a full one does not fit in a pipe
 		},
 		NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
@@ -72,6 +77,16 @@ func Run(ctx context.Context, config Config) error {
 	defer context.AfterFunc(ctx, func() { unmountWhenIdle(serveCtx, server, config.Logger) })()
 	server.Wait()
 	return nil
+}
+
+// trackFastestManager runs until ctx ends. Programs wait for each lookup in turn, so latency limits their rate.
+func trackFastestManager(ctx context.Context, c *client.Client) {
+	for {
+		c.SelectFastestManager(ctx)
+		if wait.Sleep(ctx, managerSelectionInterval) != nil {
+			return
+		}
+	}
 }
 
 func unmountWhenIdle(ctx context.Context, server *fuse.Server, logger *slog.Logger) {

@@ -17,10 +17,9 @@ import (
 )
 
 const (
-	// attributeCacheTime also applies to the names of directories. Neither can
-	// make a read stale, because each file name is looked up by its full path.
-	attributeCacheTime = time.Second
-	statBlockSize      = 512
+	// fileAttributeCacheTime affects only fstat, because each lookup of a file replaces its attributes.
+	fileAttributeCacheTime = time.Second
+	statBlockSize          = 512
 )
 
 var typeBits = map[exnode.FileType]uint32{
@@ -38,6 +37,7 @@ type node struct {
 var _ interface {
 	fs.NodeLookuper
 	fs.NodeGetattrer
+	fs.NodeGetxattrer
 	fs.NodeReadlinker
 	fs.NodeOpener
 	fs.NodeOpendirHandler
@@ -53,38 +53,70 @@ func newNode(fileSystem *fileSystem, entry client.Entry) *node {
 // cache. An open file therefore never sees a byte of the file that replaces it.
 func getIdentity(entry client.Entry) fs.StableAttr {
 	hash := fnv.New64a()
-	fmt.Fprint(hash, entry.Content, entry.Path)
+	fmt.Fprint(hash, entry.Content, entry.Path, "\x00", entry.LinkTarget)
 	return fs.StableAttr{Mode: typeBits[entry.Type], Ino: hash.Sum64() >> 1, Gen: uint64(entry.Content)}
 }
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
-	// The first extent is all of a small file, so reading one takes no second catalog request.
-	entry, err := n.fileSystem.Client.StatRange(ctx, childPath, 0, 1)
-	if err != nil {
-		return nil, n.fileSystem.convertError("lookup", childPath, err)
+	if entry, ok := n.fileSystem.directories.assumeDirectory(childPath); ok {
+		fillAttributes(&out.Attr, &entry) // with timeouts of zero, so that the kernel calls Getattr
+		return n.getChildInode(ctx, entry), fs.OK
 	}
-	return n.getChildInode(ctx, entry, out), fs.OK
+	entry, errno := n.fileSystem.resolvePath(ctx, childPath)
+	if errno != fs.OK {
+		return nil, errno
+	}
+	n.fileSystem.fillLookupReply(out, &entry)
+	return n.getChildInode(ctx, entry), fs.OK
 }
 
-func (n *node) getChildInode(ctx context.Context, entry client.Entry, out *fuse.EntryOut) *fs.Inode {
-	fillAttributes(&out.Attr, &entry)
-	out.SetAttrTimeout(attributeCacheTime)
-	out.SetEntryTimeout(n.fileSystem.NameCacheTime)
-	if entry.Type == exnode.TypeDirectory {
-		out.SetEntryTimeout(max(n.fileSystem.NameCacheTime, attributeCacheTime))
-	}
-	if child := n.GetChild(path.Base(entry.Path)); child != nil && child.StableAttr() == getIdentity(entry) {
-		child.Operations().(*node).entry.Store(&entry)
+func (n *node) getChildInode(ctx context.Context, entry client.Entry) *fs.Inode {
+	if child := n.updateChild(entry); child != nil {
 		return child
 	}
 	return n.NewInode(ctx, newNode(n.fileSystem, entry), getIdentity(entry))
 }
 
-func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	fillAttributes(&out.Attr, n.entry.Load())
-	out.SetTimeout(attributeCacheTime)
+// updateChild stores entry in the child that has its identity, and returns that child or nil.
+func (n *node) updateChild(entry client.Entry) *fs.Inode {
+	child := n.GetChild(path.Base(entry.Path))
+	if child == nil || child.StableAttr() != getIdentity(entry) {
+		return nil
+	}
+	child.Operations().(*node).entry.Store(&entry)
+	return child
+}
+
+func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) (errno syscall.Errno) {
+	entry := *n.entry.Load()
+	if n.IsDir() && !n.IsRoot() {
+		if entry, errno = n.fileSystem.confirmDirectory(ctx, entry.Path); errno != fs.OK {
+			return errno
+		}
+	}
+	fillAttributes(&out.Attr, &entry)
+	out.SetTimeout(n.fileSystem.getAttributeCacheTime(entry.Type))
 	return fs.OK
+}
+
+// Getxattr makes "ls -l" stop asking for ACLs, at one more lookup per file. After ENOSYS, the
+// kernel would instead report that the one file has no ACL.
+func (n *node) Getxattr(context.Context, string, []byte) (uint32, syscall.Errno) {
+	return 0, syscall.ENOTSUP
+}
+
+func (f *fileSystem) getAttributeCacheTime(fileType exnode.FileType) time.Duration {
+	if fileType == exnode.TypeDirectory {
+		return f.NameCacheTime
+	}
+	return fileAttributeCacheTime
+}
+
+func (f *fileSystem) fillLookupReply(out *fuse.EntryOut, entry *client.Entry) {
+	fillAttributes(&out.Attr, entry)
+	out.SetAttrTimeout(f.getAttributeCacheTime(entry.Type))
+	out.SetEntryTimeout(f.NameCacheTime)
 }
 
 func fillAttributes(out *fuse.Attr, entry *client.Entry) {

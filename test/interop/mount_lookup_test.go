@@ -1,0 +1,116 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+var smallCluster = localcluster.Options{Sites: 3, DepotsPerSite: 1}
+
+func countCatalogReads(cluster *harness.Cluster, action func()) int {
+	sumReads := func() (readCount int) {
+		for _, manager := range cluster.Managers() {
+			readCount += int(cluster.ScrapeMetrics(manager)["depotfs_catalog_reads_total"])
+		}
+		return readCount
+	}
+	before := sumReads()
+	action()
+	return sumReads() - before
+}
+
+// directoryCalls reach the mount as different FUSE requests.
+var directoryCalls = map[string]func(path string) error{
+	"stat":       func(path string) error { _, err := os.Stat(path); return err },
+	"list":       func(path string) error { _, err := os.ReadDir(path); return err },
+	"read child": func(path string) error { _, err := os.ReadFile(path + "/file"); return err },
+	"access": func(path string) error {
+		for { // unlike package os, unix returns the EINTR of the runtime's signals
+			if err := unix.Access(path, unix.R_OK); err != syscall.EINTR { //nolint:errorlint // not wrapped
+				return err
+			}
+		}
+	},
+}
+
+func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	expected := harness.WriteRandomFile(t, source+"/target/inner/file", 100)
+	require.NoError(t, os.Symlink("target", source+"/link"))
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+	innerPath := mount.directory + "/outer/inner"
+	cacheAndRemoveDirectory := func() {
+		cluster.MustRun("put", source+"/target", "/run/outer")
+		require.FileExists(t, innerPath+"/file")
+		cluster.MustRun("rm", "-r", "/run/outer")
+	}
+	for name, call := range directoryCalls {
+		cacheAndRemoveDirectory()
+		require.ErrorIs(t, call(innerPath), syscall.ENOENT, "%s after a removal", name)
+
+		cacheAndRemoveDirectory()
+		cluster.MustRun("mv", "/run/link", "/run/outer")
+		require.NoError(t, call(innerPath), "%s after a symlink replaced the parent", name)
+		cluster.MustRun("mv", "/run/outer", "/run/link")
+	}
+
+	cacheAndRemoveDirectory()
+	require.NoError(t, os.Chmod(source+"/target/inner", 0o700))
+	cluster.MustRun("put", source+"/target", "/run/outer")
+	info, err := os.Stat(innerPath)
+	require.NoError(t, err)
+	require.Equal(t, fs.ModeDir|0o700, info.Mode())
+
+	cacheAndRemoveDirectory()
+	cluster.MustRun("put", source+"/target/inner/file", "/run/outer/inner")
+	harness.RequireFileContent(t, innerPath, expected)
+	mount.stop()
+}
+
+func TestMountReportsThatACLsAreUnsupported(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/file", 0)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+	file, err := os.Open(mount.directory + "/file")
+	require.NoError(t, err)
+	_, err = unix.Fgetxattr(int(file.Fd()), "system.posix_acl_access", nil)
+	require.ErrorIs(t, err, syscall.ENOTSUP, `otherwise "ls -l" looks up each file twice`)
+	require.NoError(t, file.Close())
+	mount.stop()
+}
+
+func TestMountSendsFewCatalogRequests(t *testing.T) {
+	t.Parallel()
+	const fileCount, fileSize = 100, 1000
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	for index := range fileCount {
+		harness.WriteRandomFile(t, fmt.Sprint(source, "/a/b/c/d/", index), fileSize)
+	}
+	cluster.MustRun("put", source, "/run")
+	// The limits allow for the directories, and for the lookups that a stall or a signal repeats.
+	for nameCacheTime, maxReadCount := range map[string]int{"0s": fileCount * 3 / 2, "1h": fileCount / 2} {
+		mount := startMount(t, cluster.User, "--name-cache", nameCacheTime)
+		output := t.TempDir()
+		readCount := countCatalogReads(cluster, func() { require.NoError(t, os.CopyFS(output, os.DirFS(mount.directory))) })
+		require.LessOrEqual(t, readCount, maxReadCount, "--name-cache %s", nameCacheTime)
+		require.NotZero(t, readCount)
+		require.NoError(t, sampledata.CompareContents(source, output))
+		mount.stop()
+	}
+}
