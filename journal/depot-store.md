@@ -97,8 +97,17 @@ were rejected without a trial: a check per allocation misses what other depots h
 network file system. One reading now admits 1/64 of the usable space, for 10 ms. A put cost 11.8 to 12.3 CPU s/GB before and 11.8 to 12.7
 after (three runs each, on different machines).
 
-The first test wrote all its allocations in one batch and still left under 256 KiB of a 400 KiB reserve, probably because admitted bytes
-wait in write buffers. The test now commits each allocation, so it does not cover that overshoot.
+The first version admitted bytes as they arrived. On a 4 MiB tmpfs, with a reserve of 410 KiB:
+
+| Load | Left free | Cause |
+|---|---|---|
+| One batch of 10 kB items | 196 KiB | Admitted bytes waited in the batch's 256 KiB buffer, where the next `statfs` missed them |
+| 24 open batches of 200 kB | 0 | The same, in 24 buffers |
+| 32,768 items of one byte | 0 | Hashes and journal growth, about 260 bytes an item, were never admitted. The guess had been buffers alone |
+
+Admission now surrounds the write system call and the journal's growth, and subtracts the writes in progress. Counting each batch's
+buffer instead (not built) would refuse single items rather than a batch's small ones together, but other depots on the disk could not
+see that count. Compaction may use half of the reserve: with none, a full depot could not reclaim the space of freed small allocations.
 
 ## Format 2
 

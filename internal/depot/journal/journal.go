@@ -28,14 +28,17 @@ import (
 	"github.com/suvela/depotfs/internal/platform"
 )
 
-var fileNames = [2]string{"journal.0", "journal.1"}
+// FileCount is the number of files, each of [Journal.GetSize] bytes.
+const FileCount = 2
+
+var fileNames = [FileCount]string{"journal.0", "journal.1"}
 
 // ErrNoSnapshot means that neither file has a committed snapshot.
 var ErrNoSnapshot = errors.New("neither journal file has a valid header")
 
 // Journal is not safe for concurrent use.
 type Journal struct {
-	files      [2]*os.File
+	files      [FileCount]*os.File
 	size       int64 // of each file
 	active     int
 	generation uint64
@@ -47,7 +50,7 @@ type Journal struct {
 // Open opens or creates the journal's files. The first write must be a Rewrite.
 func Open(directory string) (*Journal, error) {
 	journal := &Journal{}
-	var sizes [2]int64
+	var sizes [FileCount]int64
 	for index, name := range fileNames {
 		file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
 		if err == nil {

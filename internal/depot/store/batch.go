@@ -85,11 +85,6 @@ func (b *Batch) receiveItem(item *batchItem, source Source) error {
 		if err != nil {
 			return err
 		}
-		if item.err == nil {
-			if item.err = b.store.disk.admitWrite(int64(len(data))); item.err != nil {
-				destination = io.Discard
-			}
-		}
 		b.hashes = b.hashes.AppendBlocks(data)
 		_, _ = destination.Write(data)
 		remaining -= int64(len(data))
@@ -108,11 +103,11 @@ func (b *Batch) openDestination(item *batchItem) io.Writer {
 	case item.err != nil:
 		return io.Discard
 	case item.kind == inOwnFile:
-		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry), 0)
+		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry), 0, &b.store.reserve)
 		b.fileCount++
 		return item.file
 	case b.segments == nil:
-		b.segments = newSegmentWriter(b.store)
+		b.segments = newSegmentWriter(b.store, &b.store.reserve)
 	}
 	item.location = b.segments.getNextLocation()
 	return b.segments
@@ -125,10 +120,10 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 		defer b.segments.close()
 	}
 	defer b.store.releaseItems(b.items)
-	b.syncData()
+	syncedCount := b.syncData()
 
 	s := b.store
-	journalErr := s.addEntries(len(b.items), func() {
+	journalErr := s.addEntries(syncedCount, func() {
 		now := s.clock.getTime()
 		end := s.computeDeadline(now, lease)
 		deadline = s.clock.toTime(end)
@@ -148,8 +143,8 @@ func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time
 	return results, deadline
 }
 
-// syncData waits until the items' bytes and file names are durable.
-func (b *Batch) syncData() {
+// syncData waits until the items' bytes and file names are durable, and counts the items that have not failed.
+func (b *Batch) syncData() (syncedCount int) {
 	var errorByKind [inSegment + 1]error
 	if b.segments != nil {
 		errorByKind[inSegment] = b.segments.sync()
@@ -159,8 +154,11 @@ func (b *Batch) syncData() {
 	}
 	b.syncs.Wait()
 	for _, item := range b.items {
-		item.err = cmp.Or(item.err, errorByKind[item.kind])
+		if item.err = cmp.Or(item.err, errorByKind[item.kind]); item.err == nil {
+			syncedCount++
+		}
 	}
+	return syncedCount
 }
 
 // reserveSpace sets capacity aside for an item, and names its file if it is large.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/journal"
 )
 
 // Each journal file holds a snapshot of entryLimit entries plus a quarter more
@@ -93,7 +94,9 @@ func (s *Store) growJournal(entryCount int) error {
 	}
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	if err := s.journal.Resize(max(s.journal.GetSize(), computeJournalSize(chooseEntryLimit(entryCount)))); err != nil {
+	size := max(s.journal.GetSize(), computeJournalSize(chooseEntryLimit(entryCount)))
+	addedBytes := journal.FileCount * (size - s.journal.GetSize())
+	if err := s.reserve.runWrite(addedBytes, func() error { return s.journal.Resize(size) }); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -47,7 +47,7 @@ func (s *Store) planCompaction() (relocations []relocation) {
 }
 
 func (s *Store) relocateEntries(relocations []relocation) error {
-	writer := newSegmentWriter(s)
+	writer := newSegmentWriter(s, &s.compactionReserve)
 	defer writer.close()
 	if err := s.copyEntries(writer, relocations); err != nil {
 		return err

@@ -13,16 +13,20 @@ const (
 	// A store leaves a tenth of its file system free, up to maxDiskReserve. A manager stops if its disk is full.
 	diskReserveDivisor = 10
 	maxDiskReserve     = 512 << 20
+	// compactionReserveFraction is the part of the reserve that compaction leaves. It must write before it can free.
+	compactionReserveFraction = 0.5
 	// One reading of the free space covers only a share of it, and briefly, because other depots may use the same disk.
 	allowanceDivisor  = 64
 	allowanceValidity = 10 * time.Millisecond
 )
 
-// diskReserve keeps allocations from filling the file system. It is safe for concurrent use.
+// diskReserve makes writes fail as on a full disk while the file system still has free space. It is safe for concurrent use.
 type diskReserve struct {
 	directory string
+	fraction  float64 // of the reserve that the writes must leave free
 
 	mutex          sync.Mutex
+	pendingBytes   int64 // of writes in progress, which a reading may not show yet
 	allowanceBytes int64 // may be written before the next reading
 	readAt         time.Time
 }
@@ -30,20 +34,36 @@ type diskReserve struct {
 // readUsableBytes returns the free space beyond the reserve. A disk that cannot be queried has none.
 func (r *diskReserve) readUsableBytes() int64 {
 	freeBytes, totalBytes, _ := platform.GetDiskSpace(r.directory)
-	return max(0, freeBytes-min(totalBytes/diskReserveDivisor, maxDiskReserve))
+	return max(0, freeBytes-int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve))))
 }
 
-// admitWrite returns depoterr.ErrNoSpace if byteCount more bytes would use the reserve.
-func (r *diskReserve) admitWrite(byteCount int64) error {
+// runWrite calls write, or returns depoterr.ErrNoSpace if byteCount more bytes would use the
+// reserve. write must not buffer: once it returns, only the file system accounts for its bytes.
+func (r *diskReserve) runWrite(byteCount int64, write func() error) error {
+	if err := r.beginWrite(byteCount); err != nil {
+		return err
+	}
+	defer r.endWrite(byteCount)
+	return write()
+}
+
+func (r *diskReserve) beginWrite(byteCount int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.allowanceBytes < byteCount || time.Since(r.readAt) > allowanceValidity {
-		usableBytes := r.readUsableBytes()
+		usableBytes := max(0, r.readUsableBytes()-r.pendingBytes)
 		if usableBytes < byteCount {
-			return fmt.Errorf("%w: the disk has %d usable bytes", depoterr.ErrNoSpace, usableBytes)
+			return fmt.Errorf("%w: a write needs %d bytes, and the disk has %d beyond its reserve", depoterr.ErrNoSpace, byteCount, usableBytes)
 		}
 		r.allowanceBytes, r.readAt = max(byteCount, usableBytes/allowanceDivisor), time.Now()
 	}
 	r.allowanceBytes -= byteCount
+	r.pendingBytes += byteCount
 	return nil
+}
+
+func (r *diskReserve) endWrite(byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pendingBytes -= byteCount
 }

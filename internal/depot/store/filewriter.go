@@ -11,26 +11,30 @@ const writebackSize = 4 << 20
 
 // fileWriter writes sequentially to a data file. It keeps its first error, even one from opening, for sync.
 type fileWriter struct {
-	file   *os.File
-	offset int64
-	err    error
+	file    *os.File
+	reserve *diskReserve
+	offset  int64
+	err     error
 }
 
 // newFileWriter creates the file if offset is zero.
-func newFileWriter(path string, offset int64) *fileWriter {
+func newFileWriter(path string, offset int64, reserve *diskReserve) *fileWriter {
 	flags := os.O_WRONLY
 	if offset == 0 {
 		flags |= os.O_CREATE | os.O_EXCL
 	}
 	file, err := os.OpenFile(path, flags, 0o600)
-	return &fileWriter{file: file, offset: offset, err: err}
+	return &fileWriter{file: file, reserve: reserve, offset: offset, err: err}
 }
 
 func (w *fileWriter) Write(data []byte) (count int, err error) {
 	if w.err != nil {
 		return 0, w.err
 	}
-	count, w.err = w.file.WriteAt(data, w.offset)
+	w.err = w.reserve.runWrite(int64(len(data)), func() error {
+		count, err = w.file.WriteAt(data, w.offset)
+		return err
+	})
 	unitStart := w.offset - w.offset%writebackSize
 	if w.offset += int64(count); w.offset >= unitStart+writebackSize {
 		platform.StartWriteback(w.file, unitStart, writebackSize)

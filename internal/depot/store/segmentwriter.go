@@ -19,11 +19,11 @@ type segmentWriter struct {
 	isSynced bool
 }
 
-func newSegmentWriter(store *Store) *segmentWriter {
+func newSegmentWriter(store *Store, reserve *diskReserve) *segmentWriter {
 	store.mutex.Lock()
 	number, size := store.segments.acquire()
 	store.mutex.Unlock()
-	file := newFileWriter(store.directory.getSegmentPath(number), size)
+	file := newFileWriter(store.directory.getSegmentPath(number), size, reserve)
 	return &segmentWriter{store: store, number: number, file: file, buffer: chunk.NewWriter(file), size: size, isNew: size == 0}
 }
 
@@ -52,7 +52,7 @@ func (w *segmentWriter) close() {
 	w.file.close()
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
-	if w.store.segments.release(w.number, w.size, w.isSynced) {
+	if w.store.segments.release(w.number, w.file.offset, w.isSynced) {
 		wait.Notify(w.store.wakeMaintenance)
 	}
 }

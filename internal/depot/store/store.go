@@ -53,7 +53,8 @@ type Store struct {
 	clock           leaseClock
 	readMachineTime func() machineTime
 	expiries        expiryLog
-	disk            diskReserve
+
+	reserve, compactionReserve diskReserve
 
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
@@ -97,8 +98,9 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{
 		config: config, readMachineTime: readMachineTime, expiries: expiryLog{path: filepath.Join(config.Directory, expiryLogName)},
-		disk:  diskReserve{directory: config.Directory},
-		index: newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
+		reserve:           diskReserve{directory: config.Directory, fraction: 1},
+		compactionReserve: diskReserve{directory: config.Directory, fraction: compactionReserveFraction},
+		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
@@ -146,7 +148,7 @@ type Usage struct {
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	diskFreeBytes := s.disk.readUsableBytes()
+	diskFreeBytes := s.reserve.readUsableBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Usage{
