@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: Manager {{ $labels.instance }} cannot be scraped.
 
+      - alert: DepotfsManagerDiskSpaceLow
+        expr: depotfs_manager_disk_free_bytes < clamp_max(depotfs_manager_disk_size_bytes * 0.2, 20 * 2^30)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Manager {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left, and exits when it has none.
+
       - alert: DepotfsSiteDown
         expr: max by (site) (depotfs_site_online_depots and on (instance) depotfs_raft_is_leader == 1) == 0
         for: 10m

@@ -135,3 +135,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "No space is freed until an admin runs depotfs catalog release."}
+
+  - name: a small manager disk fills, and a large one with the same ratio has room
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_manager_disk_size_bytes{instance="a"}', values: 10737418240x30}
+      - {series: 'depotfs_manager_disk_free_bytes{instance="a"}', values: 5368709120x10 1073741824x20}
+      - {series: 'depotfs_manager_disk_size_bytes{instance="b"}', values: 1073741824000x30}
+      - {series: 'depotfs_manager_disk_free_bytes{instance="b"}', values: 107374182400x30}
+    alert_rule_test:
+      - {alertname: DepotfsManagerDiskSpaceLow, eval_time: 10m}
+      - alertname: DepotfsManagerDiskSpaceLow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Manager a has 1GiB of disk space left, and exits when it has none."}

@@ -54,6 +54,8 @@ type Config struct {
 	StateMachine   StateMachine
 	// Client connects to the other managers. It must have no overall timeout.
 	Client *http.Client
+	// LogFileSystem defaults to the operating system's.
+	LogFileSystem vfs.FS
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Registerer may be nil.
@@ -61,14 +63,13 @@ type Config struct {
 
 	// Tests override the defaults of these.
 	voterCount       int
-	logFilesystem    vfs.FS
 	retainedLogBytes int64
 }
 
 func (c Config) applyDefaults() Config {
 	c.voterCount = cmp.Or(c.voterCount, DefaultVoterCount)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.logFilesystem = cmp.Or(c.logFilesystem, vfs.Default)
+	c.LogFileSystem = cmp.Or(c.LogFileSystem, vfs.Default)
 	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)
 	return c
 }
@@ -80,7 +81,7 @@ func (c Config) getSpoolDirectory() string { return filepath.Join(c.Directory, "
 // come from different times, and the node starts as an empty one.
 func (c Config) openLog() (*raftlog.Log, *pb.RaftCheckpoint, error) {
 	appliedIndex := c.StateMachine.AppliedIndex()
-	log, err := raftlog.Open(c.logFilesystem, filepath.Join(c.Directory, "log"), appliedIndex, newLibraryLogger(c.Logger))
+	log, err := raftlog.Open(c.LogFileSystem, filepath.Join(c.Directory, "log"), appliedIndex, newLibraryLogger(c.Logger))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -98,7 +98,7 @@ func (m *testMember) getNode() *Node { return m.node.Load() }
 func (m *testMember) getConfig() Config {
 	config := m.config
 	config.StateMachine = m.disk.state
-	config.logFilesystem = errorfs.Wrap(m.disk.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	config.LogFileSystem = errorfs.Wrap(m.disk.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
 			time.Sleep(time.Duration(m.syncDelay.Load()))
 		}

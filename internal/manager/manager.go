@@ -67,6 +67,7 @@ type manager struct {
 func Run(ctx context.Context, config Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerDiskMetrics(registry, config.DataDirectory)
 	stored, err := openStorage(config, registry)
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ func openStorage(config Config, registerer prometheus.Registerer) (*storage, err
 	leases := lease.NewTable()
 	store, err := catalog.OpenStore(renewal.AttachLeaseTable(leases, catalog.StoreConfig{
 		Directory:  filepath.Join(config.DataDirectory, catalogDirectory),
+		FileSystem: config.newFileSystem(),
 		Registerer: registerer,
 	}))
 	if err != nil {
@@ -58,6 +59,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 	return consensus.Config{
 		Self:           consensus.Member{Name: self.Name, Site: self.Site, Address: c.Address},
 		Directory:      filepath.Join(c.DataDirectory, logDirectory),
+		LogFileSystem:  c.newFileSystem(),
 		MembershipPath: c.MembershipPath,
 		StateMachine:   store,
 		Client:         c.Dialer.NewClient(identity.RoleManager),
@@ -68,7 +70,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
 func withStoppedManager(config Config, operation func(consensus.Config) error) error {
-	store, err := catalog.OpenStore(catalog.StoreConfig{Directory: filepath.Join(config.DataDirectory, catalogDirectory)})
+	store, err := catalog.OpenStore(catalog.StoreConfig{Directory: filepath.Join(config.DataDirectory, catalogDirectory), FileSystem: config.newFileSystem()})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,72 @@
+// Package failstop intercepts the write errors of a full or broken disk before Pebble sees them.
+//
+// Pebble does not return such an error to its caller. It panics if its log cannot be
+// written, and retries a flush forever, even while it opens the database. A failed sync
+// must not be retried either, because the kernel may have dropped the unwritten pages.
+// The safe response is to exit, which to the stored data is an ordinary crash.
+package failstop
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
+
+// WrapFileSystem returns inner, except that it calls exit with the error of a write or sync that
+// failed because of the disk. exit must not return, and may be called from several goroutines.
+func WrapFileSystem(inner vfs.FS, exit func(error)) vfs.FS { return &fileSystem{FS: inner, exit: exit} }
+
+type fileSystem struct {
+	vfs.FS
+	exit func(error)
+}
+
+func (s *fileSystem) checkError(err error) error {
+	if errno := syscall.Errno(0); errors.As(err, &errno) && slices.Contains(diskErrors, errno) {
+		s.exit(err)
+	}
+	return err
+}
+
+func (s *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, s.checkError(err)
+	}
+	return &file{File: inner, owner: s}, nil
+}
+
+func (s *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.wrapFile(s.FS.Create(name, category))
+}
+
+func (s *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (s *fileSystem) OpenDir(name string) (vfs.File, error) { return s.wrapFile(s.FS.OpenDir(name)) }
+
+func (s *fileSystem) Unwrap() vfs.FS { return s.FS }
+
+// file does not intercept Preallocate, whose failure Pebble tolerates.
+type file struct {
+	vfs.File
+	owner *fileSystem
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, f.owner.checkError(err)
+}
+
+func (f *file) Sync() error { return f.owner.checkError(f.File.Sync()) }
+
+func (f *file) SyncData() error { return f.owner.checkError(f.File.SyncData()) }
+
+func (f *file) SyncTo(length int64) (bool, error) {
+	isFullSync, err := f.File.SyncTo(length)
+	return isFullSync, f.owner.checkError(err)
+}
