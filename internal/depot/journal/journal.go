@@ -186,7 +186,15 @@ func resizeFile(file *os.File, size int64) error {
 	} else if offset > size {
 		return file.Truncate(size)
 	}
-	// Real zeros, unlike fallocate, spare later appends a file system transaction.
+	if err := writeZeros(file, offset, size); err != nil {
+		// Otherwise the next call could take the unsynced size for a durable one.
+		return errors.Join(err, file.Truncate(offset))
+	}
+	return nil
+}
+
+// writeZeros durably fills file from offset to size. Real zeros, unlike fallocate, spare later appends a file system transaction.
+func writeZeros(file *os.File, offset, size int64) error {
 	zeros := make([]byte, min(size-offset, 256<<10))
 	for ; offset < size; offset += int64(len(zeros)) {
 		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset); err != nil {

@@ -8,9 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/platform/platformtest"
 )
 
 const sectorSize = 512
@@ -145,4 +148,14 @@ func FuzzScanFrames(f *testing.F) {
 		})
 		require.NoError(t, err)
 	})
+}
+
+func TestFailedResizeLeavesNoUnsyncedGrowth(t *testing.T) {
+	const diskSize = 1 << 20
+	directory := platformtest.MountFileSystem(t, diskSize)
+	journal := createJournal(t, directory)
+	require.ErrorIs(t, journal.Resize(diskSize), syscall.ENOSPC)
+	for _, content := range readImage(t, directory) {
+		require.EqualValues(t, journal.GetSize(), len(content))
+	}
 }
