@@ -14,6 +14,11 @@ the ones that it had made itself. A sweep during the wait might not count either
 | Sweep the depot for the request | It costs the whole depot, and waits behind every other sweep that is due after a restart |
 | Probe the request's own replicas, after 250 ms for the peers (chosen) | It costs one round trip. A paused depot delays the answer by 2 s, and is shown as unreachable |
 
+An offline depot is probed too if it granted a lease in the last 2 s. That time was first derived here a second time, as the deadline
+less L. After L was lowered it lay in the future, so each request for a dead depot's replicas waited 2.25 s. It now comes from the directory,
+which rejects such a time. The probe itself is still needed: a grant that precedes a heartbeat timeout, or the failure of an old
+connection, does not bring the depot online, and without the probe the tests of both cases show a just-saved replica as unreachable.
+
 ## What counts as a lapse
 
 A manager that knows no lease cannot tell expiry from a rollback of the depot. Counting such replicas gave 30 false lapses in

@@ -54,6 +54,8 @@ type Entry struct {
 	// LastHealthyAt is the time of the last heartbeat. It is zero if there was
 	// none, or if no manager could renew the depot's leases at that time.
 	LastHealthyAt time.Time
+	// LastGrantAt is the latest time accepted by [Directory.ReportGrant], or zero.
+	LastGrantAt time.Time
 }
 
 // IsOffline reports whether the depot is known to be down.
@@ -65,7 +67,6 @@ type record struct {
 	uptime         time.Duration // in the last heartbeat
 	heartbeatCount uint64
 	heardAt        time.Duration // in Directory.runningTime
-	grantedAt      time.Time     // of the latest lease known
 	renewalFailing bool
 	heartbeatAt    time.Duration // in Directory.runningTime
 	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
@@ -95,12 +96,18 @@ func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
 }
 
 // IsRevoked reports whether the certificates of the depot with this node name are revoked.
+// Such a depot still answers, and is renewed until its replicas are replaced. So a caller that
+// asks depots whatever their entries say must check this before it counts an answer.
 func (d *Directory) IsRevoked(nodeName string) bool { return d.revocations.Contains(nodeName) }
 
 // Get returns the entry of a depot.
 func (d *Directory) Get(id exnode.DepotID) Entry {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	return d.getEntry(id)
+}
+
+func (d *Directory) getEntry(id exnode.DepotID) Entry {
 	if record, found := d.records[id]; found {
 		return record.Entry
 	}
@@ -127,7 +134,7 @@ func (d *Directory) ListOnline() []Entry {
 // come online, or has changed its site, address or maximum lease.
 func (d *Directory) Arrivals() <-chan struct{} { return d.arrivals }
 
-// ReportUnreachable marks a depot offline until its next heartbeat. Call it
+// ReportUnreachable marks a depot offline until its next heartbeat or grant. Call it
 // when a request to the depot has failed for a reason other than slowness.
 func (d *Directory) ReportUnreachable(id exnode.DepotID) {
 	d.mutex.Lock()
@@ -137,7 +144,8 @@ func (d *Directory) ReportUnreachable(id exnode.DepotID) {
 
 // ReportGrant takes a lease that the depot granted at or after grantedAt, to any
 // manager, as proof that it was reachable. After a partition, uploads succeed seconds before
-// the heartbeat gets through its stalled connection.
+// the heartbeat gets through its stalled connection. It ignores a time in the future, which
+// results from a lease that was granted before the depot's maximum was lowered.
 func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -145,9 +153,11 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if age < 0 || age > d.getSilenceTimeout() {
 		return
 	}
-	if record := d.ensureRecord(id); grantedAt.After(record.OfflineSince) && grantedAt.After(record.grantedAt) {
-		record.grantedAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
-		d.markOnline(id)
+	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
+		record.LastGrantAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
+		if grantedAt.After(record.OfflineSince) {
+			d.markOnline(id)
+		}
 	}
 }
 
@@ -186,7 +196,7 @@ func (d *Directory) advanceTick() {
 			d.markOffline(id, "it is revoked")
 		case d.runningTime-record.heardAt > d.getSilenceTimeout():
 			d.markOffline(id, "heartbeat timeout")
-		case record.renewalFailing && time.Since(record.grantedAt) > d.getSilenceTimeout():
+		case record.renewalFailing && time.Since(record.LastGrantAt) > d.getSilenceTimeout():
 			d.markOffline(id, reasonRenewalFailing)
 		}
 	}
@@ -246,7 +256,7 @@ func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) 
 func (d *Directory) markOnline(id exnode.DepotID) {
 	record := d.ensureRecord(id)
 	if record.IsOffline() {
-		d.logger.Info("depot is online again", "depot", id, "address", record.Address)
+		d.logger.Info("depot is online", "depot", id, "address", record.Address)
 	}
 	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
 }
@@ -260,7 +270,7 @@ func (d *Directory) markOffline(id exnode.DepotID, reason string) {
 
 func (d *Directory) ensureRecord(id exnode.DepotID) *record {
 	if d.records[id] == nil {
-		d.records[id] = &record{}
+		d.records[id] = &record{Entry: d.getEntry(id)}
 	}
 	return d.records[id]
 }

@@ -62,6 +62,17 @@ func TestSilentDepotGoesOfflineUntilItsNextHeartbeat(t *testing.T) {
 	})
 }
 
+func TestFailedRequestKeepsTheOutageStartOfADepotThatWasNeverHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, startedAt := newService().Directory, time.Now()
+		go directory.Run(t.Context())
+		time.Sleep(time.Minute)
+		require.Equal(t, startedAt, directory.Get(testID).OfflineSince)
+		directory.ReportUnreachable(testID)
+		require.Equal(t, startedAt, directory.Get(testID).OfflineSince)
+	})
+}
+
 func TestPausedManagerKeepsDepotsOnline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := newService()

@@ -18,6 +18,9 @@ const (
 	probeTimeout    = 2 * time.Second
 )
 
+// activityWindow is how long after a grant FetchExtents still asks an offline depot. It leaves time for gossip.
+const activityWindow = 2 * maxPollInterval
+
 // FetchExtents is [Resolver.ResolveExtent] for a response that reports leases.
 // If this manager cannot show T on a replica, as after its restart or another
 // manager's commit, it first asks the other managers, and then the depot.
@@ -43,16 +46,14 @@ func (r *Resolver) isInDoubt(view *catalog.View, replica catalog.Replica) bool {
 		return false
 	}
 	depot, _ := view.Depots().Get(replica.Depot)
-	if !r.Directory.Get(depot.ID).IsOffline() {
+	entry := r.Directory.Get(depot.ID)
+	if !entry.IsOffline() {
 		return time.Until(status.Deadline) < view.Settings().MinLease
 	}
-	// A depot that has just taken a replica or granted a lease may be offline only in this manager's
-	// directory. After a partition, for example, an old connection can fail later than a new one succeeds.
-	activeAt := status.AppliedAt
-	if status.IsKnown() {
-		activeAt = status.Deadline.Add(-depot.MaxLease)
-	}
-	return time.Since(activeAt) < 2*maxPollInterval && !r.Directory.IsRevoked(depot.NodeName)
+	// A depot that has just granted a lease or taken a replica may be offline only in this manager's directory.
+	// After a partition, a heartbeat can time out, or an old connection fail, later than a new one succeeds.
+	wasJustActive := time.Since(entry.LastGrantAt) < activityWindow || !status.IsKnown() && time.Since(status.AppliedAt) < activityWindow
+	return wasJustActive && !r.Directory.IsRevoked(depot.NodeName)
 }
 
 // awaitPeers polls the other managers, and returns the replicas that are still in doubt.

@@ -67,3 +67,36 @@ func TestFetchExtentsAsksAnOfflineDepotThatHasJustGrantedALease(t *testing.T) {
 		})
 	}
 }
+
+func TestFetchExtentsAsksADepotWhoseGrantIsLearnedAfterItsHeartbeatTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 2, 1)
+		manager, depot := s.managers[1], s.depots[0]
+		time.Sleep(10 * time.Second)
+		manager.receiveHeartbeat(t, depot, 0)
+		manager.isolated.Store(true)
+		go manager.resolver.Directory.Run(t.Context())
+		time.Sleep(4 * time.Second)
+		s.saveFile(s.managers[0], depot, 1)
+		time.Sleep(600 * time.Millisecond)
+		require.True(t, manager.resolver.Directory.Get(depot.ID).IsOffline())
+
+		manager.isolated.Store(false)
+		require.Equal(t, exnode.StateVerified, manager.listReplicas(t)[1].State)
+	})
+}
+
+func TestFetchExtentsDoesNotWaitForADeadDepotWhoseMaxLeaseWasLowered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, 1, 1)
+		manager, depot := s.managers[0], s.depots[0]
+		time.Sleep(5 * time.Second)
+		depot.setFault(stallRequest)
+		manager.resolver.Directory.ReportUnreachable(depot.ID)
+		s.registerDepots(2 * testSettings.MinLease)
+
+		start := time.Now()
+		require.Equal(t, exnode.StateUnreachable, manager.listReplicas(t)[0].State)
+		require.Zero(t, time.Since(start))
+	})
+}

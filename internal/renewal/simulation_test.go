@@ -85,15 +85,13 @@ func startSimulation(t *testing.T, managerCount, depotCount int) *simulation {
 	for index := range managerCount {
 		s.managers = append(s.managers, s.newManager(fmt.Sprint("manager-", index)))
 	}
-	registration := &pb.RegisterDepotsCommand{}
 	for index := range depotCount {
 		depot := &simulatedDepot{secret: exnode.DepotSecret{byte(index)}, deadlines: map[exnode.ManageKey]time.Time{}, leastLease: testMaxLease}
 		depot.Depot = exnode.Depot{ID: depot.secret.DepotID(), Site: exnode.Site(fmt.Sprint("site-", index)), Address: fmt.Sprint("depot:", index)}
 		s.depots = append(s.depots, depot)
-		registration.Depots = append(registration.Depots, catalog.Depot{Depot: depot.Depot, MaxLease: testMaxLease, NodeName: depot.Address}.EncodeRecord())
 	}
 	s.applyCommand(&pb.Command{Operation: &pb.Command_Configure{Configure: testSettings.Encode()}})
-	s.applyCommand(&pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: registration}})
+	s.registerDepots(testMaxLease)
 	for _, manager := range s.managers {
 		s.token = manager.fixture.MustOpenUpload(t.Context(), nil)
 	}
@@ -104,6 +102,14 @@ func startSimulation(t *testing.T, managerCount, depotCount int) *simulation {
 		manager.startLoops(t)
 	}
 	return s
+}
+
+func (s *simulation) registerDepots(maxLease time.Duration) {
+	registration := &pb.RegisterDepotsCommand{}
+	for _, depot := range s.depots {
+		registration.Depots = append(registration.Depots, catalog.Depot{Depot: depot.Depot, MaxLease: maxLease, NodeName: depot.Address}.EncodeRecord())
+	}
+	s.applyCommand(&pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: registration}})
 }
 
 func (m *simulatedManager) startLoops(t *testing.T) {
