@@ -109,6 +109,17 @@ Admission now surrounds the write system call and the journal's growth, and subt
 buffer instead (not built) would refuse single items rather than a batch's small ones together, but other depots on the disk could not
 see that count. Compaction may use half of the reserve: with none, a full depot could not reclaim the space of freed small allocations.
 
+Four concurrent puts of 30 kB files then overfilled a 600 MiB tmpfs that 12 depots shared, with a reserve of 60 MiB. Three runs each:
+
+| Admission | Least free space, MiB | Files saved |
+|---|---|---|
+| On arrival | 54.0, 51.1, 52.3 | 6,186, 6,208, 6,167 |
+| At the write | 59.6, 59.5, 55.1 | 5,069, 5,541, 5,650 |
+| At the write, and a failed batch truncates its segment (chosen) | 59.8, 59.8, 59.5 | 5,203, 5,953, 5,891 |
+
+Without the truncation, a refused batch left garbage. Fewer files are still saved than before, probably because whole batches end with
+one or two of their three replicas. With 4 MiB extents the first two versions both left 59.3 to 59.8 MiB.
+
 ## Format 2
 
 The tagged put record was first added without a new version. An older binary then took the journal for damaged, and advised emptying

@@ -308,6 +308,7 @@ Three new tests passed on `41f7b94`:
 **The fix of finding 29 is partial on a small disk.** In that last test, free space still fell to between 0 and 23 MiB: each manager grows in steps
 of 35 MiB, probably preallocated log files, and the reserve was 60 MiB. A manager still panics if a write finds the disk full. When another program
 filled it on `ca3bb44`, all five did; after space was freed and they were restarted, every acknowledged file existed.
+Both were addressed later: [the reserve](depot-store.md#a-reserve-on-the-file-system), and [the panic](manager-full-disk.md).
 
 Two changed tests were reviewed. `TestExtremeLeasesAreCappedAndKeptAcrossRestart` keeps every assertion and now also checks the store.
 `TestConfirmationBringsAnOfflineDepotBackAtEveryManager` still fails, in 20 of 20 runs, if a confirmation from before a failure brings a depot online.

@@ -49,6 +49,8 @@ func (w *fileWriter) sync() error {
 	return platform.SyncData(w.file)
 }
 
+func (w *fileWriter) truncate(size int64) error { return w.file.Truncate(size) }
+
 func (w *fileWriter) close() { _ = w.file.Close() }
 
 // remove deletes the file. If that fails, the next Open does.

@@ -114,6 +114,16 @@ func TestConcurrentAndLargeBatchesLeaveTheDiskReserve(t *testing.T) {
 	}
 }
 
+func TestRefusedBatchReturnsItsDiskSpace(t *testing.T) {
+	runOnSmallFileSystem(t, func(t *testing.T, directory string) {
+		s := newTestStore(t, filepath.Join(directory, "depot"), 1<<30)
+		earlier := s.storeAllocations(250, 10_000, 0) // too many for their segment to become sparse
+		results, _ := s.buildBatch(s.generateAllocations(200, 10_000)...).Commit(0)
+		require.ErrorIs(t, results[0], depoterr.ErrNoSpace)
+		s.requireReadable(slices.Concat(earlier, s.storeAllocations(100, 10_000, 0))...)
+	})
+}
+
 func TestDiskReserveCountsWritesInProgress(t *testing.T) {
 	reserve := &diskReserve{directory: platformtest.MountFileSystem(t, smallDiskSize), fraction: 1}
 	writeNothing := func() error { return nil }
