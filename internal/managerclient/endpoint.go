@@ -44,6 +44,9 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 		return nil, err
 	}
 	request.Header = original.Header.Clone()
+	// Without GetBody, net/http does not repeat a request at a manager that is shutting down. Another
+	// manager is the better choice, and in Go 1.26 that repeat has a data race with the end of ctx.
+	request.GetBody = nil
 	response, err := e.transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("manager %s: %w", e.address, err)
