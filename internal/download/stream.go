@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/download/fetch"
@@ -20,11 +21,12 @@ const (
 )
 
 // limitSegmentEnd returns the furthest end of the segment at next, in a stream from offset to end.
-func limitSegmentEnd(offset, next, end int64) int64 {
+// Ending at a multiple of segmentBytes keeps a segment within one extent, and so within one request.
+func limitSegmentEnd(offset, next, end, segmentBytes int64) int64 {
 	if end-offset <= fetch.MaxRequestBytes {
 		return end
 	}
-	return min(end, offset+max(firstSegmentSize, segmentGrowthFactor*(next-offset)))
+	return min(end, next-next%segmentBytes+segmentBytes, offset+max(firstSegmentSize, segmentGrowthFactor*(next-offset)))
 }
 
 // WriteRange writes length bytes from offset to output, in order, stopping at
@@ -46,10 +48,12 @@ func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, lengt
 func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end int64) (written int64, err error) {
 	var pipeline []*segment
 	defer func() { releaseSegments(pipeline) }()
-	for next := offset; offset+written < end; {
+	var window streamWindow
+	for next, waitStart := offset, time.Now(); offset+written < end; {
 		limit, raised := r.engine.fetcher.WatchStreamLimit()
-		for next < end && len(pipeline) < limit {
-			segment := r.startSegment(ctx, next, limitSegmentEnd(offset, next, end), len(pipeline) >= minPipelineDepth)
+		windowBytes, segmentBytes := window.getLimits(r.engine.fetcher.GetRoundTrip())
+		for next < min(end, offset+written+windowBytes) && len(pipeline) < limit {
+			segment := r.startSegment(ctx, next, limitSegmentEnd(offset, next, end, segmentBytes), len(pipeline) >= minPipelineDepth)
 			if segment == nil {
 				break
 			}
@@ -62,6 +66,7 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 		case <-ctx.Done():
 		}
 		data, err := pipeline[0].waitForBytes(ctx, offset, end)
+		writeStart := time.Now()
 		if len(data) > 0 {
 			length, writeErr := output.Write(data)
 			written, err = written+int64(length), cmp.Or(writeErr, err)
@@ -69,8 +74,9 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 		if err != nil {
 			return written, err
 		}
+		window.recordSegment(len(data), writeStart.Sub(waitStart), time.Since(writeStart))
 		pipeline[0].release()
-		pipeline = pipeline[1:]
+		pipeline, waitStart = pipeline[1:], time.Now()
 	}
 	return written, nil
 }

@@ -72,6 +72,20 @@ func (c *Controller) WatchLimit() (value int, raised <-chan struct{}) {
 	return c.limit.getValue(), c.raised
 }
 
+// GetRoundTrip returns the typical round-trip time of the paths in use. It is zero before the first probe, and on loopback.
+func (c *Controller) GetRoundTrip() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.limit.baseRoundTrip
+}
+
+// CountRequests returns the number of requests in flight.
+func (c *Controller) CountRequests() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.requestCount
+}
+
 // StartRequest records a request that may use the paths to depots. The caller must call finish
 // once, with the bytes moved, or with zero if the request failed or its rate is not representative.
 func (c *Controller) StartRequest(depots []exnode.Depot) (finish func(byteCount int64)) {

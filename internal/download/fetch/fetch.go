@@ -133,3 +133,6 @@ func (f *Fetcher) GetStreamLimit() int { return f.streams.GetLimit() }
 func (f *Fetcher) WatchStreamLimit() (limit int, raised <-chan struct{}) {
 	return f.streams.WatchLimit()
 }
+
+// GetRoundTrip is [streams.Controller.GetRoundTrip] for the depots that are being read.
+func (f *Fetcher) GetRoundTrip() time.Duration { return f.streams.GetRoundTrip() }
