@@ -93,7 +93,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 }
 
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
-	options := session.Options{Root: path.Dir(u.path), Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes}
+	options := session.Options{Root: path.Dir(u.path), Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
 		result, err = u.saveStream(ctx, s)
 		return err

@@ -41,7 +41,7 @@ func (s *Scheduler) runTransfer(t *transfer) {
 	stallTimeout := wait.ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
 	t.stallTimeout = max(stallTimeout, s.stragglers.getQueueingTimeout())
 	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
-	t.fansOut = t.byteCount <= maxFanOutBytes && len(s.transfers) == 0
+	t.fansOut = s.shouldFanOut(t.byteCount)
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
 	t.startedAt, t.finishRequest = time.Now(), s.config.Streams.StartRequest(t.chain.listDepots())
 	t.progressedAt, s.pacer.lastStartTime = t.startedAt, t.startedAt

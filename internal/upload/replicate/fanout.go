@@ -11,9 +11,24 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-// maxFanOutBytes is about one initial congestion window. Up to this size round trips are the whole
-// cost of a transfer, and a chain pays them once per hop. See journal/replication-topology.md.
-const maxFanOutBytes = 16 << 10
+// While few bytes are in flight, round trips are the whole cost of a transfer, and a chain pays them
+// once per hop. Fan-out multiplies the bytes on the uplink instead. See journal/replication-topology.md.
+const (
+	// maxFanOutBytes, the limit for a lone transfer of any upload, is about one initial congestion window.
+	maxFanOutBytes = 16 << 10
+	// With Config.IsLatencyBound, the client's requests share a budget, which falls with the stream limit on a full link.
+	maxFanOutBudget       = 256 << 10
+	fanOutBudgetPerStream = 32 << 10
+)
+
+// shouldFanOut reports whether a new transfer of byteCount bytes should use storeInParallel. It requires s.mutex.
+func (s *Scheduler) shouldFanOut(byteCount int64) bool {
+	if !s.config.IsLatencyBound {
+		return byteCount <= maxFanOutBytes && len(s.transfers) == 0
+	}
+	budget := min(maxFanOutBudget, fanOutBudgetPerStream*s.config.Streams.GetLimit())
+	return byteCount <= int64(budget/(1+s.config.Streams.CountRequests()))
+}
 
 // storeInParallel has the effect of client.Store, but sends to each depot of the chain directly.
 func storeInParallel(ctx context.Context, client DepotClient, request depotclient.StoreRequest) []depotclient.StoreResult {

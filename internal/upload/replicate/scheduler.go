@@ -45,6 +45,8 @@ type Config struct {
 	Epoch uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
+	// IsLatencyBound means that callers submit a small job only after their previous one is saved.
+	IsLatencyBound bool
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
 	GetRemainingBytes func() int64
 	// OnSent receives the number of bytes that each store request sent, and how many of those an

@@ -51,6 +51,8 @@ type Options struct {
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
 	ExpectedBytes int64
+	// IsLatencyBound is as in [replicate.Config].
+	IsLatencyBound bool
 	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
 	OnWait func(reason error)
 }
@@ -108,8 +110,8 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.scheduler = replicate.Start(s.ctx, replicate.Config{
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
-		GetRemainingBytes: s.reservation.getRemainingBytes,
-		OnSent:            s.addSentBytes,
+		IsLatencyBound: options.IsLatencyBound, GetRemainingBytes: s.reservation.getRemainingBytes,
+		OnSent: s.addSentBytes,
 	})
 	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })
 	return s, nil
