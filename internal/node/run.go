@@ -63,7 +63,8 @@ func (d Directory) loadDialer(config Config) (transport.Dialer, error) {
 	return transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}, err
 }
 
-// listenOn retries briefly, because a killed process releases its lock before its port.
+// listenOn retries briefly. A killed process releases its lock before its port, and a
+// closed listener stays open in a child process between its fork and its exec.
 func listenOn(address string) (net.Listener, error) {
 	const retryInterval, attemptCount = 50 * time.Millisecond, 60
 	for attempt := 1; ; attempt++ {

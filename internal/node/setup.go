@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"time"
@@ -124,7 +123,7 @@ func (d Directory) prepareDirectories(config Config) error {
 	if _, err := d.LoadConfig(); !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s already holds a node", d)
 	}
-	listener, err := net.Listen("tcp", config.getListenAddress())
+	listener, err := listenOn(config.getListenAddress())
 	if err != nil {
 		return err
 	}
