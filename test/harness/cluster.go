@@ -44,24 +44,23 @@ func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 	c := &Cluster{Cluster: local, User: NewUser(t, local.ClientConfigPath(local.Sites()[0]))}
 	t.Cleanup(func() {
 		assert.NoError(t, local.Kill(local.Nodes()...))
-		c.checkLogs()
+		for _, member := range c.Nodes() {
+			checkLog(t, member.Name, c.ReadLog(member))
+		}
 	})
 	return c
 }
 
-// checkLogs fails the test if a node crashed or raced, and shows the end of each log if the test failed.
-func (c *Cluster) checkLogs() {
+// checkLog fails the test if a server crashed or raced, and shows the end of its log if the test failed.
+func checkLog(t testing.TB, serverName, log string) {
 	const tailLineCount = 12
-	for _, member := range c.Nodes() {
-		log := c.ReadLog(member)
-		for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
-			if index := strings.Index(log, marker); index >= 0 {
-				c.t.Errorf("%s: %.6000s", member.Name, log[index:])
-			}
+	for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "panic serving ", "fatal error: "} {
+		if index := strings.Index(log, marker); index >= 0 {
+			t.Errorf("%s: %.6000s", serverName, log[index:])
 		}
-		if lines := slices.Collect(strings.Lines(log)); c.t.Failed() {
-			c.t.Logf("end of the log of %s:\n%.4000s", member.Name, strings.Join(lines[max(0, len(lines)-tailLineCount):], ""))
-		}
+	}
+	if lines := slices.Collect(strings.Lines(log)); t.Failed() {
+		t.Logf("end of the log of %s:\n%.4000s", serverName, strings.Join(lines[max(0, len(lines)-tailLineCount):], ""))
 	}
 }
 

@@ -39,7 +39,10 @@ func (u User) StartGateway(flags ...string) Gateway {
 	stdout, err := command.StdoutPipe()
 	require.NoError(u.t, err)
 	gateway := Gateway{command: command.Start()}
-	u.t.Cleanup(func() { _ = command.Cmd.Wait() }) // it has been stopped or killed
+	u.t.Cleanup(func() {
+		_ = command.Cmd.Wait() // it has been stopped or killed
+		checkLog(u.t, "the gateway at "+gateway.URL, command.stderr.String())
+	})
 	if err := json.NewDecoder(stdout).Decode(&gateway); err != nil {
 		require.Fail(u.t, "the gateway did not start", command.Wait().Stderr)
 	}
