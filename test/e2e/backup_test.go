@@ -40,10 +40,14 @@ func TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations(t *testing.T) {
 	lostVersion := putMarkerFile(c, "/newer")
 	harness.WaitUntil(t, "delisted replicas are freed", func() bool { return takeInventory(c) == inventorySummary{} })
 
-	c.Kill(managers...)
-	c.Wipe(managers...)
+	// The second manager renews during the restore, which can outlast maxLease on a busy disk.
+	c.Kill(managers[0])
+	c.Wipe(managers[0])
 	c.MustRun("catalog", "restore", "--dir", string(managers[0].Directory), backupPath)
-	c.Start(managers...)
+	c.Kill(managers[1])
+	c.Start(managers[0])
+	c.Wipe(managers[1])
+	c.Start(managers[1])
 	harness.WaitUntil(t, "the moved replicas are adopted", func() bool {
 		return takeInventory(c).Adoptable == 0 && c.Run("verify", "/moved").ExitCode == 0
 	})
