@@ -43,7 +43,7 @@ func TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations(t *testing.T) {
 	// The second manager renews during the restore, which can outlast maxLease on a busy disk.
 	c.Kill(managers[0])
 	c.Wipe(managers[0])
-	c.MustRun("catalog", "restore", "--dir", string(managers[0].Directory), backupPath)
+	c.MustRun("catalog", "restore", "--force", "--dir", string(managers[0].Directory), backupPath)
 	c.Kill(managers[1])
 	c.Start(managers[0])
 	c.Wipe(managers[1])
@@ -100,5 +100,11 @@ func TestRestoreReplacesExistingCatalogOnlyWhenForcedAndIntact(t *testing.T) {
 			return strings.TrimSpace(c.AdminAt(manager.Site).MustRun("ls").Stdout) == "older"
 		})
 	}
+	requireMarkerFile(t, c, "/older")
+
+	c.Kill(c.Managers()...)
+	c.Wipe(c.Managers()...)
+	c.MustRun("catalog", "restore", directoryFlag, backupPath) // no catalog is left, so it needs no --force
+	c.Start(c.Managers()...)
 	requireMarkerFile(t, c, "/older")
 }
