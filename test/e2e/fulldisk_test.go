@@ -26,7 +26,7 @@ func TestManagerWithAFullDiskExitsAndRecoversOnceThereIsSpace(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(disk, "data"), manager.DataDirectory()))
 	c.Start(manager)
 	c.WaitUntilReady()
-	metrics := scrapeMetrics(t, c, manager)
+	metrics := c.ScrapeMetrics(manager)
 	require.EqualValues(t, diskSize, metrics["depotfs_manager_disk_size_bytes"])
 	require.Positive(t, metrics["depotfs_manager_disk_free_bytes"])
 
