@@ -109,6 +109,18 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 // StatObject returns an object without fetching its extents.
 func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
 	entry, err := s.Client.Stat(ctx, name.getPath())
+	return s.decodeLookup(ctx, name, entry, err)
+}
+
+// OpenObject is StatObject for an object that will be read. The same request fetches the
+// extents of expectedRange, or the first extents if that is empty.
+func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
+	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	return s.decodeLookup(ctx, name, entry, err)
+}
+
+// decodeLookup converts the result of looking up the path of name, where there may be an entry that is not that object.
+func (s Store) decodeLookup(ctx context.Context, name Name, entry client.Entry, err error) (Object, error) {
 	if errors.Is(err, client.ErrNotFound) || err == nil && (!isObject(entry.File) || getKey(entry.File) != name.Key) {
 		err = s.explainNotFound(ctx, name)
 	}
@@ -116,22 +128,6 @@ func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
 		return Object{}, err
 	}
 	return decodeObject(entry), nil
-}
-
-// OpenObject is StatObject for an object that will be read. The same request fetches the
-// extents of expectedRange, or the first extents if that is empty.
-func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
-	if name.isDirectoryMarker() {
-		return s.StatObject(ctx, name)
-	}
-	file, err := s.Client.OpenRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrPrecondition) {
-		err = s.explainNotFound(ctx, name)
-	}
-	if err != nil {
-		return Object{}, err
-	}
-	return decodeObject(file.Entry()), file.Close()
 }
 
 // Range is a range of bytes within an object.
