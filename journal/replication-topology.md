@@ -25,6 +25,20 @@ transfer of up to 16 KiB fans out when no other is running. What remains is four
 in turn (stat, open, save, close). Overlapping stat with open, and folding close into save, are
 untried.
 
+## Fan-out for short streams
+
+An S3 client sends its next object only when the last is saved, so it waits for round trips on warm connections too. Shared sessions
+therefore fan out within a budget, which the client's requests divide. Seconds for the puts of `bench/deliver -wan -gateway` at 80 ms,
+median (range) of three runs, side by side on 16 loaded cores:
+
+| Link, Mbit/s | Files | Workers | Chains (two series) | Budget of 512 KiB | **256 KiB** |
+|---|---|---|---|---|---|
+| 500 | 100 x 64 KiB | 4 | 10.7, 10.9 (10.3-11.5) | 8.0 (7.7-9.1) | 8.1 (7.9-9.7) |
+| 500 | 600 x 4 KiB | 32 | 9.1, 9.4 (8.2-11.2) | 7.0 (6.7-8.5) | 8.8 (7.6-9.0) |
+| 20 | 200 x 64 KiB | 10 | 13.5, 15.0 (11.6-17.2) | 16.2 (14.6-16.4) | 15.1 (12.1-16.3) |
+
+The larger budget ran beside the first series, and cost the slow link 20%. On loopback the gain is about 2%.
+
 ## Extent size
 
 I expected large extents to win, since each extent costs round trips and an fsync. Neither

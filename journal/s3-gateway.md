@@ -34,6 +34,10 @@ a marker is metadata on the directory, which needed `SetDirectoryMetadata`. Prun
 version, so it cannot remove a marker that was written meanwhile. The catalog sorts a directory as if it ended in `/`, which is S3's
 order: 400 random listings matched the definition at the first attempt.
 
+Only PutObject had its commit require the bucket. CompleteMultipartUpload and marker writes looked it up first, so one that raced with
+DeleteBucket succeeded and created the bucket again; removing a marker could do the same. CopyObject lost that race with the wrong error
+code. Every write now names a required directory. UploadPart writes outside the bucket, and was never affected.
+
 `rclone sync` uploaded again every file of a tree that `depotfs put` had saved: no MD5, and `Last-Modified` has whole seconds.
 Such files now report `x-amz-meta-mtime`.
 
@@ -213,3 +217,77 @@ s5cmd fetches four parts at a time, and each part waited for a whole 4 MiB segme
 Growing segments were kept, with a factor of 4 instead of this trial's 2, which adds two requests instead of four. We expected that to
 close the gap, but `bench/deliver` does not confirm it. Against SeaweedFS, its large gets on tmpfs and on disk were -9% and -7% before.
 Afterwards they were -18% and -6% (five runs), +8% and -5% (seven runs), and +25% on tmpfs on another machine (three runs).
+
+## The read-ahead window
+
+Every response buffered 16 segments of 4 MiB, although near depots are faster than any S3 client. Gets of 1 GiB, four parts at a time,
+from gateways on one cluster; 16 cores beside other work, seven alternating runs. `cat` writes 1 GiB to `/dev/null` (five runs).
+
+| Window | s5cmd, ms | Gateway's peak, MiB | `cat`, ms |
+|---|---|---|---|
+| SeaweedFS | 898 (813-968) | | |
+| The stream limit (before) | 968 (877-1,058) | 361 | 240 |
+| Fixed at 4 MiB | 934 (727-1,009) | 120 | 489 |
+| **From 4 MiB, doubled after a window that was awaited for over a quarter of its write time** | 941 (845-999) | 217 | 253 |
+| The same, for over all of its write time | 904 (811-990) | 205 | 258 |
+| The same, judged over at least 16 MiB | 907 (769-962) | 179 | 266 |
+
+The gain is memory: the times overlap. On 32 idle cores, 2 GiB took 1,460 ms and 408 MiB before, and 1,417 ms and 307 MiB after (SeaweedFS
+1,497). In 8 MiB parts, ten at a time, as the AWS CLI reads, it took 1,804 ms and 248 MiB, and then 1,797 and 200 (SeaweedFS 1,683).
+Smaller segments cost the depots 0.15 to 0.5 CPU s per GiB. The threefold slowdown without `-warm-memory` did not recur, even with the old code.
+
+The first rule added each awaited segment to the window, as TCP's slow start does. Its test showed the flaw: segments that arrive together
+cause one wait, so the window grew by a quarter per round trip. The window also covers the probed round trip from the start, so a
+wide-area read need not grow it: 512 MiB at 80 ms took 1.15 s before and 1.10 s after, though with a replica at the gateway's site.
+
+## Rooflines of the remaining gaps
+
+### The large put to one disk
+
+Six alternating rounds on 32 cores, with `/proc/diskstats` sampled every 20 ms. The plain writers store 6 GiB from memory, and sync each file.
+
+| Writer | Total, s | From 1% to 99% of the bytes at the disk, s |
+|---|---|---|
+| SeaweedFS, 2 GiB, unsynced | 2.41 (2.33-4.23) | |
+| 12 threads, files of 512 MiB | 2.95 (1.64-3.48) | 2.23 (1.31-3.03) |
+| 96 threads, files of 4 MiB | 3.23 (2.43-5.36) | 3.02 (2.27-5.20) |
+| **Gateway, 2 GiB** | 3.58 (2.91-4.11) | 3.00 (2.19-3.54) |
+| Gateway, extents of 16 MiB | 3.38 (3.30-4.17) | 2.73 (2.69-3.00) |
+
+The put is 0.47 s before its first bytes reach the disk, most of it s5cmd hashing its parts, and then as fast as plain synced files of its
+extent size. `depotfs put` has no such start. Even at the rate of the 512 MiB files it would take 2.7 s, so **SeaweedFS's time is beyond
+the roofline of a synced store on this disk**. Extents of 16 MiB gain 6% for 832 instead of 477 MiB of memory, and were not kept. One session
+for all parts, and syncing the directory after the files, gained nothing in a noisier series (5.1 s each, against 4.0).
+
+The plain writers vary by a factor of 2.2, so the virtual disk can explain slow puts by itself. No put near 200 MB/s occurred in these
+rounds, so that it explains those is an inference.
+
+### Few workers
+
+Mean times in ms with 4 workers and 64 KiB files, on disk and 16 cores. A loopback request costs 0.6 to 1.0 ms on this virtual machine, whose
+profile is flat apart from the Go scheduler and its wake-ups.
+
+| Request | Total | Of which |
+|---|---|---|
+| Put | 9.5 | Chain 4.0 (data sync 1.2, journal sync 0.8), request to the manager 1.0, its probes of the depots 1.1, Raft 2.6 |
+| Get | 2.9 | Request to the manager 1.0, read index 0.6, catalog 0.2, depot 0.9 |
+
+Throwaway builds then left out steps that the guarantees need. Milliseconds on 32 cores, five alternating runs:
+
+| Variant | 400 puts of 64 KiB, 4 workers | Their gets | 2,000 puts of 4 KiB, 32 workers |
+|---|---|---|---|
+| Chains (before) | 1,001 (987-1,110) | 424 (408-450) | 1,069 (1,029-1,127) |
+| **[Fan-out](replication-topology.md#fan-out-for-short-streams)** | 986 (977-1,076) | 415 (403-446) | 1,049 (1,013-1,103) |
+| Fan-out, and HTTP/1.1 to the managers | 971 (951-1,092) | 392 (384-423) | 1,024 (1,006-1,069) |
+| Fan-out, and data and journal synced at once (unsafe) | 1,000 (948-1,053) | 431 (409-501) | 1,042 (1,016-1,077) |
+| Fan-out, and no probes or read index (unsafe) | 898 (885-1,024) | 365 (343-418) | 974 (942-996) |
+| All of these | 840 (830-952) | 341 (322-359) | 926 (900-962) |
+| SeaweedFS | 924 (834-965) | 347 (328-406) | 731 (709-744) |
+
+We expected the serial syncs to matter most, and overlapping them gained nothing. Only the builds without confirmation and linearizability reach
+SeaweedFS, and with 32 workers not even they do. HTTP/1.1 would cost each concurrent call its own wide-area handshake, for 2% to 6%.
+
+An earlier series of three runs tried batching without timers. For the 32 workers, against 1,099 ms: two commits in flight took 1,058,
+but 4% longer than before with 128 workers; four transfers in flight took 1,151; Raft messages written without the pipe between two goroutines took
+1,112. None was kept. Reading a depot speculatively during the lookup was not built: it can hide at most the depot's 0.9 ms, and needs a
+cache of exNodes in the gateway and extents in every listing.
