@@ -121,6 +121,21 @@ func TestLostCommitReplyLeavesAWholeFile(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }
 
+func TestFileLostBeforeItsCommitIsCountedAsRepeated(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 2, Managers: 1, Replicas: 1}), t.TempDir()+"/file"
+	data := harness.WriteRandomFile(t, source, 1000)
+	first, second := cluster.Depots()[0], cluster.Depots()[1]
+	cluster.Pause(second)
+	swapDepots := sync.OnceValue(func() error { return errors.Join(cluster.Cluster.Kill(first), cluster.Cluster.Resume(second)) })
+	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return errors.Join(swapDepots(), send()) })
+	result, err := engine.Put(t.Context(), source, upload.Destination{Path: "/file"}, upload.Options{})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, result.RepeatedBytes, int64(len(data)))
+	require.EqualValues(t, len(data), result.TransferredBytes-result.RepeatedBytes)
+	requireRemoteContent(t, cluster.User, "/file", data)
+}
+
 func TestSourceThatChangesDuringPutIsNotSaved(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"

@@ -100,8 +100,8 @@ func (s *Scheduler) reportSentBytes(t *transfer) {
 	for index, extent := range t.extents {
 		readBytes := t.outcomes[index].readBytes
 		sentBytes += readBytes
-		repeatedBytes += min(readBytes, extent.sentLength)
-		extent.sentLength = max(readBytes, extent.sentLength)
+		repeatedBytes += min(readBytes, extent.SentLength)
+		extent.SentLength = max(readBytes, extent.SentLength)
 	}
 	s.config.OnSent(sentBytes, repeatedBytes)
 }

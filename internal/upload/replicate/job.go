@@ -42,9 +42,10 @@ type Extent struct {
 	Sites []exnode.Site
 	// Replicas receives the new allocations.
 	Replicas []Replica
+	// SentLength is how many of its first bytes have been sent before. The scheduler updates it.
+	SentLength int64
 
 	job          *Job
-	sentLength   int64 // of the longest prefix that a store request has sent
 	failureCount int
 	lastErr      error
 	// blockedTime is the time since its last new replica for which the extent could not be placed,

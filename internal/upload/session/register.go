@@ -70,7 +70,7 @@ func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.
 	job := &replicate.Job{Path: f.path, FailFast: true}
 	for _, listed := range deficient {
 		extent := &replicate.Extent{
-			Offset: listed.Offset, Length: listed.Length, Digest: listed.Digest, Data: f.data,
+			Offset: listed.Offset, Length: listed.Length, Digest: listed.Digest, Data: f.data, SentLength: listed.Length,
 			Sources: listed.Replicas, Sites: exnode.AssessHealth(listed.Replicas, f.session.minLease).Sites,
 		}
 		compareOffset := func(other *replicate.Extent, offset int64) int { return cmp.Compare(other.Offset, offset) }
