@@ -59,11 +59,3 @@ A depot that missed the observer's 500 ms timeout counted toward "saved", so a r
 that timeout would turn load into violations. A longer timeout would slow the client that waits for the observation, and let more
 replicas be excused as delisted. So only the silent depot is asked again, in the background. With `-config`, the faults are
 unknown and the allowance remains.
-
-## Tests that failed once under load
-
-| Test | Cause | Change |
-|---|---|---|
-| `TestExtremeLeasesAreCappedAndKeptAcrossRestart` | It looked like an allocation lost in a restart. Four reproductions showed a store that had failed on a connection to the previous run, and that the test ignored | It checks the store, on a new depot each time |
-| `TestSiteLoss` | An extent pinned to the killed site was still readable. 150 repeats of the set-up did not reproduce that. Pausing the pinned site does put the extent elsewhere, so a stall is the likely cause | The set-up waits until the replica is at its site |
-| `TestPausedHopIsNamedAndEarlierHopsComplete` | By the log, a healthy hop after the paused one was suspected; not reproduced | The test doubles its timeout in that case too, which is slightly looser |

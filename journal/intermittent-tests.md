@@ -1,0 +1,38 @@
+# Intermittent test failures
+
+CI failed on `TestDepotThatFailsMidTransferIsReplaced`, after 24 runs of the suite had shown nothing wrong with it. Alone on 32 cores,
+that test failed 6 times in 300.
+
+**Wrong guess:** that a few dozen runs on two loaded cores were the hardest test. Two cores hide races that need parallel threads, and
+24 runs miss a failure rate of 2% more often than not.
+
+## Repeating every step of CI
+
+Machines with 8 cores repeated each step for 22 minutes. Alternate runs of the suite had `GOMAXPROCS=32`, which also runs four
+times as many packages and tests at once. The first series already had the fix for the test above.
+
+| Step | Failed runs, fdbf6f0 | Failed runs, 0bfe067 (18 minutes) |
+|---|---|---|
+| `go test ./...` | 7 of 128 | 0 of 226 |
+| Unit tests, `-count 5`, with 2 to 32 threads | 1 of 81 | 0 of 31 |
+| Race detector, end to end | 1 of 66 | 0 of 44 |
+| Race detector, internal packages | 0 of 50 | |
+| 30 s fault run | 0 of 68 | |
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestDepotThatFailsMidTransferIsReplaced` | Product. A download ranked a depot and counted its request under separate locks, so several could probe one suspect depot | One lock. A new test failed 38 of 40 runs without it |
+| `TestRollingRestartFailsNoTransfer` | A data race in Go 1.26's `net/http`, when a request is cancelled while it is being repeated after GOAWAY. A stress test showed it in 3 of 12 runs | The manager client fails over instead of letting `net/http` repeat: 0 of 62 runs |
+| `TestAnotherManagerKnowsLeasesAndDepotFailures` | A port that had just been probed was "in use". By the code, a child process held the probe's socket between fork and exec; not reproduced | Node set-up retries the port, as a starting node already did |
+| `TestRevocationEndsAWaitingListChanges`, 4 times | Test. It closed the catalog under its own goroutine | It waits for the goroutine |
+| `TestUpload/boundary_sizes` | Test. It expected no byte to be sent twice, but one 64-byte extent was, as a stall requires | `put` reports `repeated_bytes`, and the test checks the difference exactly. That is looser: only the scheduler's tests, on a fake clock, still forbid repeats |
+| `TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations` | Test. Its managers were down for 10.5 s during the restore, and its leases last 10 s | One manager renews until the restore is done |
+| `TestAPI/too-few-sites` | **Unknown.** The gateway closed a connection without a response, and the test had discarded its log. 9,600 similar requests showed no panic. A stall longer than the test's 5 s header timeout would explain it | The harness now checks and prints gateway logs |
+
+## Earlier failures, one each
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestExtremeLeasesAreCappedAndKeptAcrossRestart` | It looked like an allocation lost in a restart. Four reproductions showed a store that had failed on a connection to the previous run, and that the test ignored | It checks the store, on a new depot each time |
+| `TestSiteLoss` | An extent pinned to the killed site was still readable. 150 repeats of the set-up did not reproduce that. Pausing the pinned site does put the extent elsewhere, so a stall is the likely cause | The set-up waits until the replica is at its site |
+| `TestPausedHopIsNamedAndEarlierHopsComplete` | By the log, a healthy hop after the paused one was suspected; not reproduced | The test doubles its timeout in that case too, which is slightly looser |
