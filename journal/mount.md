@@ -32,6 +32,59 @@ cost is one linearizable read per file. Checking only at `open` would remove it,
 Reading a small file took a second catalog request, for its extent. A lookup now brings the first extent along, and only that one,
 because every inode keeps it. `tar` of 4,355 files, alternating on a saturated machine: 49.8, 46.0 and 46.5 s before; 38.3, 35.6 and 38.0 s after.
 
+## Requests per system call
+
+A change can come from any machine, and the managers send no invalidations. So each `stat` or `open` needs one catalog read that
+starts after the call does. `bench/read -tools` counts the reads above that floor, and found these causes:
+
+| Cause | Change | Its own effect, 40 files at 80 ms |
+|---|---|---|
+| The kernel kept a directory's name for 1 s. Six lookups took 1.5 s, so each name had expired when the next call needed it | A lookup reads every prefix of its path in one request, which renews the directories | `os.walk`: 265 reads to 56. `cp -r`: 494 to 95 |
+| After a pause, every component was read in turn | The first expired directory also reads the path last used below it | 6 reads to 2 |
+| `ls -l` asked each file for its ACL, by name. The kernel turned the mount's `ENOSYS` into "this file has none" | `ENOTSUP`, after which `ls` 9.1 stops asking | 96 reads to 55 |
+| A site without a manager used a random one. A read takes three round trips at a follower, and two at the leader | The mount times `/readyz` at each manager | About 250 ms a read to 167 ms, unless the random choice was the leader |
+| With `--name-cache`, each small file still cost a read for its extent | One listing brings the extents of the files that follow | `tar`: 48 reads to 10 |
+
+The old cache of directories was also **wrong**: for 1 s after `depotfs rm -r d`, `stat` and `ls` of `d` succeeded. FUSE does not
+say whether a lookup is the last of its path. The mount now answers the lookup of a recently seen directory by assumption, with
+timeouts of zero, and checks it in the request that follows. `fstat` follows no lookup, and so stays free. `readlink`, `execve` and
+`O_PATH` send no second request, so they keep the old window of 1 s. Closing it would cost a read per component; that window is also why an
+assumption expires at all.
+
+Median (worst) seconds of three alternating runs, and the median of catalog reads. 500 files on loopback, 40 at 80 ms:
+
+| Work | Loopback, before | After | 80 ms, before | After |
+|---|---|---|---|---|
+| `ls -lR` | 3.3 (3.7); 1,062 | 2.2 (2.3); 574 | 37.1 (54.4); 224 | 9.2 (9.7); 55 |
+| `du` | 1.6 (1.7); 539 | 1.9 (2.1); 589 | 12.2 (13.0); 49 | 10.1 (10.5); 60 |
+| `find -name` | 0.15 (0.15); 30 | 0.28 (0.30); 88 | 1.8 (1.9); 7 | 3.2 (3.4); 19 |
+| `os.walk` with `stat` | 1.8 (1.8); 547 | 2.6 (2.6); 562 | 69.1 (70.2); 265 | 9.6 (10.5); 56 |
+| `tar` | 3.8 (4.0); 1,050 | 4.5 (4.7); 1,061 | 26.7 (27.0); 90 | 19.8 (20.3); 95 |
+| `cp -r` | 4.2 (4.5); 1,067 | 4.9 (5.4); 1,061 | 125.7 (126.7); 494 | 19.8 (20.3); 95 |
+| `cat` of one file | 0.03 (0.03); 6 | 0.02 (0.03); 6 | 1.7 (1.7); 6 | 1.2 (1.3); 6 |
+| The same, 2 s later | 0.03 (0.04); 6 | 0.01 (0.01); 2 | 1.5 (1.5); 6 | 0.34 (0.35); 2 |
+
+With `--name-cache 1h`:
+
+| Work | Loopback, before | After | 80 ms, before | After |
+|---|---|---|---|---|
+| `tar` | 2.4 (2.8); 531 | 1.1 (1.2); 56 | 15.8 (15.9); 48 | 6.0 (6.0); 10 |
+| `cp -r` | 2.9 (2.9); 531 | 1.4 (1.4); 123 | 16.5 (17.9); 48 | 6.7 (8.4); 15 |
+
+**The price of correct directories.** `find` calls `stat` twice on each directory, so it makes three reads there instead of one.
+Each path component is also a FUSE round trip now, about 0.14 ms on this loaded machine: a `stat` five directories deep went from 1.9
+to 2.6 ms, while one relative to a directory descriptor stayed at 1.9 ms. So the extra prefixes in the request cost nothing measurable,
+and loopback is slower for most tools. That was accepted, because real managers are at different sites.
+
+**Wrong guess:** that `ls -l` and `os.walk` already made one read per file. On loopback `os.walk` nearly did, which hid the six at 80 ms.
+
+Considered and not built:
+
+- Answering `stat` from the listing while the directory is open. A program can run `put` between the two.
+- A signal from `put` to the mounts on its machine. It misses a `put` over ssh or through a gateway.
+- Extents in every listing. A directory of large files would take a page for each of them.
+- Reading the data of the next small files ahead. By default it would save one round trip in five, and it is transfer logic.
+
 ## Filling the page cache
 
 The mount stayed at half the rate of `get`. 2 GiB with `dd bs=1M`, cluster and client on 16 cores, two runs each, in seconds:
