@@ -28,8 +28,8 @@ is an I/O error, and is named on standard error.`,
 			return mount.Run(ctx, config)
 		}),
 	}
-	// A name cache saves one catalog request per stat or open. It is off because it lets a reader open
-	// a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
+	// A name cache saves one catalog request per path component of each stat or open. It is off because it lets
+	// a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
 	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "reuse file name lookups for this long; faster, but changes appear that much later")
 	return command
 }

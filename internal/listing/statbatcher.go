@@ -15,8 +15,8 @@ import (
 
 // Each request costs a read index round at every manager, however few paths it has (journal/s3-gateway.md).
 const (
-	// Once maxPromptCalls are in flight, further calls form a batch that waits for their responses.
-	maxPromptCalls = 4
+	// Once maxPromptPaths are in flight, further calls form a batch that waits for their responses.
+	maxPromptPaths = 4
 	// maxStatBatchDelay bounds that wait, which would otherwise be a wide-area round trip or a manager's failover.
 	maxStatBatchDelay = 4 * time.Millisecond
 	maxStatBatchPaths = 256
@@ -29,15 +29,14 @@ type StatBatcher struct {
 	IncludeExtents bool
 
 	mutex         sync.Mutex
-	sentCallCount int // in requests that have not ended
+	sentPathCount int // in requests that have not ended
 	unsent        *statBatch
 }
 
 type statBatch struct {
 	paths       [][]byte
 	ranges      []*pb.StatBatchRequest_ByteRange // by index of path
-	callCount   int
-	waiterCount int             // calls that have not returned
+	waiterCount int
 	ctx         context.Context // ends once no call waits for the batch
 	cancel      context.CancelFunc
 
@@ -55,65 +54,30 @@ func (b *StatBatcher) Stat(ctx context.Context, path string) (Entry, error) {
 
 // StatRange is Stat, but requests RangeExtents instead of FirstExtents if length is positive.
 func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length int64) (Entry, error) {
-	batch, index := b.joinBatch(&pb.StatBatchRequest_ByteRange{Offset: offset, Length: length}, path)
+	batch, index := b.joinBatch(path, &pb.StatBatchRequest_ByteRange{Offset: offset, Length: length})
 	defer b.leaveBatch(batch)
-	return b.waitForEntry(ctx, batch, index)
-}
-
-// StatPrefixes returns the entries at "/a", "/a/b" and so on up to a canonical path, as far as
-// they exist. They share one request. A file has its first extent in RangeExtents.
-func (b *StatBatcher) StatPrefixes(ctx context.Context, path string) ([]Entry, error) {
-	prefixes := listPrefixes(path)
-	batch, firstIndex := b.joinBatch(&pb.StatBatchRequest_ByteRange{Length: 1}, prefixes...)
-	defer b.leaveBatch(batch)
-	entries := make([]Entry, 0, len(prefixes))
-	for index := range prefixes {
-		entry, err := b.waitForEntry(ctx, batch, firstIndex+index)
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		entries = append(entries, entry)
-	}
-	return entries, nil
-}
-
-// listPrefixes returns the ancestors of a canonical path and the path itself, shortest first, except for "/".
-func listPrefixes(path string) (prefixes []string) {
-	for end := 2; end <= len(path); end++ {
-		if end == len(path) || path[end] == '/' {
-			prefixes = append(prefixes, path[:end])
-		}
-	}
-	return prefixes
-}
-
-// waitForEntry returns the entry at the path with the given index in batch.
-func (b *StatBatcher) waitForEntry(ctx context.Context, batch *statBatch, index int) (Entry, error) {
 	select {
 	case <-batch.done:
 	case <-ctx.Done():
 		return Entry{}, ctx.Err()
 	}
-	path, byteRange := string(batch.paths[index]), batch.ranges[index]
 	switch {
 	case batch.err != nil:
 		return Entry{}, batch.err
 	case index >= len(batch.files):
-		return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents && byteRange.GetOffset() == 0)
+		return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents && offset == 0)
 	case len(batch.files[index].GetPath()) == 0:
 		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", path))
 	}
 	entry, err := DecodeEntry(batch.files[index], batch.depots, batch.sentAt)
-	if byteRange.GetLength() > 0 {
+	if length > 0 {
 		entry.FirstExtents, entry.RangeExtents = nil, entry.FirstExtents
 	}
 	return entry, err
 }
 
-// joinBatch returns the batch that paths have joined, and the index of the first of them there.
-func (b *StatBatcher) joinBatch(byteRange *pb.StatBatchRequest_ByteRange, paths ...string) (*statBatch, int) {
+// joinBatch returns the batch that path has joined, and its index there.
+func (b *StatBatcher) joinBatch(path string, byteRange *pb.StatBatchRequest_ByteRange) (*statBatch, int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.unsent == nil {
@@ -121,12 +85,9 @@ func (b *StatBatcher) joinBatch(byteRange *pb.StatBatchRequest_ByteRange, paths 
 		b.unsent = &statBatch{ctx: ctx, cancel: cancel, done: make(chan struct{})}
 	}
 	batch, index := b.unsent, len(b.unsent.paths)
-	for _, path := range paths {
-		batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
-	}
-	batch.callCount++
+	batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
 	batch.waiterCount++
-	if b.sentCallCount < maxPromptCalls || len(batch.paths) >= maxStatBatchPaths {
+	if b.sentPathCount < maxPromptPaths || len(batch.paths) == maxStatBatchPaths {
 		b.startRequestLocked()
 	} else if index == 0 {
 		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
@@ -155,7 +116,7 @@ func (b *StatBatcher) flushBatch(batch *statBatch) {
 }
 
 func (b *StatBatcher) startRequestLocked() {
-	b.sentCallCount += b.unsent.callCount
+	b.sentPathCount += len(b.unsent.paths)
 	go b.sendBatch(b.unsent)
 	b.unsent = nil
 }
@@ -167,7 +128,7 @@ func (b *StatBatcher) sendBatch(batch *statBatch) {
 	defer close(batch.done)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.sentCallCount -= batch.callCount; b.unsent != nil && b.sentCallCount < maxPromptCalls {
+	if b.sentPathCount -= len(batch.paths); b.unsent != nil && b.sentPathCount < maxPromptPaths {
 		b.startRequestLocked()
 	}
 }

@@ -85,9 +85,9 @@ func TestBatchWaitsForAnEarlierRequestUpToMaxStatBatchDelay(t *testing.T) {
 			files := &clockedFiles{roundTripTime: roundTripTime}
 			batcher, startTime := &StatBatcher{Files: files}, time.Now()
 			var callers sync.WaitGroup
-			for index := range maxPromptCalls + 5 {
+			for index := range maxPromptPaths + 5 {
 				expectedLatency := roundTripTime
-				if index >= maxPromptCalls {
+				if index >= maxPromptPaths {
 					expectedLatency += min(roundTripTime, maxStatBatchDelay)
 				}
 				callers.Go(func() {
@@ -98,23 +98,7 @@ func TestBatchWaitsForAnEarlierRequestUpToMaxStatBatchDelay(t *testing.T) {
 				synctest.Wait()
 			}
 			callers.Wait()
-			require.EqualValues(t, maxPromptCalls+1, files.requestCount.Load())
+			require.EqualValues(t, maxPromptPaths+1, files.requestCount.Load())
 		})
-	}
-}
-
-func TestStatPrefixesReturnsTheExistingPrefixesFromOneRequest(t *testing.T) {
-	for path, expected := range map[string][]string{
-		"/": nil, "/a": {"/a"}, "/a/bc/d": {"/a", "/a/bc", "/a/bc/d"}, "/absent/b": nil,
-	} {
-		files := &clockedFiles{}
-		entries, err := (&StatBatcher{Files: files}).StatPrefixes(t.Context(), path)
-		require.NoError(t, err)
-		var actual []string
-		for _, entry := range entries {
-			actual = append(actual, entry.Path)
-		}
-		require.Equal(t, expected, actual)
-		require.LessOrEqual(t, files.requestCount.Load(), int64(1))
 	}
 }

@@ -42,8 +42,7 @@ type Config struct {
 // fileSystem is the state that all nodes share.
 type fileSystem struct {
 	Config
-	ctx         context.Context // ends after the unmount
-	directories directoryCache
+	ctx context.Context // ends after the unmount
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.

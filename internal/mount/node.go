@@ -59,13 +59,10 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
-	if entry, ok := n.fileSystem.directories.assumeDirectory(childPath); ok {
-		fillAttributes(&out.Attr, &entry) // with timeouts of zero, so that the kernel calls Getattr
-		return n.getChildInode(ctx, entry), fs.OK
-	}
-	entry, errno := n.fileSystem.resolvePath(ctx, childPath)
-	if errno != fs.OK {
-		return nil, errno
+	// The first extent is all of a small file, so reading one takes no second catalog request.
+	entry, err := n.fileSystem.Client.StatRange(ctx, childPath, 0, 1)
+	if err != nil {
+		return nil, n.fileSystem.convertError("lookup", childPath, err)
 	}
 	n.fileSystem.fillLookupReply(out, &entry)
 	return n.getChildInode(ctx, entry), fs.OK
@@ -88,12 +85,18 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 	return child
 }
 
-func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) (errno syscall.Errno) {
+// Getattr reads a directory from the catalog, because no lookup precedes a stat of "." or of the mount point.
+func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	entry := *n.entry.Load()
-	if n.IsDir() && !n.IsRoot() {
-		if entry, errno = n.fileSystem.confirmDirectory(ctx, entry.Path); errno != fs.OK {
-			return errno
+	if n.IsDir() {
+		current, err := n.fileSystem.Client.Stat(ctx, entry.Path)
+		if err != nil {
+			return n.fileSystem.convertError("stat", entry.Path, err)
 		}
+		if current.Type != exnode.TypeDirectory {
+			return syscall.ENOENT
+		}
+		entry = current
 	}
 	fillAttributes(&out.Attr, &entry)
 	out.SetTimeout(n.fileSystem.getAttributeCacheTime(entry.Type))

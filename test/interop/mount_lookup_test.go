@@ -36,6 +36,7 @@ var directoryCalls = map[string]func(path string) error{
 	"stat":       func(path string) error { _, err := os.Stat(path); return err },
 	"list":       func(path string) error { _, err := os.ReadDir(path); return err },
 	"read child": func(path string) error { _, err := os.ReadFile(path + "/file"); return err },
+	"resolve":    func(path string) error { _, err := os.Stat(path + "/../.."); return err },
 	"access": func(path string) error {
 		for { // unlike package os, unix returns the EINTR of the runtime's signals
 			if err := unix.Access(path, unix.R_OK); err != syscall.EINTR { //nolint:errorlint // not wrapped
@@ -69,15 +70,25 @@ func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
 	}
 
 	cacheAndRemoveDirectory()
+	_, err := os.Readlink(innerPath)
+	require.ErrorIs(t, err, syscall.ENOENT)
+
+	cluster.MustRun("put", source+"/target", "/run/outer")
+	directory, err := os.Open(innerPath)
+	require.NoError(t, err)
 	require.NoError(t, os.Chmod(source+"/target/inner", 0o700))
 	cluster.MustRun("put", source+"/target", "/run/outer")
-	info, err := os.Stat(innerPath)
+	info, err := directory.Stat() // like a stat of ".", this involves no lookup
 	require.NoError(t, err)
 	require.Equal(t, fs.ModeDir|0o700, info.Mode())
+	require.NoError(t, directory.Close())
 
 	cacheAndRemoveDirectory()
 	cluster.MustRun("put", source+"/target/inner/file", "/run/outer/inner")
 	harness.RequireFileContent(t, innerPath, expected)
+
+	cluster.MustRun("rm", "-r", "/run")
+	require.NoDirExists(t, mount.directory)
 	mount.stop()
 }
 
@@ -95,7 +106,7 @@ func TestMountReportsThatACLsAreUnsupported(t *testing.T) {
 	mount.stop()
 }
 
-func TestMountSendsFewCatalogRequests(t *testing.T) {
+func TestNameCacheReadsSmallFilesWithFewCatalogRequests(t *testing.T) {
 	t.Parallel()
 	const fileCount, fileSize = 100, 1000
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
@@ -103,14 +114,10 @@ func TestMountSendsFewCatalogRequests(t *testing.T) {
 		harness.WriteRandomFile(t, fmt.Sprint(source, "/a/b/c/d/", index), fileSize)
 	}
 	cluster.MustRun("put", source, "/run")
-	// The limits allow for the directories, and for the lookups that a stall or a signal repeats.
-	for nameCacheTime, maxReadCount := range map[string]int{"0s": fileCount * 3 / 2, "1h": fileCount / 2} {
-		mount := startMount(t, cluster.User, "--name-cache", nameCacheTime)
-		output := t.TempDir()
-		readCount := countCatalogReads(cluster, func() { require.NoError(t, os.CopyFS(output, os.DirFS(mount.directory))) })
-		require.LessOrEqual(t, readCount, maxReadCount, "--name-cache %s", nameCacheTime)
-		require.NotZero(t, readCount)
-		require.NoError(t, sampledata.CompareContents(source, output))
-		mount.stop()
-	}
+	mount, output := startMount(t, cluster.User, "--name-cache", "1h"), t.TempDir()
+	readCount := countCatalogReads(cluster, func() { require.NoError(t, os.CopyFS(output, os.DirFS(mount.directory))) })
+	require.Less(t, readCount, fileCount/2)
+	require.NotZero(t, readCount)
+	require.NoError(t, sampledata.CompareContents(source, output))
+	mount.stop()
 }
