@@ -26,7 +26,7 @@ FUSE request, and those are what analysis programs make. Whole files are better 
 with names cached. But a cached name lets a user open the old content right after their own `put` was acknowledged, which
 depotfs promises never to do. So `--name-cache` exists and is off by default.
 
-A trial on 50,640 files, with the whole cluster on two loaded cores, took 95 s for `du -s`. Directories are already cached; the
+A trial on 50,640 files, with the whole cluster on two loaded cores, took 95 s for `du -s`. Directories were then cached for 1 s; the
 cost is one linearizable read per file. Checking only at `open` would remove it, but `stat` could then give a replaced file's size.
 
 Reading a small file took a second catalog request, for its extent. A lookup now brings the first extent along, and only that one,
@@ -34,24 +34,25 @@ because every inode keeps it. `tar` of 4,355 files, alternating on a saturated m
 
 ## Requests per system call
 
-A change can come from any machine, and the managers send no invalidations. So each `stat` or `open` needs one catalog read that
-starts after the call does. `bench/read -tools` counts the reads above that floor, and found these causes:
+A change can come from any machine, and the managers send no invalidations. So each `stat` or `open` needs a catalog read that
+starts after the call does. `bench/read -tools` counts the reads, and found these costs that the promise does not need:
 
 | Cause | Change | Its own effect, 40 files at 80 ms |
 |---|---|---|
-| The kernel kept a directory's name for 1 s. Six lookups took 1.5 s, so each name had expired when the next call needed it | A lookup reads every prefix of its path in one request, which renews the directories | `os.walk`: 265 reads to 56. `cp -r`: 494 to 95 |
-| After a pause, every component was read in turn | The first expired directory also reads the path last used below it | 6 reads to 2 |
-| `ls -l` asked each file for its ACL, by name. The kernel turned the mount's `ENOSYS` into "this file has none" | `ENOTSUP`, after which `ls` 9.1 stops asking | 96 reads to 55 |
+| `ls -l` asked each file for its ACL, by name. The kernel turned the mount's `ENOSYS` into "this file has none" | `ENOTSUP`, after which `ls` 9.1 stops asking | 96 reads to 55, with assumed directories |
 | A site without a manager used a random one. A read takes three round trips at a follower, and two at the leader | The mount times `/readyz` at each manager | About 250 ms a read to 167 ms, unless the random choice was the leader |
-| With `--name-cache`, each small file still cost a read for its extent | One listing brings the extents of the files that follow | `tar`: 48 reads to 10 |
+| With `--name-cache`, each small file still cost a read for its extent | One listing brings the extents of the files that follow | `tar`: 48 reads to 12 |
 
-The old cache of directories was also **wrong**: for 1 s after `depotfs rm -r d`, `stat` and `ls` of `d` succeeded. FUSE does not
-say whether a lookup is the last of its path. The mount now answers the lookup of a recently seen directory by assumption, with
-timeouts of zero, and checks it in the request that follows. `fstat` follows no lookup, and so stays free. `readlink`, `execve` and
-`O_PATH` send no second request, so they keep the old window of 1 s. Closing it would cost a read per component; that window is also why an
-assumption expires at all.
+The kernel also kept each directory's name for 1 s. That was **wrong**: after `depotfs rm -r d`, `stat` and `ls` of `d` succeeded.
+At 80 ms it was of little use too, because six lookups took 1.5 s, so the names had expired when the next call needed them.
 
-Median (worst) seconds of three alternating runs, and the median of catalog reads. 500 files on loopback, 40 at 80 ms:
+The tables give the median (worst) seconds of three runs, and the median of catalog reads, for 500 files on loopback and 40 at 80 ms.
+"Before" is that cache of 1 s. The runs alternated, except that the six of the second table at 80 ms ran side by side.
+
+### Assumed directories: built in `1d9ceca`, removed in `32ea427`
+
+A lookup read every prefix of its path in one request. The mount answered the lookup of a directory seen in the last second from memory,
+and checked it in the FUSE request that followed.
 
 | Work | Loopback, before | After | 80 ms, before | After |
 |---|---|---|---|---|
@@ -64,26 +65,42 @@ Median (worst) seconds of three alternating runs, and the median of catalog read
 | `cat` of one file | 0.03 (0.03); 6 | 0.02 (0.03); 6 | 1.7 (1.7); 6 | 1.2 (1.3); 6 |
 | The same, 2 s later | 0.03 (0.04); 6 | 0.01 (0.01); 2 | 1.5 (1.5); 6 | 0.34 (0.35); 2 |
 
-With `--name-cache 1h`:
+The promise check refuted it. FUSE does not say whether a lookup is the last of its path, and some calls send nothing after it. For
+1 s after a symlink replaced `d`, `readlink` and `realpath` saw a directory, and `open("d/../f")` opened the wrong file. The first was
+known and wrongly thought harmless; the last was overlooked. A `stat` of `.` follows no lookup, and was stale without limit.
+
+### Chosen: a read per path component
+
+Each lookup is a catalog read, and so is each `stat` of a directory.
 
 | Work | Loopback, before | After | 80 ms, before | After |
 |---|---|---|---|---|
-| `tar` | 2.4 (2.8); 531 | 1.1 (1.2); 56 | 15.8 (15.9); 48 | 6.0 (6.0); 10 |
-| `cp -r` | 2.9 (2.9); 531 | 1.4 (1.4); 123 | 16.5 (17.9); 48 | 6.7 (8.4); 15 |
+| `ls -lR` | 1.9 (3.1); 1,048 | 7.2 (11.8); 3,398 | 108.5 (108.6); 438 | 52.2 (52.3); 316 |
+| `du` | 1.0 (1.5); 531 | 1.3 (2.3); 716 | 12.1 (12.1); 49 | 15.4 (15.4); 95 |
+| `find -name` | 0.10 (0.10); 30 | 0.49 (0.57); 215 | 1.7 (1.7); 7 | 8.8 (8.8); 54 |
+| `os.walk` with `stat` | 1.6 (1.6); 544 | 8.5 (8.6); 3,455 | 50.8 (63.2); 205 | 65.6 (65.7); 396 |
+| `tar` | 3.0 (3.5); 1,047 | 4.3 (4.3); 1,217 | 26.5 (26.5); 90 | 26.1 (26.1); 136 |
+| `cp -r` | 3.3 (3.4); 1,061 | 13.5 (16.3); 6,370 | 126.5 (126.5); 494 | 94.8 (94.9); 551 |
+| `cat` of one file | 0.03 (0.03); 6 | 0.04 (0.04); 11 | 1.7 (1.7); 6 | 2.1 (2.1); 11 |
+| The same, 2 s later | 0.02 (0.02); 6 | 0.04 (0.04); 11 | 1.5 (1.5); 6 | 1.8 (1.8); 11 |
 
-**The price of correct directories.** `find` calls `stat` twice on each directory, so it makes three reads there instead of one.
-Each path component is also a FUSE round trip now, about 0.14 ms on this loaded machine: a `stat` five directories deep went from 1.9
-to 2.6 ms, while one relative to a directory descriptor stayed at 1.9 ms. So the extra prefixes in the request cost nothing measurable,
-and loopback is slower for most tools. That was accepted, because real managers are at different sites.
+This is exact, and on loopback slower for every tool. Speed comes from `--name-cache 1h`:
+
+| Work | Loopback, before | After | 80 ms, before | After |
+|---|---|---|---|---|
+| `ls -lR` | 0.10 (0.12); 30 | 0.12 (0.12); 32 | 1.2 (1.7); 7 | 1.5 (1.5); 9 |
+| `tar` | 2.0 (2.2); 531 | 0.79 (0.97); 58 | 16.0 (16.1); 48 | 6.2 (6.3); 12 |
+| `cp -r` | 2.0 (2.4); 531 | 1.3 (1.5); 120 | 15.9 (15.9); 48 | 6.9 (7.1); 17 |
 
 **Wrong guess:** that `ls -l` and `os.walk` already made one read per file. On loopback `os.walk` nearly did, which hid the six at 80 ms.
 
 Considered and not built:
 
+- Sharing one read among the consecutive lookups of a thread. The second may belong to a later call, relative to a directory descriptor.
 - Answering `stat` from the listing while the directory is open. A program can run `put` between the two.
 - A signal from `put` to the mounts on its machine. It misses a `put` over ssh or through a gateway.
 - Extents in every listing. A directory of large files would take a page for each of them.
-- Reading the data of the next small files ahead. By default it would save one round trip in five, and it is transfer logic.
+- Reading the data of the next small files ahead. By default it would save at most one round trip in five, and it is transfer logic.
 
 ## Filling the page cache
 
