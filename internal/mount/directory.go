@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"path"
 	"syscall"
@@ -35,7 +36,7 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 	return handle, 0, fs.OK
 }
 
-// startListing makes a move between two pages an EIO. The C library would take ENOENT for the end of the directory.
+// startListing makes a move between two pages an EIO.
 func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
 	h.next, h.stop = iter.Pull2(fileSystem.Client.List(fileSystem.ctx, h.node.entry.Load().Path, client.ListOptions{FailOnMove: true}))
@@ -44,9 +45,12 @@ func (h *directoryHandle) startListing() {
 
 func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
 	entry, err, ok := h.next()
-	if directoryPath := h.node.entry.Load().Path; err != nil {
+	switch directoryPath := h.node.entry.Load().Path; {
+	case errors.Is(err, client.ErrNotFound):
+		h.errno = syscall.ESTALE // the C library would take ENOENT for the end of the directory
+	case err != nil:
 		h.errno = h.node.fileSystem.convertError("list", directoryPath, err)
-	} else if entry.Path == directoryPath {
+	case entry.Path == directoryPath:
 		h.errno = syscall.ENOTDIR // a file has replaced the directory
 	}
 	if !ok || h.errno != fs.OK {

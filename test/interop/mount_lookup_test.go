@@ -81,6 +81,9 @@ func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
 	info, err := directory.Stat() // like a stat of ".", this involves no lookup
 	require.NoError(t, err)
 	require.Equal(t, fs.ModeDir|0o700, info.Mode())
+	cluster.MustRun("mv", "/run/outer", "/run/moved")
+	_, err = directory.ReadDir(0)
+	require.ErrorIs(t, err, syscall.ESTALE, "readdir(3) would turn ENOENT into an empty listing")
 	require.NoError(t, directory.Close())
 
 	cacheAndRemoveDirectory()
