@@ -255,12 +255,14 @@ Six alternating rounds on 32 cores, with `/proc/diskstats` sampled every 20 ms. 
 | Gateway, extents of 16 MiB | 3.38 (3.30-4.17) | 2.73 (2.69-3.00) |
 
 The put is 0.47 s before its first bytes reach the disk, most of it s5cmd hashing its parts, and then as fast as plain synced files of its
-extent size. `depotfs put` has no such start. Even at the rate of the 512 MiB files it would take 2.7 s, so **SeaweedFS's time is beyond
+extent size. `depotfs put` has no such start. Even at the rate of the 512 MiB files it would take 2.7 s, so **in these rounds SeaweedFS's time is beyond
 the roofline of a synced store on this disk**. Extents of 16 MiB gain 6% for 832 instead of 477 MiB of memory, and were not kept. One session
 for all parts, and syncing the directory after the files, gained nothing in a noisier series (5.1 s each, against 4.0).
 
-The plain writers vary by a factor of 2.2, so the virtual disk can explain slow puts by itself. No put near 200 MB/s occurred in these
-rounds, so that it explains those is an inference.
+The plain writers vary by a factor of 2.2, which suggested the virtual disk as the cause of the puts near 200 MB/s. None occurred in these
+rounds. The next series, on another machine, had one of 136 MB/s and a median of 439, yet five runs of `fio` afterwards were within 8%
+of each other, and three more puts took 3.70 to 3.79 s. That cause is still not established. SeaweedFS was slower there too (637 MB/s), and so
+within the roofline of 848.
 
 ### Few workers
 
