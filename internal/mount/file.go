@@ -29,9 +29,9 @@ var _ interface {
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
+func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	if n.fileSystem.NameCacheTime > 0 {
-		n.prefetchSiblingExtents(requestCtx)
+		n.prefetchSiblingExtents()
 	}
 	entry := n.entry.Load()
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
@@ -43,8 +43,7 @@ func (n *node) Open(requestCtx context.Context, _ uint32) (fs.FileHandle, uint32
 	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE, fs.OK
 }
 
-// Read ignores interrupts, because EINTR during a page fault would be a SIGBUS.
-// It never returns a short read before the end, which the kernel would fill with zeros.
+// Read never returns a short read before the end, which the kernel would fill with zeros.
 func (h *fileHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	for _, planned := range h.node.fillPlan.recordRead(offset, offset+int64(len(buffer)), time.Now()) {
 		h.fills.Go(func() { h.fillWindow(planned) })

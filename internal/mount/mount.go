@@ -42,7 +42,9 @@ type Config struct {
 // fileSystem is the state that all nodes share.
 type fileSystem struct {
 	Config
-	ctx context.Context // ends after the unmount
+	// ctx ends after the unmount. Client calls use it instead of their FUSE request's context, which any signal
+	// cancels: programs take EINTR from stat for a missing file, and during a page fault it is a SIGBUS.
+	ctx context.Context
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -105,8 +107,8 @@ func (f *fileSystem) convertError(operation, remotePath string, err error) sysca
 		return syscall.ENOENT
 	case errors.Is(err, client.ErrInvalid):
 		return syscall.ENAMETOOLONG
-	case errors.Is(err, context.Canceled):
-		return syscall.EINTR
+	case errors.Is(err, context.Canceled): // by the unmount
+		return syscall.EIO
 	}
 	f.Logger.Error(operation+" failed", "path", remotePath, "error", err)
 	return syscall.EIO

@@ -60,7 +60,7 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
 	// The first extent is all of a small file, so reading one takes no second catalog request.
-	entry, err := n.fileSystem.Client.StatRange(ctx, childPath, 0, 1)
+	entry, err := n.fileSystem.Client.StatRange(n.fileSystem.ctx, childPath, 0, 1)
 	if err != nil {
 		return nil, n.fileSystem.convertError("lookup", childPath, err)
 	}
@@ -86,10 +86,10 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 }
 
 // Getattr reads a directory from the catalog, because no lookup precedes a stat of "." or of the mount point.
-func (n *node) Getattr(ctx context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	entry := *n.entry.Load()
 	if n.IsDir() {
-		current, err := n.fileSystem.Client.Stat(ctx, entry.Path)
+		current, err := n.fileSystem.Client.Stat(n.fileSystem.ctx, entry.Path)
 		if err != nil {
 			return n.fileSystem.convertError("stat", entry.Path, err)
 		}

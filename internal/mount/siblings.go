@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"path"
 
 	"github.com/suvela/depotfs/client"
@@ -13,7 +12,7 @@ const siblingPageSize = 1024
 // prefetchSiblingExtents acts on a small file that is known only from a listing, and so has no extent. Its read
 // would need a catalog request. This request also brings the extents of the small files after it, which a program
 // such as tar opens next. Any failure is left for the read to report.
-func (n *node) prefetchSiblingExtents(ctx context.Context) {
+func (n *node) prefetchSiblingExtents() {
 	entry := n.entry.Load()
 	_, parent := n.Parent()
 	if parent == nil || entry.ExtentCount != 1 || len(entry.FirstExtents)+len(entry.RangeExtents) > 0 {
@@ -21,7 +20,7 @@ func (n *node) prefetchSiblingExtents(ctx context.Context) {
 	}
 	options := client.ListOptions{IncludeExtents: true, SkipLeaseWait: true, StartAfter: getKeyBefore(entry.Path), PageSize: siblingPageSize}
 	remainingCount := siblingPageSize
-	for sibling, err := range n.fileSystem.Client.List(ctx, path.Dir(entry.Path), options) {
+	for sibling, err := range n.fileSystem.Client.List(n.fileSystem.ctx, path.Dir(entry.Path), options) {
 		if err != nil {
 			return
 		}

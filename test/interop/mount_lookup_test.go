@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -37,13 +38,7 @@ var directoryCalls = map[string]func(path string) error{
 	"list":       func(path string) error { _, err := os.ReadDir(path); return err },
 	"read child": func(path string) error { _, err := os.ReadFile(path + "/file"); return err },
 	"resolve":    func(path string) error { _, err := os.Stat(path + "/../.."); return err },
-	"access": func(path string) error {
-		for { // unlike package os, unix returns the EINTR of the runtime's signals
-			if err := unix.Access(path, unix.R_OK); err != syscall.EINTR { //nolint:errorlint // not wrapped
-				return err
-			}
-		}
-	},
+	"access":     func(path string) error { return unix.Access(path, unix.R_OK) },
 }
 
 func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
@@ -81,6 +76,9 @@ func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
 	info, err := directory.Stat() // like a stat of ".", this involves no lookup
 	require.NoError(t, err)
 	require.Equal(t, fs.ModeDir|0o700, info.Mode())
+	info, err = os.Stat(innerPath)
+	require.NoError(t, err)
+	require.Equal(t, fs.ModeDir|0o700, info.Mode())
 	cluster.MustRun("mv", "/run/outer", "/run/moved")
 	_, err = directory.ReadDir(0)
 	require.ErrorIs(t, err, syscall.ESTALE, "readdir(3) would turn ENOENT into an empty listing")
@@ -92,6 +90,25 @@ func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
 
 	cluster.MustRun("rm", "-r", "/run")
 	require.NoDirExists(t, mount.directory)
+	mount.stop()
+}
+
+func TestMountLookupsCostOneReadEachAndIgnoreSignals(t *testing.T) {
+	t.Parallel()
+	const testCount, componentCount = 100, 3
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/a/b/file", 0)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+	// Each background job sends the shell a SIGCHLD when it ends.
+	const script = `for _ in $(seq "$1"); do sleep 0.01 & [ -e "$2" ] || echo missing; done; wait`
+	readCount := countCatalogReads(cluster, func() {
+		output, err := exec.Command("bash", "-c", script, "bash", fmt.Sprint(testCount), mount.directory+"/a/b/file").CombinedOutput()
+		require.NoError(t, err)
+		require.Empty(t, string(output))
+	})
+	require.GreaterOrEqual(t, readCount, testCount*componentCount)
+	require.Less(t, readCount, testCount*(componentCount+1), "the margin is for the managers' own reads")
 	mount.stop()
 }
 
