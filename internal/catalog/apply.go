@@ -2,10 +2,7 @@ package catalog
 
 import (
 	"errors"
-	"fmt"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/consensus"
 	"github.com/suvela/depotfs/internal/pb"
@@ -17,10 +14,6 @@ const (
 	// Results are stored by period, and the last two periods are kept.
 	resultPeriod = Time(time.Hour)
 )
-
-// errUnknownOperation stops a manager that is older than the proposer.
-// Skipping the command would make its copy of the catalog diverge.
-var errUnknownOperation = errors.New("the command has an operation that this release does not know")
 
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
@@ -91,14 +84,14 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		t.releaseHold(operation.ReleaseHold)
 		return &pb.CommandResult{}, nil
 	default:
-		return nil, errUnknownOperation
+		return nil, errUnknownCommand
 	}
 }
 
 func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
-	command := &pb.Command{}
-	if err := proto.Unmarshal(entry.Command, command); err != nil {
-		return nil, fmt.Errorf("decode command: %w", err)
+	command, err := decodeCommand(entry.Command)
+	if err != nil {
+		return nil, err
 	}
 	t := s.beginTransaction(Revision(entry.Index), command.GetCaller())
 	defer func() { t.close() }()
@@ -116,7 +109,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	}
 
 	result, err = t.executeCommand(command)
-	if errors.Is(err, errStorage) || errors.Is(err, errUnknownOperation) {
+	if errors.Is(err, errStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}
 	if err != nil {

@@ -75,6 +75,10 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if err != nil {
 		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
 	}
+	// A command embeds a client's request. In the log, a field that no manager knows would stop them all.
+	if _, err := decodeCommand(encoded); err != nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, err)
+	}
 	if weight := min(int64(len(encoded)), maxBulkBytesInFlight); weight >= minBulkCommandBytes {
 		if err := c.bulkBytes.Acquire(ctx, weight); err != nil {
 			return nil, wrapUnavailable(err)
