@@ -5,7 +5,8 @@ command line with Python scripts of its own (not in this repository), and compar
 
 The first check saw no wrong bytes, stale version or lost file within the promises, but three kinds of false success. The
 [second](#second-check) added every front end. The [third](#third-check) added administration and the documents' caveats.
-Its [repeat](#repeat-on-the-final-code) found two more faults. With their fixes, the final code passed.
+Its [repeat](#repeat-of-the-third-check) found two more faults. The [fourth](#fourth-check) added directories through the mount, full disks and
+mixed releases; the final code passed it.
 
 ## Promises and method
 
@@ -280,7 +281,7 @@ One run each on `700315f`, with the client and 17 nodes on 2 loaded cores and on
 
 The mount's `tar` was later made [a fifth faster](mount.md#name-cache). Each `stat` of a file is one linearizable read, unless `--name-cache` is given.
 
-## Repeat on the final code
+## Repeat of the third check
 
 Another model that wrote none of the code repeated the third check, once per commit, with the same scripts, limits and seed.
 It failed on `ca3bb44`. **On `41f7b94`, which has both fixes, no assertion failed.**
@@ -312,3 +313,27 @@ Both were addressed later: [the reserve](depot-store.md#a-reserve-on-the-file-sy
 
 Two changed tests were reviewed. `TestExtremeLeasesAreCappedAndKeptAcrossRestart` keeps every assertion and now also checks the store.
 `TestConfirmationBringsAnOfflineDepotBackAtEveryManager` still fails, in 20 of 20 runs, if a confirmation from before a failure brings a depot online.
+
+## Fourth check
+
+Three more models, none of which wrote the code, each checked one commit. The first added 11 tests: system calls on changing directories
+through the mount, S3 writes that race DeleteBucket, slow readers during overwrites, and depots and managers with full disks.
+
+| Run | `790aebf` | `eecae7d` | `c96ff6a` |
+|---|---|---|---|
+| One machine, 76 tests | 5 failed: findings 31 to 33 | None of 77,120 assertions failed | None of 68,431 failed |
+| Nine virtual machines | Not run | No violation in 38,838 operations | None in 43,097; no lapse |
+| `test/fault -seed 9001`, 14 checks | Not run | No violation | No violation |
+| Review of the changes | | Findings 35 to 37 | Inexact error numbers in the docs |
+
+| # | Finding | Fix |
+|---|---|---|
+| 31 | For 1 s after a directory changed, the mount resolved paths through the old one; `open("d/../f")` could open the wrong file | [Directories are not cached](mount.md) |
+| 32 | `stat(".")` stayed stale without a bound | It reads the catalog |
+| 33 | `repeated_bytes` missed an extent that was lost between its store and its commit | It is counted |
+| 34 | A listing that overlapped a move was empty, with no error, because `readdir` takes `ENOENT` for the end. The check had only logged this | `ESTALE` |
+| 35 | An older manager ignored a new field of a command, so its catalog diverged during a rolling upgrade | A manager stops at an unknown field, and does not propose one. Checked against a build with an added field; builds before the fix still diverge |
+| 36 | Any signal made a lookup fail with `EINTR`. A shell with background jobs found an existing file missing in 126 of 300 tests. Our own test had hidden this by retrying | Lookups ignore signals: 0 of 300. A killed process now waits for the lookup |
+| 37 | An open directory stands for its path, so after a swap it lists the other directory, unlike in POSIX | Not changed, but documented. Each listing was a real state of the path, and no promise covers a snapshot of a tree. The reviewer's test of POSIX behaviour still fails |
+
+Findings 35 and 36 came from reading the code after every scripted check had passed.
