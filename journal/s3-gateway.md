@@ -261,8 +261,61 @@ for all parts, and syncing the directory after the files, gained nothing in a no
 
 The plain writers vary by a factor of 2.2, which suggested the virtual disk as the cause of the puts near 200 MB/s. None occurred in these
 rounds. The next series, on another machine, had one of 136 MB/s and a median of 439, yet five runs of `fio` afterwards were within 8%
-of each other, and three more puts took 3.70 to 3.79 s. That cause is still not established. SeaweedFS was slower there too (637 MB/s), and so
+of each other, and three more puts took 3.70 to 3.79 s. SeaweedFS was slower there too (637 MB/s), and so
 within the roofline of 848.
+
+### The puts near 200 MB/s
+
+In a later series most puts were slow. It ran `bench/deliver -gateway -scratch /dev/shm -depots /tmp -warm-memory 8GiB -workload large
+-size 2GiB -runs 3 -s3-endpoint PEER_URL` three times for each of two commits, alternately. Seconds for the three puts of each new cluster:
+
+| System | First cluster | Second | Third |
+|---|---|---|---|
+| Gateway at 061acb8 | 3.3, 12.8, 11.9 | 3.9, 11.9, 8.1 | 3.9, 12.0, 3.4 |
+| SeaweedFS beside it | 3.3, 2.2, 2.1 | 2.9, 2.2, 2.2 | 2.9, 2.2, 2.2 |
+| Gateway at a9882d9 | 4.0, 11.5, 8.8 | 3.9, 14.4, 8.2 | 4.1, 12.3, 8.8 |
+| SeaweedFS beside it | 3.0, 2.2, 2.1 | 3.0, 2.2, 2.1 | 2.9, 2.3, 2.3 |
+
+SeaweedFS wrote at most 1 MiB to the disk during a put. Eight of the 11 slow puts had the same bytes on disk (6,170 MiB) and on loopback as
+the fast ones, no more system CPU time, and no concurrent discards (ext4 is mounted with `discard`). Three repeated up to 13% of the bytes.
+
+The controls ran on another machine, once each and in this order, with `/sys/block/vda/stat` sampled every 20 ms. The plain writers are
+those above, named by their file size; beside a cluster they ran directly before its put. Slow runs are bold.
+
+| Variant | Seconds, in order |
+|---|---|
+| Unchanged | Puts 3.2, 3.6, 3.6 |
+| No cluster running | Plain 4 MiB 2.3, plain 512 MiB 2.6, plain 4 MiB 2.5 |
+| Plain writers before the later puts | Put 3.9; plain 4 MiB 2.5, put **14.8**; plain 512 MiB **7.4**, put **16.3** |
+| The same, on a new cluster | Put **10.9**; plain 512 MiB 4.2, put 4.3 |
+| No `rm` between the puts | Puts 4.4, 4.1 |
+| Idle for 30 s before the second put | Puts 4.1, 3.7 |
+| Idle for 30 s before the first put | Put 4.1 |
+
+| Run | Written in each second, in units of 100 MiB |
+|---|---|
+| Put, 3.9 s | 8, 19, 18, 17 |
+| Put, 14.8 s | 7, 4, 4, 4, 4, 5, 4, 3, 4, 4, 4, 4, 4, 4, 3 |
+| Plain 512 MiB, 7.4 s | 25, 12, 4, 4, 5, 4, 5, 3 |
+| Put, 16.3 s | 2, 3, 3, 8, 5, 4, 4, 4, 3, 2, 5, 4, 4, 4, 4, 4, 1 |
+| Put, 10.9 s | 7, 18, 16, 4, 5, 4, 5, 5, 4, 4, 1 |
+
+**The cause is the virtual disk, whose rate drops from over 2,000 to about 400 MiB/s.** Twelve sequential writers fell to the same rate as the
+puts, while nothing else wrote or discarded. At that rate three replicas of 2 GiB take 15 s. The depots kept the disk busy: it had no
+request in flight for 0.5 to 1.0 s of a slow put, and for 0.4 to 0.9 s of a fast one. The mean latency of a write request rose from 6-14 ms
+to 32-68 ms. The put of 10.9 s also wrote 18% more bytes (7,281 MiB), which we did not trace; the two slower ones wrote no more than usual.
+
+The low rate comes and goes within seconds: between the two slowest puts, the `sync` of SeaweedFS's replicas took its usual 2.3 s. So it was wrong
+to take a steady `fio` afterwards as evidence about the disk during a put. None of the three runs of plain 4 MiB files met the low rate.
+
+What triggers it is not established, and we could not observe the host. Our guesses were:
+
+- **The age of the cluster.** No: one first put was slow, and five of seven later puts were fast.
+- **Writing after a discard.** Not sufficient: the unchanged variant's later puts each followed 6 GiB of discards, and were fast.
+- **A host write cache that is full after 12 GiB.** Not at a fixed size: the variant without `rm` stored 18 GiB at the high rate. A cache or
+  a rate limit on the host still fits, since two runs dropped midway, and the two slowest puts directly followed 6 GiB of other writes.
+
+The fast puts without `rm` and after idling do not show that either helps, because the unchanged variant was fast on this machine too.
 
 ### Few workers
 
