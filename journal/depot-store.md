@@ -92,7 +92,7 @@ them would then need hole punching and a new format; it was not tried.
 
 ## A reserve on the file system
 
-Depots wrote until `ENOSPC`, which stopped managers on the same disk ([finding 29](promise-check.md#repeat-on-the-final-code)). Two designs
+Depots wrote until `ENOSPC`, which stopped managers on the same disk ([finding 29](promise-check.md#repeat-of-the-third-check)). Two designs
 were rejected without a trial: a check per allocation misses what other depots have in flight, and a `statfs` per chunk is a request on a
 network file system. One reading now admits 1/64 of the usable space, for 10 ms. A put cost 11.8 to 12.3 CPU s/GB before and 11.8 to 12.7
 after (three runs each, on different machines).

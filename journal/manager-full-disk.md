@@ -1,6 +1,6 @@
 # A manager whose disk is full
 
-**Problem.** Managers panicked on `ENOSPC` ([finding 29](promise-check.md#repeat-on-the-final-code)). Filling a tmpfs under two of five
+**Problem.** Managers panicked on `ENOSPC` ([finding 29](promise-check.md#repeat-of-the-third-check)). Filling a tmpfs under two of five
 managers, and then saving 90,000 files, showed three behaviours, all Pebble's:
 
 | Write that failed | Result |
