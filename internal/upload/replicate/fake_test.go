@@ -166,11 +166,9 @@ func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest
 	for hop, depot := range request.Chain {
 		current, err := applyFault(ctx, cmp.Or(storeFault, f.getFault(depot)), request.StallTimeout)
 		if err == nil {
-			request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: 1})
-			if err := sleep(ctx, transferTime+current.slowness); err != nil {
+			if err := receiveBytes(ctx, request, hop, totalBytes, transferTime+current.slowness); err != nil {
 				return results, err
 			}
-			request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: totalBytes})
 		}
 		for index, item := range request.Items {
 			result := &results[index].Hops[hop]
@@ -183,6 +181,19 @@ func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest
 		}
 	}
 	return results, nil
+}
+
+// receiveBytes reports one more byte at hop every progressInterval, and the rest after duration.
+func receiveBytes(ctx context.Context, request depotclient.StoreRequest, hop int, totalBytes int64, duration time.Duration) error {
+	const progressInterval = 10 * time.Second
+	for byteCount := int64(1); duration > 0; byteCount, duration = byteCount+1, duration-progressInterval {
+		request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: min(byteCount, totalBytes-1)})
+		if err := sleep(ctx, min(duration, progressInterval)); err != nil {
+			return err
+		}
+	}
+	request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: totalBytes})
+	return nil
 }
 
 func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) ([]depotclient.CopyResult, error) {
