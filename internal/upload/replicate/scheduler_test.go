@@ -65,6 +65,9 @@ func TestSlownessAloneNeverFailsAJob(t *testing.T) {
 			depots := newFakeDepots(3, 1)
 			depots.setFault(slow, 0, 1, 2)
 			depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(5, 1000))
+			if slow.slowness > 0 {
+				require.LessOrEqual(t, depots.repeatedBytes.Load(), int64(5*1000), "a slow transfer is replaced at most once")
+			}
 		})
 	}
 }
