@@ -43,6 +43,7 @@ Delivery takes 16% less time at the median, although `get` now syncs. The range 
 other; it mostly samples a new client's 100 TLS handshakes.
 
 After the last two fixes (`41f7b94`), delivery took 3.25, 3.16 and 3.05 s, alternating with 3.73, 3.57 and 3.69 s for `baseline`: 14% less.
+On `03d6b08`, which checks the disk reserve at each write, it took 3.09, 3.12 and 3.16 s, alternating with 3.86, 3.58 and 3.38 s: 13% less.
 
 ## Two late guesses about the CPU cost
 

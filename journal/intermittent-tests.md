@@ -8,16 +8,16 @@ that test failed 6 times in 300.
 
 ## Repeating every step of CI
 
-Machines with 8 cores repeated each step for 22 minutes. Alternate runs of the suite had `GOMAXPROCS=32`, which also runs four
+Machines with 8 cores repeated each step for 15 to 22 minutes. Alternate runs of the suite had `GOMAXPROCS=32`, which also runs four
 times as many packages and tests at once. The first series already had the fix for the test above.
 
-| Step | Failed runs, fdbf6f0 | Failed runs, 0bfe067 (18 minutes) |
-|---|---|---|
-| `go test ./...` | 7 of 128 | 0 of 226 |
-| Unit tests, `-count 5`, with 2 to 32 threads | 1 of 81 | 0 of 31 |
-| Race detector, end to end | 1 of 66 | 0 of 44 |
-| Race detector, internal packages | 0 of 50 | |
-| 30 s fault run | 0 of 68 | |
+| Failed runs | `fdbf6f0` | `0bfe067` | `c96ff6a` |
+|---|---|---|---|
+| `go test ./...` | 7 of 128 | 0 of 226 | 0 of 111, and 0 of 11 on 2 cores |
+| Unit tests, `-count 5`, with 2 to 32 threads | 1 of 81 | 0 of 31 | 1 of 40 |
+| Race detector, end to end | 1 of 66 | 0 of 44 | 0 of 27 |
+| Race detector, internal packages | 0 of 50 | | 0 of 45 |
+| 30 s fault run | 0 of 68 | | 0 of 28 |
 
 | Test | Cause | Change |
 |---|---|---|
@@ -27,6 +27,7 @@ times as many packages and tests at once. The first series already had the fix f
 | `TestRevocationEndsAWaitingListChanges`, 4 times | Test. It closed the catalog under its own goroutine | It waits for the goroutine |
 | `TestUpload/boundary_sizes` | Test. It expected no byte to be sent twice, but one 64-byte extent was, as a stall requires | `put` reports `repeated_bytes`, and the test checks the difference exactly. That is looser: only the scheduler's tests, on a fake clock, still forbid repeats |
 | `TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations` | Test. Its managers were down for 10.5 s during the restore, and its leases last 10 s | One manager renews until the restore is done |
+| `TestTimeInTheQueueDoesNotCountTowardsTheTimeout` | Test. Its slow fake depot reported no progress for the whole timeout, so a transfer that was replaced just before its end failed the job: 2 of 2,400 instrumented runs | The fake reports progress: 0 of 3,600, although that interleaving recurred. A review by mutation found that this hid two faults, so a test now also limits repeats |
 | `TestAPI/too-few-sites` | **Unknown.** The gateway closed a connection without a response, and the test had discarded its log. 9,600 similar requests showed no panic. A stall longer than the test's 5 s header timeout would explain it | The harness now checks and prints gateway logs |
 
 ## Earlier failures, one each
