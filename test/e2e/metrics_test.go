@@ -3,6 +3,7 @@ package e2e
 import (
 	"maps"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 func requireMetricsExported(t *testing.T, path string, metrics map[string]float64) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	names := harness.MetricNamePattern.FindAllString(string(text), -1)
+	names := regexp.MustCompile(`depotfs_\w+`).FindAllString(string(text), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
 		require.Contains(t, metrics, name, "named in %s", path)

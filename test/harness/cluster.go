@@ -72,6 +72,14 @@ func (c *Cluster) ReadLog(member localcluster.Node) string {
 	return string(log)
 }
 
+// ScrapeMetrics returns a node's metrics, each summed over its labels.
+func (c *Cluster) ScrapeMetrics(member localcluster.Node) map[string]float64 {
+	c.t.Helper()
+	metrics, err := c.Cluster.ScrapeMetrics(c.t.Context(), member)
+	require.NoError(c.t, err)
+	return metrics
+}
+
 // AdminAt returns an admin at site.
 func (c *Cluster) AdminAt(site exnode.Site) User {
 	user := c.User
