@@ -18,14 +18,13 @@ func GetConnectionContext(ctx context.Context) context.Context {
 	return context.Background()
 }
 
-// trackConnections adds the hooks for GetConnectionContext to a server that has a ConnContext.
+// trackConnections gives each request of server its connection and the context of that connection.
 func trackConnections(server *http.Server) {
 	var cancels sync.Map // net.Conn to context.CancelFunc
-	next := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		connectionCtx, cancel := context.WithCancel(context.Background())
 		cancels.Store(conn, cancel)
-		return next(context.WithValue(ctx, connectionContextKey{}, connectionCtx), conn)
+		return withConn(context.WithValue(ctx, connectionContextKey{}, connectionCtx), conn)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {

@@ -42,7 +42,6 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler:           authenticateRequests(s.Handler, s.Revocations),
-		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
