@@ -337,3 +337,7 @@ through the mount, S3 writes that race DeleteBucket, slow readers during overwri
 | 37 | An open directory stands for its path, so after a swap it lists the other directory, unlike in POSIX | Not changed, but documented. Each listing was a real state of the path, and no promise covers a snapshot of a tree. The reviewer's test of POSIX behaviour still fails |
 
 Findings 35 and 36 came from reading the code after every scripted check had passed.
+
+For finding 35, a manager decodes without unknown fields and compares the command's size, which avoids a walk by reflection. In three
+alternating runs, the catalog applied 48,500 to 51,700 files/s before and 51,200 to 53,500 after. The proposer's extra decoding was not
+timed. A version prefix on each command would also have stopped the earlier builds, but changes the log's format; it was not built.

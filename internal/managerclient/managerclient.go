@@ -1,9 +1,10 @@
 // Package managerclient sends unary RPCs to whichever manager can answer.
 //
-// A call starts at the manager that answered last. It moves to another when
-// that one fails, and is duplicated to another when that one is slow and also
-// fails a readiness probe. A merely slow call is therefore neither abandoned
-// nor repeated. Every manager RPC is safe to repeat.
+// A call starts at the manager that answered last, or that [Client.SelectFastest]
+// has chosen since. It moves to another when that one fails, and is duplicated to
+// another when that one is slow and also fails a readiness probe. A merely slow
+// call is therefore neither abandoned nor repeated. Every manager RPC is safe to
+// repeat.
 package managerclient
 
 import (
