@@ -10,15 +10,15 @@ import (
 	"context"
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/download"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/listing"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/streams"
-	"github.com/suvela/depotfs/internal/transport"
-	"github.com/suvela/depotfs/internal/upload"
-	"github.com/suvela/depotfs/internal/upload/session"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/download"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/upload"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use, and

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/jsonfile"
-	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 const drainPollInterval = 250 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/errorkind"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
 )
 
 // The kinds of error that a caller can act on. Test for them with [errors.Is].

@@ -9,10 +9,10 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/download"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/streams"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
 type (

@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/listing"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 type (

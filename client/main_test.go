@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
 func TestMain(m *testing.M) {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/suvela/depotfs/internal/download"
+	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
 // File reads one content of a remote file. It returns only verified bytes: an

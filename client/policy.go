@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // PolicyOptions describe an augment or a trim.

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/listing"
-	"github.com/suvela/depotfs/internal/upload"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
 type (

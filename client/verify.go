@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // checkPageTime is the extra time allowed for depots to read one page of replicas.

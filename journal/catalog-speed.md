@@ -7,7 +7,7 @@ All figures are from one 32-core virtual machine that ran other work, at the loa
 Every manager applies every command on one goroutine, so that rate bounds the cluster. In the first profile, 9.1 s of 19.1 s spent
 applying small files went to four Pebble lookups per file, all for keys that did not exist.
 
-`go test ./internal/catalog -run '^$' -bench Apply -benchtime 300x`, the three versions at the same time, three runs, load 36:
+`go test ./internal/manager/catalog -run '^$' -bench Apply -benchtime 300x`, the three versions at the same time, three runs, load 36:
 
 | Version | Small files/s | Extents/s |
 |---|---|---|

@@ -11,7 +11,7 @@ the timeout after a second term without a leader, which would lengthen such runs
 
 Simulated time from the fault until a command proposed at a follower is applied there; five voters, 80 ms round trip,
 100 runs each, as median / 90th percentile / maximum in ms
-(`go test ./internal/consensus -run SurvivesLeaderFailure -v -count 100`).
+(`go test ./internal/manager/consensus -run SurvivesLeaderFailure -v -count 100`).
 
 | Fault of the leader | Randomized timer | Staggered campaigns |
 |---|---|---|

@@ -10,7 +10,7 @@ A check found that a 280 MB `put` on three 300 MB depots could not resume (exit 
 | A journal of keys on the client | Not built. It serves only a rerun on the same host |
 | Tag allocations with the upload's epoch, and subtract the catalog from each depot's list | Chosen. A store gains one parameter, and an upload that ends normally no request |
 
-The proof is in `internal/catalog/orphans.go`. Comparing with the depot index, which has no paths, answers the old objection
+The proof is in `internal/manager/catalog/orphans.go`. Comparing with the depot index, which has no paths, answers the old objection
 that a file may have been committed and moved. The search costs one scan of that index for each depot that holds the tag, one
 depot at a time.
 

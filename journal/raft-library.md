@@ -11,7 +11,7 @@ The catalog needs one Raft group across wide-area links, with requirements that 
 
 ## Options
 
-Both libraries ran five voters on the same simulated network (`internal/consensus/network_test.go`, `testing/synctest`,
+Both libraries ran five voters on the same simulated network (`internal/manager/consensus/network_test.go`, `testing/synctest`,
 80 ms round trip, no disk latency) with a base election timeout of 800 ms. Failover is the simulated time from cutting off
 the leader until the next command is committed, over 100 runs. For hashicorp/raft, a throwaway harness used its
 `NetworkTransport` and in-memory stores, and submitted the command directly to the new leader. For etcd/raft the command

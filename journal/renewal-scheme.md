@@ -22,7 +22,7 @@ same as a punctual one.
 
 ## Who sweeps
 
-Real renewers and gossip against 200 simulated depots in simulated time (the fixture in `internal/renewal/simulation_test.go`),
+Real renewers and gossip against 200 simulated depots in simulated time (the fixture in `internal/manager/renewal/simulation_test.go`),
 five managers, L = 60 s, all leases granted at the same moment:
 
 | Variant | Sweeps per depot and L | Most sweeps in one second | Least lease left |

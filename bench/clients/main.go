@@ -21,9 +21,9 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/statistics"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/units"
 )
 
 type options struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/suvela/depotfs/bench/internal/rangeread"
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/statistics"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 // depotCluster is a local cluster with the default settings. The first writer is at its first site.

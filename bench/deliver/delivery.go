@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
 // system is a storage service under measurement. Remote names are relative.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 // pauseDelay is how long a transfer runs before its busiest depot is paused.

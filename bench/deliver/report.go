@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/statistics"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 // figure is one quantity's value in each run.

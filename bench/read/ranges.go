@@ -9,8 +9,8 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/rangeread"
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/statistics"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 const rangeFileCount = 16

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
 const (

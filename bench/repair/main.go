@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/testbinary"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
 const largeSiteDepots = 40

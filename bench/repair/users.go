@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 const (

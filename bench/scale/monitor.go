@@ -13,10 +13,10 @@ import (
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/access"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/statistics"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/node/access"
 )
 
 const (

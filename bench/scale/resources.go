@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/statistics"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 // usage is the cumulative work of a cluster.

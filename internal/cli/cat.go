@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/units"
 )
 
 func (a *app) newCatCommand() *cobra.Command {

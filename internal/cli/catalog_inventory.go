@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // inventoryServerTime allows a manager to list tens of millions of allocations.

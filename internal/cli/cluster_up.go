@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/suvela/depotfs/internal/jsonfile"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/node"
-	"github.com/suvela/depotfs/internal/terminal"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 func (c *clusterCommands) newUpCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/dashboard"
+	"github.com/suvela/depotfs/internal/frontend/dashboard"
 )
 
 // dashboardTimeout replaces the default --timeout, so that a page reports an outage promptly. Pages retry by themselves.

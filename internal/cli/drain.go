@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 type drainReport struct {

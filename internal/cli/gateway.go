@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/gateway"
-	"github.com/suvela/depotfs/internal/gateway/objectstore"
-	"github.com/suvela/depotfs/internal/gateway/sigv4"
+	"github.com/suvela/depotfs/internal/frontend/gateway"
+	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
+	"github.com/suvela/depotfs/internal/frontend/gateway/sigv4"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/node"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 type initReport struct {

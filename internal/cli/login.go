@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 const maxTokenLength = 64 << 10

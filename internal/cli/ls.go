@@ -15,7 +15,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 type listOptions struct {

@@ -11,14 +11,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/groupclient"
-	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/manager"
-	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/node"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 func (a *app) newGroupClient(connection *access.Connection) groupclient.Client {

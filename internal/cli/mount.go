@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/mount"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/frontend/mount"
 )
 
 func (a *app) newMountCommand() *cobra.Command {

@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/node"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 const tokenVariable = "DEPOTFS_TOKEN"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 // printJSON prints value on stdout as one line of JSON.

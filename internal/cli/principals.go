@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/terminal"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 var (

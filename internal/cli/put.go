@@ -11,9 +11,9 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/pbconv"
-	"github.com/suvela/depotfs/internal/terminal"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 func (a *app) newPutCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/terminal"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
 const checkExitHelp = "The exit code is 5 if an extent has no good replica, and 1 if one has fewer than k."

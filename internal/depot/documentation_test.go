@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 // The commands in the manual run as one script, and must print, in order, the text of its "#>" lines.

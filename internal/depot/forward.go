@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // A hop watches only its successor, and relays the events of all later hops.

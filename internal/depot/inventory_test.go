@@ -8,9 +8,9 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/identity/identitytest"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 type capability interface {

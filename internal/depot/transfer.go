@@ -7,11 +7,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // transfer tracks the progress of one request that moves data, and paces it.

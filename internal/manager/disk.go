@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/manager/failstop"
-	"github.com/suvela/depotfs/internal/platform"
 )
 
 // newFileSystem returns the file system of the catalog and the log, which ends the process if the disk is full or broken.

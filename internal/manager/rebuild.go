@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/suvela/depotfs/internal/consensus"
-	"github.com/suvela/depotfs/internal/groupclient"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // RebuildOptions control RebuildGroup.

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/directory"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (

@@ -9,14 +9,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/suvela/depotfs/internal/directory"
-	"github.com/suvela/depotfs/internal/identity"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/fileservice"
 	"github.com/suvela/depotfs/internal/manager/groupservice"
+	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/manager/uploadservice"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/renewal"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const (

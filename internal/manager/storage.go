@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/consensus"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/renewal"
-	"github.com/suvela/depotfs/internal/renewal/lease"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/renewal/lease"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // The subdirectories of a manager's data directory.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 const certificateCheckInterval = time.Hour

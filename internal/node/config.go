@@ -15,10 +15,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/jsonfile"
-	"github.com/suvela/depotfs/internal/platform"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 // The files of a node directory.

@@ -10,12 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/depot"
-	"github.com/suvela/depotfs/internal/directory"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/jsonfile"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // peers is what a depot last learned from the managers. It is stored so that a restarted

@@ -6,9 +6,9 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/manager"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // managerMemoryLimit is a soft limit that keeps the heap, which includes the

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/suvela/depotfs/internal/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
 const maxReplicas = 16

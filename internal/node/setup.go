@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/access"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/identity"
 	"github.com/suvela/depotfs/internal/manager"
-	"github.com/suvela/depotfs/internal/managerclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/node/access"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // firstAdminName is the name of the admin that Init creates.

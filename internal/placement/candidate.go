@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pbconv"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 // Candidate is a depot that accepts new replicas. Its figures are hints.

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/identity/identitytest"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/test/harness"
 )
 

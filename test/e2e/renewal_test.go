@@ -10,7 +10,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
 

@@ -18,15 +18,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/managerclient"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/streams"
-	"github.com/suvela/depotfs/internal/upload"
-	"github.com/suvela/depotfs/internal/upload/session"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/upload"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 	"github.com/suvela/depotfs/test/harness"
 )
 

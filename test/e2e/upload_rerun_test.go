@@ -12,9 +12,9 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/localcluster"
-	"github.com/suvela/depotfs/internal/sampledata"
-	"github.com/suvela/depotfs/internal/upload"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/transfer/upload"
 	"github.com/suvela/depotfs/test/harness"
 )
 

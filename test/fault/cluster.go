@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/fault/history"
 	"github.com/suvela/depotfs/test/fault/nemesis"
 )

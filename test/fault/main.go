@@ -16,7 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/internal/testutil/testbinary"
 	"github.com/suvela/depotfs/test/fault/history"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/fault/history"
 	"github.com/suvela/depotfs/test/fault/nemesis"
 	"github.com/suvela/depotfs/test/fault/workload"

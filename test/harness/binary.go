@@ -18,13 +18,17 @@ import (
 
 	// The import makes the test cache depend on the binary's source.
 	_ "github.com/suvela/depotfs/internal/cli"
-	"github.com/suvela/depotfs/internal/testbinary"
+	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
 var binaryPath string
 
 // Main builds the binary, with the race detector if the tests have it, and runs the tests. Call it from TestMain.
+// DEPOTFS_TEST_BINARY names a binary to test instead, such as an earlier release.
 func Main(m *testing.M) int {
+	if binaryPath = os.Getenv("DEPOTFS_TEST_BINARY"); binaryPath != "" {
+		return m.Run()
+	}
 	directory, err := os.MkdirTemp("", "depotfs-binary-")
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
 // WriteRandomFile creates a file and its parent directories, with content seeded by its base name, and returns the content.

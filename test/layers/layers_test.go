@@ -29,23 +29,19 @@ type layer struct {
 }
 
 var layers = []layer{
-	{"base", []string{"exnode", "pb", "pbconv", "identity", "transport", "clock", "wait", "units", "statistics", "jsonfile", "platform"}, nil},
-	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/depoterr"}, []string{"base"}},
-	{"depot", []string{"depot"}, []string{"base", "depot protocol"}},
-	{"policy", []string{"placement", "admission", "streams"}, []string{"base"}},
-	{"consensus", []string{"consensus"}, []string{"base"}},
-	{"catalog", []string{"catalog"}, []string{"base", "policy", "consensus"}},
+	{"base", []string{"exnode", "base", "rpc"}, nil},
+	{"policy", []string{"link", "placement", "manager/admission"}, []string{"base"}},
+	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/depoterr"}, []string{"base", "policy"}},
+	{"depot", []string{"depot"}, []string{"base", "policy", "depot protocol"}},
+	{"consensus", []string{"manager/consensus"}, []string{"base"}},
+	{"catalog", []string{"manager/catalog"}, []string{"base", "policy", "consensus"}},
+	{"manager", []string{"manager"}, []string{"base", "policy", "depot protocol", "consensus", "catalog"}},
+	{"transfer", []string{"transfer"}, []string{"base", "policy", "depot protocol"}},
+	{"client", []string{"client", "node/access"}, []string{"base", "policy", "depot protocol", "transfer"}},
+	{"front end", []string{"frontend", "cli/terminal"}, []string{"base", "client"}},
 	{
-		"maintenance", []string{"directory", "renewal", "audit", "reconcile", "reachability", "collector", "inventory", "groupclient"},
-		[]string{"base", "depot protocol", "policy", "consensus", "catalog"},
-	},
-	{"manager", []string{"manager"}, []string{"base", "depot protocol", "policy", "consensus", "catalog", "maintenance"}},
-	{"transfer", []string{"upload", "download", "listing", "managerclient", "errorkind"}, []string{"base", "depot protocol", "policy"}},
-	{"client", []string{"client", "access"}, []string{"base", "depot protocol", "policy", "transfer"}},
-	{"front end", []string{"gateway", "mount", "dashboard", "terminal"}, []string{"base", "client"}},
-	{
-		"program", []string{"cmd", "cli", "node", "localcluster", "sampledata", "testbinary"},
-		[]string{"base", "depot", "consensus", "catalog", "maintenance", "manager", "transfer", "client", "front end"},
+		"program", []string{"cmd", "cli", "node", "testutil"},
+		[]string{"base", "policy", "depot", "consensus", "catalog", "manager", "transfer", "client", "front end"},
 	},
 }
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/suvela/depotfs/internal/statistics"
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 // Latencies collects the duration of each request by operation. The zero value is

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 // SumManagerMetric adds up a depotfs metric over every manager of a cluster.

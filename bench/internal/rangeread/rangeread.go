@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
 const (

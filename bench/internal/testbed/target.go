@@ -7,7 +7,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
 // Target is the cluster under test.

@@ -26,9 +26,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // The errors of single items. Package depoterr describes them.

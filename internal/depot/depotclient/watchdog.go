@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestWatchdogDistinguishesSlownessFromStall(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/identity/identitytest"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // Options describe a depot. The defaults are site "site-01", 1 GiB and one hour.

@@ -25,7 +25,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // FileCount is the number of files, each of [Journal.GetSize] bytes.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/platform/platformtest"
+	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 )
 
 const sectorSize = 512

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/suvela/depotfs/internal/clock"
-	"github.com/suvela/depotfs/internal/platform"
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 // clockStampInterval bounds the running time that a reboot can leave uncounted.

@@ -11,8 +11,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/jsonfile"
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 const (

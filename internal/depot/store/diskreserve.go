@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/platform"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 const (

@@ -3,7 +3,7 @@ package store
 import (
 	"os"
 
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // writebackSize is the unit in which the kernel is told to write a file out while it is still growing.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 const (

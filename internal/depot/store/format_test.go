@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/jsonfile"
 )
 
 // The archive was written at the start of synctest's

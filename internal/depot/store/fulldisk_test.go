@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/platform"
-	"github.com/suvela/depotfs/internal/platform/platformtest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/internal/wait"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/wait"
 )
 
 // Every change to the index is made here, with mutex held, together with its

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/platform"
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 // A journal frame holds a sequence of records, each a type byte and big-endian fields:

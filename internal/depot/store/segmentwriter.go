@@ -3,8 +3,8 @@ package store
 import (
 	"cmp"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/chunk"
-	"github.com/suvela/depotfs/internal/wait"
 )
 
 // segmentWriter appends small allocations to one segment, many to a write.

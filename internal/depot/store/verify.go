@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/clock"
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
-	"github.com/suvela/depotfs/internal/platform"
 )
 
 // Verify reads an allocation from disk, and returns depoterr.ErrCorrupt unless

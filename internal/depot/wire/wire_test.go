@@ -14,7 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func TestErrorKindsSurviveEncoding(t *testing.T) {

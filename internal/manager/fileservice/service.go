@@ -4,10 +4,10 @@ package fileservice
 import (
 	"context"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
 
 // Service implements FileService. The caller must restrict it to users and admins.

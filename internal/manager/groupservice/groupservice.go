@@ -8,12 +8,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/consensus"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/inventory"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/inventory"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const backupChunkBytes = 256 << 10

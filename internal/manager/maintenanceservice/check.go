@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/placement"
-	"github.com/suvela/depotfs/internal/units"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // ChangePolicy augments or trims one page of files.

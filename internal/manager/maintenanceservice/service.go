@@ -5,11 +5,11 @@ package maintenanceservice
 import (
 	"context"
 
-	"github.com/suvela/depotfs/internal/audit"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/manager/audit"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
 
 // Config holds the parameters of a Service. All are required.

@@ -7,10 +7,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/audit/audittest"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/catalog/catalogtest"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // startService returns a service over five sites, with /run/a and /run/b on three of them. No reconciler runs.

@@ -7,10 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/reconcile"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // A survey that took longer than minCachedSurveyTime is reused for

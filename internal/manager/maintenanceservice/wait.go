@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/placement"
-	"github.com/suvela/depotfs/internal/renewal"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // waitTimeout bounds one WaitForPolicy request.

@@ -1,8 +1,8 @@
 package maintenanceservice
 
 import (
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // maxPageRows bounds the files and extents that one request reads.

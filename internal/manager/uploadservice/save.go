@@ -8,9 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // maxRequestItems bounds the files plus extents of one request, and so the time for which it occupies the catalog.

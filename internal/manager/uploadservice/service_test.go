@@ -12,17 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/catalog"
-	"github.com/suvela/depotfs/internal/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/depottest"
-	"github.com/suvela/depotfs/internal/directory"
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/identity/identitytest"
-	"github.com/suvela/depotfs/internal/pb"
-	"github.com/suvela/depotfs/internal/renewal"
-	"github.com/suvela/depotfs/internal/renewal/lease"
-	"github.com/suvela/depotfs/internal/transport"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/renewal/lease"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 var extentData = []byte("the bytes of one extent")

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/internal/statistics"
+	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
 // LatencySummary holds nearest-rank percentiles of the durations of operations.

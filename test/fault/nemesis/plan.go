@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/internal/identity"
-	"github.com/suvela/depotfs/internal/localcluster"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 // Kind is a kind of fault.

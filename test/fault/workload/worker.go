@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
-	"github.com/suvela/depotfs/internal/sampledata"
+	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/test/fault/history"
 )
 

@@ -1,0 +1,96 @@
+// Package terminal formats output for people: escaped names, sizes, durations, tables and progress bars.
+package terminal
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/term"
+
+	"github.com/suvela/depotfs/internal/base/units"
+)
+
+// EscapeText replaces control characters and invalid UTF-8 with Go escape sequences, so that a
+// file name cannot move the cursor or forge a line of output.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if strconv.IsPrint(character) && utf8.ValidString(text[:size]) {
+			escaped.WriteString(text[:size])
+		} else {
+			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// FormatSize formats a byte count in binary units, such as "64 MiB".
+func FormatSize(byteCount int64) string {
+	return units.Size(byteCount).String()
+}
+
+// FormatCount formats a count with its noun, such as "1 entry" or "2 entries".
+func FormatCount[N int | int64](count N, singular string) string {
+	return english.Plural(int(count), singular, "")
+}
+
+// FormatDuration rounds down, so that a lease is never overstated, to a precision that suits the magnitude.
+func FormatDuration(duration time.Duration) string {
+	if duration < time.Second {
+		return duration.Truncate(time.Millisecond).String()
+	}
+	if duration < time.Minute {
+		return duration.Truncate(100 * time.Millisecond).String()
+	}
+	return duration.Truncate(time.Second).String()
+}
+
+// Table aligns rows in columns. It buffers every row until Flush, so it does not suit unbounded listings.
+type Table struct {
+	writer *tabwriter.Writer
+}
+
+// NewTable returns a table whose first row is header, if there is one.
+func NewTable(output io.Writer, header ...any) *Table {
+	table := &Table{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	if len(header) > 0 {
+		table.AddRow(header...)
+	}
+	return table
+}
+
+// AddRow appends one row, escaping each cell.
+func (t *Table) AddRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = EscapeText(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
+}
+
+// Flush writes the table.
+func (t *Table) Flush() error {
+	return t.writer.Flush()
+}
+
+// getColumnCount returns the width of output, or 0 if it is not a terminal.
+func getColumnCount(output io.Writer) int {
+	const defaultColumnCount = 80
+	file, ok := output.(*os.File)
+	if !ok || !term.IsTerminal(int(file.Fd())) {
+		return 0
+	}
+	if columnCount, _, err := term.GetSize(int(file.Fd())); err == nil && columnCount > 0 {
+		return columnCount
+	}
+	return defaultColumnCount
+}

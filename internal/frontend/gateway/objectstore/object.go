@@ -1,0 +1,150 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
+)
+
+// The keys of [exnode.Attributes.Metadata] that the gateway writes. Their prefix has the format's version.
+const (
+	etagKey              = "s3.v1.etag"
+	checksumAlgorithmKey = "s3.v1.checksum-algorithm"
+	checksumKey          = "s3.v1.checksum"
+	headerKeyPrefix      = "s3.v1.header."
+	uploadIDKey          = "s3.v1.upload-id"     // of a multipart object
+	checksumTypeKey      = "s3.v1.checksum-type" // of an upload record
+	destinationKey       = "s3.v1.destination"   // of an upload record
+)
+
+// Headers are the HTTP headers that are stored with an object, by lower-case name.
+type Headers map[string]string
+
+// Properties are what S3 records about an object besides its bytes.
+type Properties struct {
+	ETag     string // without quotes
+	ModTime  time.Time
+	Checksum checksum.Checksum
+	Headers  Headers
+}
+
+// Object is one content of a key.
+type Object struct {
+	Properties
+	Key   string
+	Size  int64
+	entry client.Entry
+}
+
+// isObject reports whether file is a regular file, or a directory marker below a bucket.
+func isObject(file exnode.File) bool {
+	return file.Type == exnode.TypeFile || file.Type == exnode.TypeDirectory && file.Metadata[etagKey] != "" && strings.Count(file.Path, "/") > 1
+}
+
+func getKey(file exnode.File) string {
+	sortKey := file.Path
+	if file.Type == exnode.TypeDirectory {
+		sortKey += "/"
+	}
+	return SplitName(sortKey).Key
+}
+
+// getModTime returns a time that every S3 client can parse.
+func getModTime(file exnode.File) time.Time {
+	if modTime := file.ModTime.UTC(); modTime.Year() >= 1970 && modTime.Year() <= 9999 {
+		return modTime
+	}
+	return time.Unix(0, 0).UTC()
+}
+
+func getETag(file exnode.File) string {
+	if etag, found := file.Metadata[etagKey]; found {
+		return etag
+	}
+	// The file was not saved by a gateway. The part count tells clients that its ETag is not an MD5.
+	return fmt.Sprintf("%032x-1", uint64(file.Content))
+}
+
+func decodeObject(entry client.Entry) Object {
+	object := Object{Key: getKey(entry.File), Size: entry.Size, entry: entry}
+	object.Properties = Properties{ETag: getETag(entry.File), ModTime: getModTime(entry.File), Headers: Headers{}}
+	if algorithm, err := checksum.ParseAlgorithm(entry.Metadata[checksumAlgorithmKey]); err == nil {
+		object.Checksum = checksum.Checksum{Algorithm: algorithm, Value: entry.Metadata[checksumKey]}
+	}
+	for key, value := range entry.Metadata {
+		if name, isHeader := strings.CutPrefix(key, headerKeyPrefix); isHeader {
+			object.Headers[name] = value
+		}
+	}
+	if _, hasETag := entry.Metadata[etagKey]; !hasETag {
+		// Last-Modified has whole seconds, so without this rclone would upload the same file again.
+		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", object.ModTime.Unix(), object.ModTime.Nanosecond())
+	}
+	return object
+}
+
+func newProperties(etag string, sum checksum.Checksum, headers Headers) Properties {
+	return Properties{ETag: etag, ModTime: clock.Wall().UTC(), Checksum: sum, Headers: headers}
+}
+
+func (p Properties) encodeAttributes() exnode.Attributes {
+	metadata := map[string]string{etagKey: p.ETag}
+	if p.Checksum.Algorithm != "" {
+		metadata[checksumAlgorithmKey], metadata[checksumKey] = string(p.Checksum.Algorithm), p.Checksum.Value
+	}
+	for name, value := range p.Headers {
+		metadata[headerKeyPrefix+name] = value
+	}
+	return exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: p.ModTime, Metadata: metadata}
+}
+
+// StatObject returns an object without fetching its extents.
+func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
+	entry, err := s.Client.Stat(ctx, name.getPath())
+	return s.decodeLookup(ctx, name, entry, err)
+}
+
+// OpenObject is StatObject for an object that will be read. The same request fetches the
+// extents of expectedRange, or the first extents if that is empty.
+func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
+	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
+	return s.decodeLookup(ctx, name, entry, err)
+}
+
+// decodeLookup converts the result of looking up the path of name, where there may be an entry that is not that object.
+func (s Store) decodeLookup(ctx context.Context, name Name, entry client.Entry, err error) (Object, error) {
+	if errors.Is(err, client.ErrNotFound) || err == nil && (!isObject(entry.File) || getKey(entry.File) != name.Key) {
+		err = s.explainNotFound(ctx, name)
+	}
+	if err != nil {
+		return Object{}, err
+	}
+	return decodeObject(entry), nil
+}
+
+// Range is a range of bytes within an object.
+type Range struct {
+	Offset, Length int64
+}
+
+// WriteRange writes verified bytes of exactly the content that object describes.
+func (s Store) WriteRange(ctx context.Context, output io.Writer, object Object, byteRange Range) error {
+	if byteRange.Length == 0 {
+		return nil
+	}
+	file, err := s.Client.OpenEntry(ctx, object.entry)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.WriteRange(output, byteRange.Offset, byteRange.Length)
+	return err
+}

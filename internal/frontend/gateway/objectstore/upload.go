@@ -1,0 +1,199 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
+	"github.com/suvela/depotfs/internal/frontend/gateway/payload"
+	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
+)
+
+// A multipart upload is an empty file, recordDirectory/ID, and its parts, partDirectory/ID.NUMBER.
+// No upload has a directory of its own, so retention alone removes every trace of an abandoned one.
+const (
+	recordDirectory = "/.s3-multipart/uploads"
+	partDirectory   = "/.s3-multipart/parts"
+	uploadRetention = 7 * 24 * time.Hour
+	uploadIDLength  = 40
+
+	// MaxPartNumber is the highest number of a part. The lowest is 1.
+	MaxPartNumber = 10000
+)
+
+// Upload is a multipart upload that is neither completed nor aborted.
+type Upload struct {
+	Name
+	ID                string
+	StartTime         time.Time
+	ChecksumAlgorithm checksum.Algorithm
+	ChecksumType      checksum.Type
+	Headers           Headers
+	record            exnode.File
+}
+
+// Part is a saved part of an Upload.
+type Part struct {
+	Object
+	Number int
+}
+
+// newUploadID returns a unique ID. IDs sort by start time, which is the order of ListUploads.
+func newUploadID(startTime time.Time) string {
+	var random [12]byte
+	_, _ = rand.Read(random[:]) // it never fails
+	return fmt.Sprintf("%016x%x", startTime.UnixNano(), random)
+}
+
+func (u Upload) getPartPath(number int) string {
+	return fmt.Sprintf("%s/%s.%05d", partDirectory, u.ID, number)
+}
+
+func decodeUpload(record client.Entry) Upload {
+	destination, _ := url.PathUnescape(record.Metadata[destinationKey]) // an invalid record matches no name
+	properties := decodeObject(record).Properties
+	return Upload{
+		Name: SplitName(destination), ID: path.Base(record.Path), StartTime: properties.ModTime, Headers: properties.Headers,
+		ChecksumAlgorithm: properties.Checksum.Algorithm, ChecksumType: checksum.Type(record.Metadata[checksumTypeKey]), record: record.File,
+	}
+}
+
+// CreateUpload starts an upload with the name, headers and checksum settings of upload.
+func (s Store) CreateUpload(ctx context.Context, upload Upload) (uploadID string, err error) {
+	if upload.isDirectoryMarker() {
+		return "", newMarkerContentError(upload.Name)
+	}
+	if err := s.CheckBucket(ctx, upload.Bucket); err != nil {
+		return "", err
+	}
+	attributes := newProperties("", checksum.Checksum{Algorithm: upload.ChecksumAlgorithm}, upload.Headers).encodeAttributes()
+	attributes.Metadata[destinationKey] = url.PathEscape(upload.Bucket + "/" + upload.Key) // metadata must be UTF-8
+	attributes.Metadata[checksumTypeKey] = string(upload.ChecksumType)
+	uploadID = newUploadID(attributes.ModTime)
+	_, err = s.Client.PutStream(ctx, strings.NewReader(""), path.Join(recordDirectory, uploadID), client.PutStreamOptions{
+		Options:       client.PutOptions{Replicas: s.Replicas, Retention: uploadRetention},
+		GetAttributes: func() (exnode.Attributes, error) { return attributes, nil },
+	})
+	return uploadID, err
+}
+
+// GetUpload returns NoSuchUpload unless uploadID is an open upload of name.
+func (s Store) GetUpload(ctx context.Context, name Name, uploadID string) (Upload, error) {
+	if _, err := hex.DecodeString(uploadID); err == nil && len(uploadID) == uploadIDLength {
+		record, err := s.Client.Stat(ctx, path.Join(recordDirectory, uploadID))
+		if err == nil {
+			if upload := decodeUpload(record); upload.Name == name {
+				return upload, nil
+			}
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return Upload{}, err
+		}
+	}
+	return Upload{}, s3error.NoSuchUpload.Errorf("key %q has no upload %q; it may be completed, aborted or expired", name.Key, uploadID)
+}
+
+// ListUploads returns a page of a bucket's uploads, in order of key and ID. If startAfterID
+// is set, the page includes the later uploads of the key query.StartAfter.
+func (s Store) ListUploads(ctx context.Context, bucket string, query ListQuery, startAfterID string) (page Page[Upload], err error) {
+	if err := s.CheckBucket(ctx, bucket); err != nil {
+		return page, err
+	}
+	var uploads []Upload
+	for record, err := range s.Client.List(ctx, recordDirectory, client.ListOptions{}) {
+		if err != nil {
+			return page, ignoreNotFound(err)
+		}
+		upload := decodeUpload(record)
+		isAfterStart := upload.Key > query.StartAfter || upload.Key == query.StartAfter && startAfterID != "" && upload.ID > startAfterID
+		if upload.Bucket == bucket && strings.HasPrefix(upload.Key, query.Prefix) && isAfterStart {
+			uploads = append(uploads, upload)
+		}
+	}
+	slices.SortStableFunc(uploads, func(a, b Upload) int { return cmp.Compare(a.Key, b.Key) })
+	for _, upload := range uploads {
+		if !page.addItem(query, upload.Key, upload) {
+			break
+		}
+	}
+	return page, nil
+}
+
+// PutPart saves or replaces a part, with the k of the gateway that created the upload.
+func (s Store) PutPart(ctx context.Context, upload Upload, number int, content *payload.Reader) (Properties, error) {
+	if err := content.RequireAlgorithm(upload.ChecksumAlgorithm); err != nil {
+		return Properties{}, err
+	}
+	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention, ExtentSize: choosePartExtentSize(number, content.Size())}
+	return s.saveFile(ctx, upload.getPartPath(number), content, nil, options)
+}
+
+// choosePartExtentSize keeps an object of up to 5 TiB within the 131,072 extents that Concatenate accepts.
+// Large extents cost memory, so the start of an object has the automatic size, which is zero.
+func choosePartExtentSize(number int, partSize int64) int64 {
+	const automaticBytes, maxExtentsPerPart, minExtentSize = 64 << 30, 11, 8 << 20
+	if partSize <= automaticBytes/int64(number) {
+		return 0
+	}
+	return min(max(partSize/maxExtentsPerPart+1, minExtentSize), exnode.MaxExtentSize)
+}
+
+// CopyPart saves a range of source as a part. The bytes pass through the gateway, which must compute their MD5.
+func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source Object, byteRange Range) (Properties, error) {
+	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
+		return s.PutPart(ctx, upload, number, content)
+	})
+}
+
+// ListParts returns, in order, up to limit parts whose numbers exceed startAfter.
+func (s Store) ListParts(ctx context.Context, upload Upload, startAfter, limit int) ([]Part, error) {
+	var parts []Part
+	for entry, err := range s.Client.List(ctx, partDirectory, client.ListOptions{StartAfter: upload.getPartPath(min(startAfter, MaxPartNumber))}) {
+		if err != nil {
+			return nil, ignoreNotFound(err)
+		}
+		uploadID, numberText, _ := strings.Cut(path.Base(entry.Path), ".")
+		if uploadID != upload.ID || len(parts) == limit {
+			break
+		}
+		// Any member can add a file to partDirectory, but must not add bytes to another's object.
+		if number, err := strconv.Atoi(numberText); err == nil && entry.Owner == upload.record.Owner {
+			parts = append(parts, Part{Object: decodeObject(entry), Number: number})
+		}
+	}
+	return parts, nil
+}
+
+// AbortUpload removes an upload. Its record goes last, so that an interrupted call can be repeated.
+func (s Store) AbortUpload(ctx context.Context, upload Upload) error {
+	parts, err := s.ListParts(ctx, upload, 0, MaxPartNumber)
+	if err != nil {
+		return err
+	}
+	if err := s.removeParts(ctx, parts); err != nil {
+		return err
+	}
+	return s.removeFile(ctx, upload.record.Path, 0)
+}
+
+func (s Store) removeParts(ctx context.Context, parts []Part) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRemovals)
+	for _, part := range parts {
+		group.Go(func() error { return s.removeFile(ctx, part.entry.Path, 0) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,100 @@
+// Package gateway serves the S3 API on top of package client. It keeps no data
+// or state, so any number of gateways can serve the same buckets and uploads.
+//
+// This package translates HTTP and XML. Package objectstore has the semantics.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
+	"github.com/suvela/depotfs/internal/frontend/gateway/sigv4"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+const (
+	shutdownTimeout = 10 * time.Second
+	idleTimeout     = 5 * time.Minute
+	maxHeaderBytes  = 64 << 10
+)
+
+// ErrTLSRequired means that Config.Address is not a loopback address, and there is no certificate.
+var ErrTLSRequired = errors.New("plain HTTP is served only on a loopback address")
+
+// Config describes a gateway.
+type Config struct {
+	Address     string           // host:port
+	Certificate *tls.Certificate // nil selects plain HTTP
+	Credentials sigv4.Credentials
+	Store       objectstore.Store
+	// Timeout limits how long an S3 client may stall within a request or a response.
+	Timeout time.Duration
+	Logger  *slog.Logger
+}
+
+// Server is a gateway that is listening.
+type Server struct {
+	// URL is the endpoint for S3 clients.
+	URL      string
+	config   Config
+	verifier sigv4.Verifier
+	listener net.Listener
+}
+
+// Listen opens the gateway's socket. The caller must call Serve.
+func Listen(config Config) (*Server, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.Address)
+	if err != nil {
+		return nil, err
+	}
+	if config.Certificate == nil && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("%w, not on %q", ErrTLSRequired, config.Address)
+	}
+	// The timeouts detect a dead client. TCP keep-alive would cost the accept loop four system calls per connection.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	scheme := "http://"
+	if config.Certificate != nil {
+		// HTTP/2 is not offered: it would put a client's parallel transfers on one connection.
+		tlsConfig := &tls.Config{Certificates: []tls.Certificate{*config.Certificate}, NextProtos: []string{"http/1.1"}}
+		scheme, listener = "https://", tls.NewListener(listener, tlsConfig)
+	}
+	return &Server{URL: scheme + listener.Addr().String(), config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}, listener: listener}, nil
+}
+
+// Serve answers requests until ctx ends, and then gives those in progress shutdownTimeout to finish.
+func (s *Server) Serve(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           http.HandlerFunc(s.serveRequest),
+		ReadHeaderTimeout: s.config.Timeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+	return transport.ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.Serve(s.listener) })
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	c := newCall(s.config, writer, request)
+	err := c.authenticateRequest(&s.verifier)
+	if err == nil {
+		if err = c.dispatchRequest(); err == nil {
+			return
+		}
+		c.body.discardRemainder()
+	}
+	failure := convertError(err)
+	isServerFault := failure.Code.Status >= http.StatusInternalServerError && failure.Code.Status != http.StatusNotImplemented
+	if (isServerFault || c.response.state != stateUnsent) && c.ctx.Err() == nil {
+		// The query is left out, because that of a presigned URL is a credential.
+		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "error", err)
+	}
+	c.response.sendError(failure, request.URL.Path)
+}

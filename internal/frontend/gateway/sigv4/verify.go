@@ -1,0 +1,107 @@
+// Package sigv4 verifies AWS Signature Version 4 as S3 uses it: in the
+// Authorization header, in presigned URLs, and on the chunks of a body.
+package sigv4
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
+)
+
+const (
+	algorithm    = "AWS4-HMAC-SHA256"
+	timeFormat   = "20060102T150405Z"
+	maxClockSkew = 15 * time.Minute
+
+	// PayloadHashHeader has the SHA-256 of the body, or names another way to protect it.
+	PayloadHashHeader = "X-Amz-Content-Sha256"
+	// UnsignedPayload is the payload hash of a body that the signature does not cover.
+	UnsignedPayload = "UNSIGNED-PAYLOAD"
+)
+
+// Credentials are the key pair that requests must be signed with.
+type Credentials struct {
+	AccessKey, SecretKey string
+}
+
+// Verifier checks signatures against one key pair. It is safe for concurrent use.
+type Verifier struct {
+	Credentials Credentials
+	// lastKey verified the last request. A scope has a date and a region, so it rarely changes.
+	lastKey atomic.Pointer[signingKey]
+}
+
+// signingKey is the key that a secret key yields for one scope.
+type signingKey struct {
+	scope string
+	value []byte
+}
+
+// VerifyRequest checks the signature of request, in any region, at wall-clock
+// time now. It does not read the body: the caller checks that against
+// PayloadHashHeader, or with the returned Chain.
+func (v *Verifier) VerifyRequest(request *http.Request, query url.Values, now time.Time) (*Chain, error) {
+	claimed, err := parseAuthorization(request.Header, query)
+	if err != nil {
+		return nil, err
+	}
+	if claimed.accessKey != v.Credentials.AccessKey {
+		return nil, s3error.InvalidAccessKeyID.Errorf("the access key is not that of this gateway")
+	}
+	if err := claimed.checkTime(now); err != nil {
+		return nil, err
+	}
+	if err := checkSignedHeaders(request.Header, claimed.signedHeaders); err != nil {
+		return nil, err
+	}
+	chain := &Chain{key: v.getSigningKey(claimed.scope), timestamp: claimed.signedAt.Format(timeFormat)}
+	if err := chain.verifyNext("request", claimed.signature, algorithm, hashText(buildCanonicalRequest(request, query, claimed))); err != nil {
+		return nil, err
+	}
+	v.lastKey.Store(chain.key)
+	return chain, nil
+}
+
+func (v *Verifier) getSigningKey(scope string) *signingKey {
+	if key := v.lastKey.Load(); key != nil && key.scope == scope {
+		return key
+	}
+	key := &signingKey{scope: scope, value: []byte("AWS4" + v.Credentials.SecretKey)}
+	for element := range strings.SplitSeq(scope, "/") {
+		key.value = computeHMAC(key.value, element)
+	}
+	return key
+}
+
+func (a authorization) checkTime(now time.Time) error {
+	age := now.Sub(a.signedAt)
+	switch {
+	case a.isPresigned() && age > a.lifetime:
+		return s3error.AccessDenied.Errorf("the presigned URL expired at %s", a.signedAt.Add(a.lifetime).Format(time.RFC3339))
+	case age < -maxClockSkew || !a.isPresigned() && age > maxClockSkew:
+		return s3error.RequestTimeTooSkewed.Errorf("the request time %s differs from the gateway's time %s by more than %s",
+			a.signedAt.Format(time.RFC3339), now.UTC().Format(time.RFC3339), maxClockSkew)
+	}
+	return nil
+}
+
+// checkSignedHeaders keeps the holder of a presigned URL from adding a header such as X-Amz-Copy-Source.
+func checkSignedHeaders(header http.Header, signedHeaders []string) error {
+	required := []string{"host"}
+	for name := range header {
+		if strings.HasPrefix(name, "X-Amz-") && name != PayloadHashHeader {
+			required = append(required, strings.ToLower(name))
+		}
+	}
+	for _, name := range required {
+		if !slices.Contains(signedHeaders, name) {
+			return s3error.AccessDenied.Errorf("header %s is not signed", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+// Package mount serves a remote directory as a read-only FUSE file system. It
+// has no transfer logic: reads, verification and read-ahead are those of
+// [client.File], and the cache is the kernel's page cache.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+)
+
+const (
+	maxReadSize          = 1 << 20
+	unmountRetryInterval = time.Second
+	// managerSelectionInterval bounds how long lookups stay slower after a change of leader.
+	managerSelectionInterval = time.Minute
+)
+
+// Config configures a mount.
+type Config struct {
+	Client     *client.Client
+	RemotePath string
+	Directory  string
+	// NameCacheTime is how long the kernel may reuse the result of looking up a
+	// name. With zero, every stat and open sees the latest acknowledged change.
+	NameCacheTime time.Duration
+	// Logger gets the cause of each EIO, such as the missing extents.
+	Logger *slog.Logger
+}
+
+// fileSystem is the state that all nodes share.
+type fileSystem struct {
+	Config
+	// ctx ends after the unmount. Client calls use it instead of their FUSE request's context, which any signal
+	// cancels: programs take EINTR from stat for a missing file, and during a page fault it is a SIGBUS.
+	ctx context.Context
+}
+
+// Run mounts the file system, and serves it until ctx ends or it is unmounted.
+// While a process still uses the mount, it goes on serving and retries the unmount.
+func Run(ctx context.Context, config Config) error {
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	go trackFastestManager(serveCtx, config.Client)
+	entry, err := config.Client.Stat(ctx, config.RemotePath)
+	if err != nil {
+		return err
+	}
+	if entry.Type != exnode.TypeDirectory {
+		return fmt.Errorf("%q is a %s; only a directory can be mounted", entry.Path, entry.Type)
+	}
+	if _, err := os.Stat(config.Directory + "/"); err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	}
+	server, err := fs.Mount(config.Directory, newNode(&fileSystem{Config: config, ctx: serveCtx}, entry), &fs.Options{
+		MountOptions: fuse.MountOptions{
+			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
+			MaxWrite: maxReadSize, ExplicitDataCacheControl: true,
+			DisableSplice: true, // replies come from memory, and a full one does not fit in a pipe
+		},
+		NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
+	})
+	if err != nil {
+		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %w", config.Directory, err)
+	}
+	config.Logger.Info("mounted", "remote", entry.Path, "directory", config.Directory)
+	defer context.AfterFunc(ctx, func() { unmountWhenIdle(serveCtx, server, config.Logger) })()
+	server.Wait()
+	return nil
+}
+
+// trackFastestManager runs until ctx ends. Programs wait for each lookup in turn, so latency limits their rate.
+func trackFastestManager(ctx context.Context, c *client.Client) {
+	for {
+		c.SelectFastestManager(ctx)
+		if wait.Sleep(ctx, managerSelectionInterval) != nil {
+			return
+		}
+	}
+}
+
+func unmountWhenIdle(ctx context.Context, server *fuse.Server, logger *slog.Logger) {
+	err := server.Unmount()
+	if err != nil {
+		logger.Warn("waiting for the mount to become idle", "error", err)
+	}
+	for ; err != nil && ctx.Err() == nil; err = server.Unmount() {
+		time.Sleep(unmountRetryInterval)
+	}
+}
+
+// convertError logs what an error number cannot express.
+func (f *fileSystem) convertError(operation, remotePath string, err error) syscall.Errno {
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return syscall.ENOENT
+	case errors.Is(err, client.ErrInvalid):
+		return syscall.ENAMETOOLONG
+	case errors.Is(err, context.Canceled): // by the unmount
+		return syscall.EIO
+	}
+	f.Logger.Error(operation+" failed", "path", remotePath, "error", err)
+	return syscall.EIO
+}

@@ -1,0 +1,190 @@
+// Package audit asks depots about listed replicas, and records in the catalog
+// any damage that they report. It does so on demand, for `verify`, `refresh`
+// and the reconciler; after a reader's complaint; and on a paced cycle.
+//
+// Only a depot's answer about an allocation, or bytes that fail verification,
+// change a replica's state. A depot that does not answer changes nothing.
+package audit
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// A silent depot is asked again with twice the timeout, for as long as it still sends heartbeats.
+const (
+	initialTimeout = 2 * time.Second
+	maxTimeout     = 16 * time.Second
+)
+
+// Config holds the parameters of an Auditor. All but Registerer are required.
+type Config struct {
+	Catalog    *catalog.Catalog
+	Resolver   *renewal.Resolver
+	Depots     *depotclient.Client
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Auditor checks replicas. It is safe for concurrent use.
+type Auditor struct {
+	config   Config
+	suspects chan *pb.SuspectReplica
+	results  *prometheus.CounterVec
+}
+
+// New returns an Auditor. The caller must call Run.
+func New(config Config) *Auditor {
+	return &Auditor{
+		config:   config,
+		suspects: make(chan *pb.SuspectReplica, maxQueuedSuspects),
+		results: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "depotfs_audit_replicas_total", Help: "Replicas checked with their depot, by resulting state.",
+		}, []string{"state"}),
+	}
+}
+
+// Run checks reported replicas and, on the leader, runs the audit cycle, until ctx ends.
+func (a *Auditor) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for range suspectWorkerCount {
+		workers.Go(func() { a.checkSuspects(ctx) })
+	}
+	a.runCycle(ctx, &workers)
+}
+
+// VerifyExtents has each replica of the extents re-read on its depot. It returns
+// the extents, in order, with the state and lease that each depot reported.
+func (a *Auditor) VerifyExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, background bool) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{Background: background}, 0))
+}
+
+// VerifyUnlessStalled is like VerifyExtents in the background, but does not wait
+// for a slow disk: a depot that reads nothing for stallTimeout is reported as unreachable.
+func (a *Auditor) VerifyUnlessStalled(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, stallTimeout time.Duration) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.newBoundedVerifyQuery(stallTimeout))
+}
+
+// VerifyOlderThan is like VerifyExtents, but a depot skips the read of a
+// replica that it wrote or verified less than maxAge ago, if its file is unchanged.
+func (a *Auditor) VerifyOlderThan(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, maxAge time.Duration) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.newVerifyQuery(depotclient.CallOptions{}, maxAge))
+}
+
+// RefreshExtents is like VerifyExtents, but renews each lease and reads nothing.
+func (a *Auditor) RefreshExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent) []exnode.Extent {
+	return a.checkExtents(ctx, depots, extents, a.refreshReplicas)
+}
+
+// check is the question about one replica, and its answer.
+type check struct {
+	extent *catalog.Extent
+	stored catalog.Replica
+
+	state    exnode.ReplicaState
+	deadline time.Time
+}
+
+// query answers checks with one depot, or fails if the depot is silent for timeout.
+type query func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error
+
+func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, extents []catalog.Extent, ask query) []exnode.Extent {
+	var checks []*check
+	checksByDepot := map[catalog.DepotNumber][]*check{}
+	for index := range extents {
+		for _, replica := range extents[index].Replicas {
+			next := &check{extent: &extents[index], stored: replica, state: exnode.StateUnreachable}
+			checks, checksByDepot[replica.Depot] = append(checks, next), append(checksByDepot[replica.Depot], next)
+		}
+	}
+	var queries sync.WaitGroup
+	for number, depotChecks := range checksByDepot {
+		queries.Go(func() {
+			depot, _ := depots.Get(number)
+			if !a.config.Resolver.Directory.IsRevoked(depot.NodeName) {
+				a.queryDepot(ctx, depot.Depot, depotChecks, ask)
+			}
+			a.recordChanges(ctx, depot.Depot, depotChecks)
+		})
+	}
+	queries.Wait()
+
+	observed := make([]exnode.Extent, len(extents))
+	for index, extent := range extents {
+		observed[index] = exnode.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest}
+		for _, answered := range checks[:len(extent.Replicas)] {
+			observed[index].Replicas = append(observed[index].Replicas, a.describeReplica(depots, answered))
+		}
+		checks = checks[len(extent.Replicas):]
+	}
+	return observed
+}
+
+func (a *Auditor) describeReplica(depots *catalog.DepotTable, answered *check) exnode.Replica {
+	depot, _ := depots.Get(answered.stored.Depot)
+	// A sweep may have renewed the lease while a slower depot was being asked.
+	deadline := a.config.Resolver.ImproveDeadline(a.config.Catalog, answered.extent.ExtentID, answered.stored, answered.deadline)
+	return exnode.Replica{Depot: depot.Depot, State: answered.state, LeaseRemaining: max(0, time.Until(deadline))}
+}
+
+func (a *Auditor) queryDepot(ctx context.Context, depot exnode.Depot, checks []*check, ask query) {
+	for timeout := initialTimeout; timeout <= maxTimeout && ctx.Err() == nil; timeout *= 2 {
+		err := ask(ctx, depot, checks, timeout)
+		timedOut := errors.Is(err, depotclient.ErrStalled) || errors.Is(err, context.DeadlineExceeded)
+		if !timedOut || a.config.Resolver.Directory.Get(depot.ID).IsOffline() {
+			return
+		}
+	}
+}
+
+// recordChanges commits the answers that differ from the catalog. If that
+// fails, the next audit of the replica repeats it.
+func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks []*check) {
+	command, lapses := &pb.MarkReplicasCommand{}, a.findLapses(ctx, depot, checks)
+	for _, answered := range checks {
+		a.results.WithLabelValues(string(answered.state)).Inc()
+		if answered.state == exnode.StateUnreachable || answered.state == answered.stored.State {
+			continue
+		}
+		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
+			Replica: answered.extent.EncodeReplicaReference(answered.stored.Depot, answered.stored.Key),
+			State:   pbconv.EncodeReplicaState(answered.state),
+			Lapsed:  lapses[answered.stored],
+		})
+	}
+	if len(command.Marks) == 0 {
+		return
+	}
+	_, err := a.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
+	a.config.Logger.Warn("replicas changed state", "depot", depot.ID, "replica_count", len(command.Marks),
+		"first_state", pbconv.DecodeReplicaState(command.Marks[0].GetState()), "commit_error", err)
+}
+
+// findLapses returns the set of the replicas that are absent because their lease ended.
+func (a *Auditor) findLapses(ctx context.Context, depot exnode.Depot, checks []*check) map[catalog.Replica]bool {
+	var absent []catalog.Replica
+	for _, answered := range checks {
+		if answered.state == exnode.StateAbsent {
+			absent = append(absent, answered.stored)
+		}
+	}
+	lapses := make(map[catalog.Replica]bool)
+	for index, lapsed := range a.config.Resolver.FindLapses(ctx, depot, absent) {
+		lapses[absent[index]] = lapsed
+	}
+	return lapses
+}

@@ -1,0 +1,89 @@
+package audit_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func listStoredStates(c *audittest.Cluster) []exnode.ReplicaState {
+	var states []exnode.ReplicaState
+	for _, replica := range c.ListExtents("/file")[0].Replicas {
+		states = append(states, replica.State)
+	}
+	return states
+}
+
+func verifyFile(t *testing.T, c *audittest.Cluster) []exnode.ReplicaState {
+	var states []exnode.ReplicaState
+	for _, replica := range c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), c.ListExtents("/file"), false)[0].Replicas {
+		states = append(states, replica.State)
+	}
+	return states
+}
+
+func TestVerifyKeepsAbsentCorruptAndUnreachableApart(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 4, 1<<20)
+	c.SaveFile("/file", 1, 1, 2, 3, 4)
+	replicas := c.ListExtents("/file")[0].Replicas
+	c.Depots[2].Corrupt(replicas[1].Key.ReadKey())
+	c.Depots[3].Stop()
+	require.NoError(t, c.DepotClient.Free(t.Context(), c.Depots[4].Depot, []exnode.ManageKey{replicas[3].Key}))
+
+	require.Equal(t, []exnode.ReplicaState{"verified", "corrupt", "unreachable", "absent"}, verifyFile(t, c))
+	require.Equal(t, []exnode.ReplicaState{"verified", "corrupt", "verified"}, listStoredStates(c))
+
+	c.Depots[2].Corrupt(replicas[1].Key.ReadKey()) // inverts the byte back
+	verifyFile(t, c)
+	require.Equal(t, []exnode.ReplicaState{"verified", "verified", "verified"}, listStoredStates(c))
+}
+
+func TestRevokedDepotCountsAsUnreachable(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.SaveFile("/file", 1, 1, 2)
+	revoked, _ := c.Catalog.GetView().Depots().Get(2)
+	revoked.NodeName = "depot-002"
+	registration := &pb.RegisterDepotsCommand{Depots: []*pb.DepotRecord{revoked.EncodeRecord()}}
+	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_RegisterDepots{RegisterDepots: registration}})
+	c.Revocations.Add(revoked.NodeName)
+
+	require.Equal(t, []exnode.ReplicaState{"verified", "unreachable"}, verifyFile(t, c))
+}
+
+func TestReportedReplicaIsMarkedOnlyIfItIsBad(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 3, 1<<20)
+	c.SaveFile("/file", 1, 1, 2, 3)
+	extent := c.ListExtents("/file")[0]
+	c.Depots[3].Corrupt(extent.Replicas[2].Key.ReadKey())
+	for _, replica := range extent.Replicas {
+		id := replica.Key.AllocationID()
+		c.Auditor.ReportSuspect(&pb.SuspectReplica{ContentId: uint64(extent.Content), AllocationId: id[:]})
+	}
+	stopAuditor := c.RunInBackground(c.Auditor.Run)
+
+	c.WaitUntil("the replica is marked", func() bool { return listStoredStates(c)[2] == exnode.StateCorrupt })
+	stopAuditor()
+	require.Equal(t, []exnode.ReplicaState{"verified", "verified", "corrupt"}, listStoredStates(c))
+}
+
+func TestCycleFindsUnreportedCorruption(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 3, 1<<20)
+	c.SaveFile("/file", 1, 1, 2, 3)
+	c.Depots[1].Corrupt(c.ListExtents("/file")[0].Replicas[0].Key.ReadKey())
+	c.RunInBackground(c.Auditor.Run)
+
+	c.WaitUntil("the replica is marked", func() bool {
+		c.Catalog.AdvanceTime(catalog.DefaultSettings.RepairWindow/2 + time.Second)
+		return listStoredStates(c)[0] == exnode.StateCorrupt
+	})
+}

@@ -1,0 +1,137 @@
+// Package audittest joins an in-memory catalog, real depots and an auditor, for
+// tests of replica maintenance. Nothing runs by itself: a test decides when
+// heartbeats arrive and when delisted allocations are freed.
+package audittest
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/depottest"
+	"github.com/suvela/depotfs/internal/manager/audit"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/manager/renewal/lease"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// ExtentLength is the length of the extents that SaveFile stores.
+const ExtentLength = 4096
+
+// Cluster has one depot at each of the sites "site-01" and up.
+type Cluster struct {
+	Catalog     *catalogtest.Fixture
+	Resolver    *renewal.Resolver
+	Revocations identity.Revocations
+	Auditor     *audit.Auditor
+	DepotClient *depotclient.Client
+	Logger      *slog.Logger
+	Depots      map[catalog.DepotNumber]*depottest.Depot // depot n is at site n
+
+	t testing.TB
+}
+
+// Start starts siteCount depots of the given capacity, and marks them online.
+func Start(t testing.TB, siteCount int, capacity int64) *Cluster {
+	authority := identitytest.NewAuthority(t)
+	c := &Cluster{Catalog: catalogtest.New(t), Logger: slog.New(slog.DiscardHandler), Depots: map[catalog.DepotNumber]*depottest.Depot{}, t: t}
+	c.DepotClient = depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-01")})
+	t.Cleanup(c.DepotClient.Close)
+	c.Resolver = &renewal.Resolver{Directory: directory.New(c.Logger, &c.Revocations), Leases: lease.NewTable(), Depots: c.DepotClient}
+	c.Auditor = audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: c.Logger})
+	for index := range siteCount {
+		number := catalog.DepotNumber(index + 1)
+		c.Depots[number] = depottest.Start(t, authority, depottest.Options{Site: exnode.Site(fmt.Sprintf("site-%02d", number)), Capacity: capacity})
+		c.Catalog.RegisterDepots(c.Depots[number].Depot)
+		c.SendHeartbeat(number)
+	}
+	return c
+}
+
+// SetRepairWindow changes W.
+func (c *Cluster) SetRepairWindow(window time.Duration) {
+	settings := catalog.DefaultSettings
+	settings.RepairWindow = window
+	c.Catalog.MustPropose(c.t.Context(), &pb.Command{Operation: &pb.Command_Configure{Configure: settings.Encode()}})
+}
+
+// SendHeartbeat marks a depot online, with its current free space and no user transfers.
+func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
+	depot := c.Depots[number]
+	status, secret := depot.GetStatus(), depot.GetSecret()
+	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }}
+	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
+		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
+	})
+	require.NoError(c.t, err)
+}
+
+// StopDepot stops a depot and marks it offline.
+func (c *Cluster) StopDepot(number catalog.DepotNumber) {
+	c.Depots[number].Stop()
+	c.Resolver.Directory.ReportUnreachable(c.Depots[number].ID)
+}
+
+// SaveFile saves a file of random extents on the given depots, whose count is its k.
+func (c *Cluster) SaveFile(path string, extentCount int, depots ...catalog.DepotNumber) {
+	ctx := catalogtest.WithUser(c.t.Context(), "alice")
+	token := c.Catalog.MustOpenUpload(ctx, &pb.Policy{MinReplicas: uint32(len(depots))})
+	update := &pb.FileUpdate{Path: []byte(path), Commit: catalogtest.NewCommit(int64(extentCount) * ExtentLength)}
+	for index := range extentCount {
+		extent, data := &pb.StoredExtent{Offset: int64(index) * ExtentLength, Length: ExtentLength}, make([]byte, ExtentLength)
+		rand.Read(data)
+		for _, number := range depots {
+			seed := exnode.NewKeySeed()
+			digest := c.Depots[number].Store(seed.DeriveManageKey(token.GetEpoch(), path, extent.Offset), data)
+			extent.Digest, extent.Replicas = digest[:], append(extent.Replicas, &pb.StoredReplica{DepotNumber: uint32(number), KeySeed: seed[:]})
+		}
+		update.Extents = append(update.Extents, extent)
+	}
+	require.NotZero(c.t, c.Catalog.SaveFiles(ctx, token, update)[0].GetVersion())
+}
+
+// ListExtents returns the stored extents of a file.
+func (c *Cluster) ListExtents(path string) []catalog.Extent {
+	view := c.Catalog.OpenLocalView()
+	defer view.Close()
+	entry, err := view.RequireEntry(path)
+	require.NoError(c.t, err)
+	extents, _, err := catalog.Collect(view.ScanExtents(entry.Content, 0), -1)
+	require.NoError(c.t, err)
+	return extents
+}
+
+// RunInBackground runs a loop until the returned function is called or the test ends.
+func (c *Cluster) RunInBackground(run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var loop sync.WaitGroup
+	loop.Go(func() { run(ctx) })
+	stop = func() {
+		cancel()
+		loop.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// WaitUntil polls condition on the test's goroutine, and fails the test if it stays false for a minute.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}

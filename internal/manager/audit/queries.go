@@ -1,0 +1,126 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// classifyResult converts the result of one item of a depot call to a replica state.
+func classifyResult(err error) exnode.ReplicaState {
+	switch {
+	case err == nil:
+		return exnode.StateVerified
+	case errors.Is(err, depotclient.ErrAbsent), errors.Is(err, depotclient.ErrIncomplete):
+		return exnode.StateAbsent
+	case errors.Is(err, depotclient.ErrCorrupt):
+		return exnode.StateCorrupt
+	case errors.Is(err, depotclient.ErrIO):
+		return exnode.StateUnknown
+	default:
+		return exnode.StateUnreachable
+	}
+}
+
+// newVerifyQuery returns the query in which a depot re-reads its own disk.
+func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Duration) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+		options := options // queries run concurrently
+		options.StallTimeout = timeout
+		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
+			keys := make([]exnode.ReadKey, len(batch))
+			for index, pending := range batch {
+				keys[index] = pending.stored.Key.ReadKey()
+			}
+			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, keys, maxAge, options)
+			if err != nil {
+				return err
+			}
+			for index, allocation := range allocations {
+				answered := batch[index]
+				answered.state, answered.deadline = classifyResult(allocation.Check(answered.extent.Length, answered.extent.Digest)), allocation.Deadline
+				if maxAge > 0 && answered.state == exnode.StateVerified {
+					answered.state = answered.stored.State // the depot may have read nothing, which clears no suspicion
+				}
+			}
+		}
+		return nil
+	}
+}
+
+var errNoReadProgress = errors.New("the depot's re-read made no progress")
+
+// newBoundedVerifyQuery returns a background verify query that fails, and is not
+// repeated, once the depot has read nothing for stallTimeout, whatever it reports as the reason.
+func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, _ time.Duration) error {
+		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, stallTimeout, errNoReadProgress)
+		defer stop()
+		var readBytes int64
+		options := depotclient.CallOptions{Background: true, OnProgress: func(processedBytes int64) {
+			if processedBytes != readBytes {
+				readBytes = processedBytes
+				reportProgress()
+			}
+		}}
+		return a.newVerifyQuery(options, 0)(ctx, depot, checks, 2*stallTimeout)
+	}
+}
+
+// refreshReplicas is the query that renews leases. It learns only whether each allocation exists.
+func (a *Auditor) refreshReplicas(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	keys := make([]exnode.ManageKey, len(checks))
+	for index, pending := range checks {
+		keys[index] = pending.stored.Key
+	}
+	result, err := a.config.Depots.Refresh(ctx, depot, keys, depotclient.LongestLease)
+	if err != nil {
+		return err
+	}
+	for _, pending := range checks {
+		pending.state, pending.deadline = pending.stored.State, result.Deadline
+	}
+	for _, exception := range result.Exceptions {
+		checks[exception.Index].state = classifyResult(exception.Err)
+	}
+	return nil
+}
+
+// blockSelector chooses a range of the blockCount blocks of an extent.
+type blockSelector func(blockCount int) (firstBlock, selectedCount int)
+
+func selectAllBlocks(blockCount int) (int, int)   { return 0, blockCount }
+func selectRandomBlock(blockCount int) (int, int) { return rand.IntN(blockCount), 1 }
+
+// newLoadQuery returns the query in which this manager reads blocks itself,
+// which exposes a depot that reports bad data as good.
+func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
+	return func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+		items := make([]depotclient.LoadItem, len(checks))
+		for index, pending := range checks {
+			items[index] = depotclient.LoadItem{Key: pending.stored.Key.ReadKey(), Length: pending.extent.Length, Digest: pending.extent.Digest}
+			items[index].FirstBlock, items[index].BlockCount = selectBlocks(exnode.CountBlocks(pending.extent.Length))
+		}
+		ctx, reportProgress, stop := wait.WithStallTimeout(ctx, timeout, depotclient.ErrStalled)
+		defer stop()
+		results, err := a.config.Depots.LoadInBackground(ctx, depot, items, func(int, int64, []byte) error {
+			reportProgress()
+			return nil
+		})
+		for index, result := range results {
+			// Good blocks do not clear a replica whose other blocks were found bad.
+			if checks[index].state = checks[index].stored.State; result.Err != nil {
+				checks[index].state = classifyResult(result.Err)
+			}
+		}
+		return err
+	}
+}

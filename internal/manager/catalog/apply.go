@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"errors"
+	"time"
+
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	maxRequestIDLength = 64
+	// resultPeriod is the least time for which a retry gets the original result.
+	// Results are stored by period, and the last two periods are kept.
+	resultPeriod = Time(time.Hour)
+)
+
+// executeCommand runs a command. An error other than a storage failure rejects it.
+func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
+	if err := t.checkNotRevoked(command.GetCaller().GetName()); err != nil {
+		return nil, err
+	}
+	switch operation := command.GetOperation().(type) {
+	case *pb.Command_Configure:
+		return &pb.CommandResult{}, t.applySettings(operation.Configure)
+	case *pb.Command_RegisterDepots:
+		return &pb.CommandResult{}, t.registerDepots(operation.RegisterDepots)
+	case *pb.Command_AdvanceTime:
+		return &pb.CommandResult{}, t.advanceTime(operation.AdvanceTime)
+	case *pb.Command_ExpireFiles:
+		return &pb.CommandResult{}, t.expireFiles(operation.ExpireFiles)
+	case *pb.Command_CollectGarbage:
+		value, err := t.collectGarbage(operation.CollectGarbage)
+		return &pb.CommandResult{Value: &pb.CommandResult_CollectGarbage{CollectGarbage: value}}, err
+	case *pb.Command_DequeueFrees:
+		t.dequeueFrees(operation.DequeueFrees)
+		return &pb.CommandResult{}, nil
+	case *pb.Command_MakeDirectory:
+		value, err := t.makeDirectory(operation.MakeDirectory)
+		return &pb.CommandResult{Value: &pb.CommandResult_MakeDirectory{MakeDirectory: value}}, err
+	case *pb.Command_Move:
+		value, err := t.moveTree(operation.Move)
+		return &pb.CommandResult{Value: &pb.CommandResult_Move{Move: value}}, err
+	case *pb.Command_Remove:
+		value, err := t.removeTree(operation.Remove)
+		return &pb.CommandResult{Value: &pb.CommandResult_Remove{Remove: value}}, err
+	case *pb.Command_OpenUpload:
+		value, err := t.openUpload(operation.OpenUpload)
+		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
+	case *pb.Command_UpdateUpload:
+		return &pb.CommandResult{}, t.updateUpload(operation.UpdateUpload)
+	case *pb.Command_SaveFiles:
+		value, err := t.saveFiles(operation.SaveFiles)
+		return &pb.CommandResult{Value: &pb.CommandResult_SaveFiles{SaveFiles: value}}, err
+	case *pb.Command_CloseUpload:
+		return &pb.CommandResult{}, t.closeUpload(operation.CloseUpload)
+	case *pb.Command_Concatenate:
+		value, err := t.concatenateFiles(operation.Concatenate)
+		return &pb.CommandResult{Value: &pb.CommandResult_Concatenate{Concatenate: value}}, err
+	case *pb.Command_MarkReplicas:
+		return &pb.CommandResult{}, t.markReplicas(operation.MarkReplicas)
+	case *pb.Command_AddReplicas:
+		return &pb.CommandResult{}, t.addReplicas(operation.AddReplicas)
+	case *pb.Command_RemoveReplicas:
+		return &pb.CommandResult{}, t.removeReplicas(operation.RemoveReplicas)
+	case *pb.Command_ChangePolicy:
+		return t.changePolicy(operation.ChangePolicy)
+	case *pb.Command_ReassessExtents:
+		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
+	case *pb.Command_SetDraining:
+		return &pb.CommandResult{}, t.setDraining(operation.SetDraining)
+	case *pb.Command_AddPrincipal:
+		return &pb.CommandResult{}, t.addPrincipal(operation.AddPrincipal)
+	case *pb.Command_CreateToken:
+		return &pb.CommandResult{}, t.createToken(operation.CreateToken)
+	case *pb.Command_Enroll:
+		value, err := t.enrollPrincipal(operation.Enroll)
+		return &pb.CommandResult{Value: &pb.CommandResult_Enroll{Enroll: value}}, err
+	case *pb.Command_RevokePrincipal:
+		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
+	case *pb.Command_SetQuota:
+		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
+	case *pb.Command_ReleaseHold:
+		t.releaseHold(operation.ReleaseHold)
+		return &pb.CommandResult{}, nil
+	default:
+		return nil, errUnknownCommand
+	}
+}
+
+func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
+	command, err := decodeCommand(entry.Command)
+	if err != nil {
+		return nil, err
+	}
+	t := s.beginTransaction(Revision(entry.Index), command.GetCaller())
+	defer func() { t.close() }()
+	if len(entry.Command) == 0 {
+		return &pb.CommandResult{Revision: entry.Index}, s.commitTransaction(t)
+	}
+
+	result, found, err := t.getResult(command)
+	if err != nil {
+		return nil, err
+	}
+	if found {
+		result.Replayed = true
+		return result, s.commitTransaction(t)
+	}
+
+	result, err = t.executeCommand(command)
+	if errors.Is(err, errStorage) || errors.Is(err, errUnknownCommand) {
+		return nil, err
+	}
+	if err != nil {
+		// A rejection is stored too. Otherwise a duplicate of the command could
+		// take effect after its caller was told that it had failed.
+		t.close()
+		t = s.beginTransaction(Revision(entry.Index), nil)
+		result = &pb.CommandResult{}
+		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
+	}
+	result.Revision = entry.Index
+	t.setMessage(encodeResultKey(t.time, command), result)
+	return result, s.commitTransaction(t)
+}

@@ -1,0 +1,129 @@
+// Package catalog stores the namespace and every exNode. It is a
+// deterministic state machine on Pebble, of which each manager has a full copy.
+//
+// A [Store] applies the commands of a replicated log. A [View] is an immutable
+// snapshot of a Store. A [Catalog] joins a Store to its log, to propose
+// commands and to take linearizable views.
+//
+// The state machine enforces every safety rule itself (ownership, versions,
+// the health rule), so a stale or racing proposer can be rejected but can do
+// no harm. A rejection is a Connect error, which handlers return unchanged.
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// Every read and write waits until the commands before it are applied. Large
+// commands therefore queue outside the log, where small ones can pass them.
+const (
+	minBulkCommandBytes  = 32 << 10
+	maxBulkBytesInFlight = 2 << 20
+)
+
+// Log is the replicated log that feeds a Store. [consensus.Node] implements it.
+type Log interface {
+	Propose(ctx context.Context, command []byte) (consensus.Result, error)
+	ReadBarrier(ctx context.Context) error
+	WaitDurable(ctx context.Context, index uint64, siteCount int) error
+	LiveSites() int
+	Members() []consensus.Member
+	IsLeader() bool
+}
+
+// Catalog is one manager's access to the replicated catalog.
+type Catalog struct {
+	store     *Store
+	log       Log
+	bulkBytes *semaphore.Weighted
+}
+
+// New returns a Catalog. The store must be the state machine of log.
+func New(store *Store, log Log) *Catalog {
+	return &Catalog{store: store, log: log, bulkBytes: semaphore.NewWeighted(maxBulkBytesInFlight)}
+}
+
+// Propose commits a command and returns its result once this manager has
+// applied it. The command's caller is the authenticated peer of ctx, and a
+// command without a request ID gets a random one.
+//
+// After CodeUnavailable the outcome is unknown. Any other error is a
+// rejection, and the command had no effect.
+func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
+	if len(command.GetRequestId()) == 0 {
+		command.RequestId = []byte(rand.Text())
+	}
+	if length := len(command.GetRequestId()); length > maxRequestIDLength {
+		return nil, reject(connect.CodeInvalidArgument, "request_id has %d bytes, the limit is %d", length, maxRequestIDLength)
+	}
+	if peer := transport.GetPeer(ctx); peer.Role != "" {
+		command.Caller = &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin}
+	}
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
+	}
+	// A command embeds a client's request. In the log, a field that no manager knows would stop them all.
+	if _, err := decodeCommand(encoded); err != nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, err)
+	}
+	if weight := min(int64(len(encoded)), maxBulkBytesInFlight); weight >= minBulkCommandBytes {
+		if err := c.bulkBytes.Acquire(ctx, weight); err != nil {
+			return nil, wrapUnavailable(err)
+		}
+		defer c.bulkBytes.Release(weight)
+	}
+	applied, err := c.log.Propose(ctx, encoded)
+	if err != nil {
+		return nil, wrapUnavailable(err)
+	}
+	result := applied.Value.(*pb.CommandResult)
+	if code := result.GetErrorCode(); code != 0 {
+		return nil, connect.NewError(connect.Code(code), errors.New(result.GetErrorMessage()))
+	}
+	return result, nil
+}
+
+// OpenView returns a linearizable view: it includes every change that any
+// manager acknowledged before the call. The caller must close it.
+func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
+	c.store.metrics.readCount.Inc()
+	if err := c.log.ReadBarrier(ctx); err != nil {
+		return nil, wrapUnavailable(err)
+	}
+	return c.OpenStaleView(ctx)
+}
+
+// OpenStaleView is [Catalog.OpenLocalView] on behalf of the authenticated peer
+// of ctx. It fails if the view includes that peer's revocation.
+func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
+	view := c.store.OpenView()
+	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
+		view.Close()
+		return nil, err
+	}
+	return view, nil
+}
+
+// OpenLocalView returns this manager's possibly stale state, without
+// blocking. The caller must close it.
+func (c *Catalog) OpenLocalView() *View { return c.store.OpenView() }
+
+// IsLeader reports whether this manager believes that it leads the log.
+func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
+
+func wrapUnavailable(err error) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("catalog: %w", err))
+}

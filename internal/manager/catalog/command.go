@@ -1,0 +1,26 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// errUnknownCommand refuses the request of a newer client, and stops a manager that is older than the
+// proposer. Skipping a command, or a condition in it, would make that manager's catalog diverge.
+var errUnknownCommand = errors.New("the command has an operation or field that this manager's release does not know; upgrade the manager")
+
+// decodeCommand returns errUnknownCommand if the output of proto.Marshal has an unknown field at any depth.
+func decodeCommand(encoded []byte) (*pb.Command, error) {
+	command := &pb.Command{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, command); err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	if proto.Size(command) != len(encoded) {
+		return nil, errUnknownCommand
+	}
+	return command, nil
+}

@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxConcatenatedExtents bounds the work of one command. At 64 MiB each, it is 8 TiB.
+const maxConcatenatedExtents = 1 << 17
+
+// concatenateFiles moves the extents of the sources to a new content. The
+// allocations stay listed throughout, so nothing is copied or freed.
+func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.ConcatenateResponse, error) {
+	request := command.GetRequest()
+	path := string(request.GetDestination())
+	if err := ValidatePath(path); err != nil {
+		return nil, err
+	}
+	entry, existing, err := t.prepareCommit(path, request.GetCommit())
+	if err != nil {
+		return nil, err
+	}
+	if !entry.IsFile() || len(request.GetSources()) == 0 {
+		return nil, reject(connect.CodeInvalidArgument, "%q must be a regular file with at least one source", path)
+	}
+	confirmed, err := t.decodeConfirmation(command.GetConfirmation())
+	if err != nil {
+		return nil, err
+	}
+	content := Content{ID: t.allocateContentID(), Path: path, Owner: entry.Owner}
+	for index, message := range request.GetSources() {
+		source, err := t.unlinkSource(message)
+		if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			content.Policy = source.Policy
+			content.Policy.Retention = 0 // that of a source only collects abandoned parts
+		}
+		if source.Path == path {
+			existing = nil
+		}
+		if err := t.appendExtents(&content, source, confirmed); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), content.Policy); err != nil {
+		return nil, err
+	}
+	if size := request.GetCommit().GetSize(); size != content.Size {
+		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
+	}
+	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.publishContent(&content, entry, existing)
+}
+
+// unlinkSource deletes the entry and the content record of a source, but not its extents.
+func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Content, error) {
+	entry, err := t.RequireEntry(string(source.GetPath()))
+	if err != nil {
+		return Content{}, err
+	}
+	if err := t.checkOwner(entry); err != nil {
+		return Content{}, err
+	}
+	if !entry.IsFile() || entry.Content != exnode.ContentID(source.GetContentId()) {
+		return Content{}, reject(connect.CodeAborted, "%q no longer has content %d", entry.Path, source.GetContentId())
+	}
+	content, err := t.RequireContent(entry.Content)
+	if err != nil {
+		return Content{}, err
+	}
+	t.deleteRow(encodeEntryKey(entry.Path))
+	t.deleteContent(content)
+	return content, nil
+}
+
+// appendExtents moves the extents of source to the end of content.
+func (t *transaction) appendExtents(content *Content, source Content, confirmed *confirmation) error {
+	if content.ExtentCount+source.ExtentCount > maxConcatenatedExtents {
+		return reject(connect.CodeInvalidArgument, "the sources of %q have more than %d extents", content.Path, maxConcatenatedExtents)
+	}
+	health := confirmed.newHealthCheck(content.Policy)
+	for extent, err := range t.ScanExtents(source.ID, 0) {
+		if err != nil {
+			return err
+		}
+		if health.addExtent(extent); len(health.deficient) > 0 {
+			return reject(connect.CodeResourceExhausted, "the extent of %q at offset %d is confirmed at fewer than %d sites", source.Path, extent.Offset, health.minReplicas)
+		}
+		t.deleteExtent(extent)
+		extent.ExtentID = ExtentID{Content: content.ID, Offset: content.Size}
+		t.insertExtent(content, extent)
+		t.updateUnsettled(content, extent)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Claim is a client's statement that an allocation holds an extent.
+type Claim struct {
+	Key    exnode.ManageKey
+	Length int64
+	Digest exnode.Digest
+}
+
+// DepotClaims is what one depot must confirm.
+type DepotClaims struct {
+	// Unverified allocations need their digest, length and lease confirmed.
+	Unverified []Claim
+	// Verified allocations are write-once, so they need only their lease confirmed again.
+	Verified []exnode.ManageKey
+}
+
+// ConfirmationPlan lists the replicas that the state machine will look for in
+// a command's confirmation. The proposer must ask each depot about all of its
+// claims, or leave the depot out of the confirmation.
+type ConfirmationPlan struct {
+	Revision Revision
+	Depots   *DepotTable
+	MinLease time.Duration
+	Policy   exnode.Policy
+	Contents []uint64
+	Claims   map[DepotNumber]*DepotClaims
+	// DepotSets has the depots of each extent, so that the proposer can stop
+	// waiting once every extent has enough confirmed replicas.
+	DepotSets [][]DepotNumber
+}
+
+// NewConfirmationPlan returns a plan with nothing to confirm, under the default policy.
+func (r *reader) NewConfirmationPlan() *ConfirmationPlan {
+	return &ConfirmationPlan{
+		Revision: r.revision, Depots: r.depots, MinLease: r.settings.MinLease,
+		Policy: exnode.Policy{MinReplicas: r.settings.DefaultReplicas}, Claims: map[DepotNumber]*DepotClaims{},
+	}
+}
+
+func (p *ConfirmationPlan) addExtent(extent Extent) {
+	depots := make([]DepotNumber, len(extent.Replicas))
+	p.DepotSets = append(p.DepotSets, depots)
+	for index, replica := range extent.Replicas {
+		depots[index] = replica.Depot
+		claims := p.Claims[replica.Depot]
+		if claims == nil {
+			claims = &DepotClaims{}
+			p.Claims[replica.Depot] = claims
+		}
+		switch replica.State {
+		case exnode.StateUnknown:
+			claims.Unverified = append(claims.Unverified, Claim{Key: replica.Key, Length: extent.Length, Digest: extent.Digest})
+		case exnode.StateVerified:
+			claims.Verified = append(claims.Verified, replica.Key)
+		}
+	}
+}
+
+// addContent adds listed extents of a content, merged with the extents that
+// the command registers for it. Both are in order of offset.
+func (p *ConfirmationPlan) addContent(id exnode.ContentID, listed Scan[Extent], registered []Extent) error {
+	p.Contents = append(p.Contents, uint64(id))
+	for extent, err := range listed {
+		if err != nil {
+			return err
+		}
+		for ; len(registered) > 0 && registered[0].Offset <= extent.Offset; registered = registered[1:] {
+			if registered[0].hasSameBytes(extent) {
+				extent.Replicas = append(extent.Replicas, registered[0].Replicas...)
+			} else {
+				p.addExtent(registered[0])
+			}
+		}
+		p.addExtent(extent)
+	}
+	for _, extent := range registered {
+		p.addExtent(extent)
+	}
+	return nil
+}
+
+// PlanSaveFiles lists the replicas to confirm for a SaveFiles command: the new
+// ones, those already listed for the same extents, and all those of each file to commit.
+func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*ConfirmationPlan, error) {
+	upload, err := r.RequireUpload(request.GetToken(), user)
+	if err != nil {
+		return nil, err
+	}
+	plan := r.NewConfirmationPlan()
+	plan.Policy = upload.Policy
+	for _, update := range request.GetFiles() {
+		if err := r.planFileUpdate(plan, upload, update); err != nil {
+			return nil, err
+		}
+	}
+	for number := range plan.Claims {
+		if _, known := r.depots.Get(number); !known {
+			return nil, reject(connect.CodeInvalidArgument, "a replica names unknown depot %d", number)
+		}
+	}
+	return plan, nil
+}
+
+func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
+	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
+	content, found, err := r.getPendingContent(upload.ID, string(update.GetPath()))
+	switch {
+	case !found || update.GetRestart():
+		for _, extent := range extents {
+			plan.addExtent(extent)
+		}
+		return err
+	case update.GetCommit() != nil:
+		return plan.addContent(content.ID, r.ScanExtents(content.ID, 0), extents)
+	default:
+		return plan.addContent(content.ID, r.scanSameOffsets(content.ID, extents), extents)
+	}
+}
+
+// scanSameOffsets iterates over the extents of a content that start where one of others does.
+func (r *reader) scanSameOffsets(content exnode.ContentID, others []Extent) Scan[Extent] {
+	return func(yield func(Extent, error) bool) {
+		for _, other := range others {
+			extent, found, err := r.GetExtent(ExtentID{content, other.Offset})
+			if (found || err != nil) && !yield(extent, err) {
+				return
+			}
+		}
+	}
+}
+
+// PlanConcatenate lists the replicas to confirm for a Concatenate command.
+func (r *reader) PlanConcatenate(request *pb.ConcatenateRequest) (*ConfirmationPlan, error) {
+	plan := r.NewConfirmationPlan()
+	var extentCount int64
+	for index, source := range request.GetSources() {
+		content, found, err := r.GetContent(exnode.ContentID(source.GetContentId()))
+		if index == 0 && found {
+			plan.Policy = content.Policy
+		}
+		if extentCount += content.ExtentCount; found && extentCount <= maxConcatenatedExtents {
+			err = plan.addContent(content.ID, r.ScanExtents(content.ID, 0), nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}

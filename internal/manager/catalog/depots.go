@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// DepotNumber is the short name by which replicas refer to a depot. Numbers
+// start at 1 and are never reused.
+type DepotNumber uint32
+
+// Depot is a row of the depot table.
+type Depot struct {
+	exnode.Depot
+	Number   DepotNumber
+	MaxLease time.Duration // L
+	Draining bool
+	NodeName string // in its certificate
+}
+
+// Encode converts the depot's identity to a message.
+func (d Depot) Encode() *pb.Depot {
+	return &pb.Depot{Number: uint32(d.Number), Id: d.ID[:], Site: string(d.Site), Address: d.Address}
+}
+
+// EncodeRecord converts the whole row to a message.
+func (d Depot) EncodeRecord() *pb.DepotRecord {
+	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName}
+}
+
+func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
+	depot, err := pbconv.DecodeDepot(record.GetDepot())
+	return Depot{
+		Depot:    depot,
+		Number:   DepotNumber(record.GetDepot().GetNumber()),
+		MaxLease: time.Duration(record.GetMaxLeaseNanos()),
+		Draining: record.GetDraining(),
+		NodeName: record.GetNodeName(),
+	}, err
+}
+
+// DepotTable is an immutable list of every depot that ever registered. Views
+// return the same pointer until the table changes.
+type DepotTable struct {
+	rows    []Depot // at the depot's number minus one
+	numbers map[exnode.DepotID]DepotNumber
+}
+
+func newDepotTable() *DepotTable { return &DepotTable{numbers: map[exnode.DepotID]DepotNumber{}} }
+
+// List returns the depots in order of number. The caller must not modify the slice.
+func (t *DepotTable) List() []Depot { return t.rows }
+
+// Get returns the depot with the given number.
+func (t *DepotTable) Get(number DepotNumber) (Depot, bool) {
+	if number < 1 || int(number) > len(t.rows) {
+		return Depot{}, false
+	}
+	return t.rows[number-1], true
+}
+
+// GetByID returns the depot with the given ID.
+func (t *DepotTable) GetByID(id exnode.DepotID) (Depot, bool) { return t.Get(t.numbers[id]) }
+
+// EncodeReferenced returns the depots that hold a replica of any of the extents.
+func (t *DepotTable) EncodeReferenced(extents []*pb.Extent) []*pb.Depot {
+	var messages []*pb.Depot
+	seen := map[uint32]bool{}
+	for _, extent := range extents {
+		for _, replica := range extent.GetReplicas() {
+			if number := replica.GetDepotNumber(); !seen[number] {
+				seen[number] = true
+				messages = append(messages, t.rows[number-1].Encode())
+			}
+		}
+	}
+	return messages
+}
+
+func (r *reader) loadDepots() error {
+	for record, err := range scanRows(r, withPrefix(newKey(tableDepot)), decodeMessage[pb.DepotRecord]) {
+		if err != nil {
+			return err
+		}
+		depot, err := decodeDepotRecord(record)
+		if err != nil {
+			return err
+		}
+		usage, _, err := getRow(r, newKey(tableDepotUsage).withDepot(depot.Number), decodeDepotUsage)
+		if err != nil {
+			return err
+		}
+		r.depots.rows = append(r.depots.rows, depot)
+		r.depots.numbers[depot.ID] = depot.Number
+		r.depotUsage = append(r.depotUsage, usage)
+		r.counters.Allocations += usage.Replicas
+	}
+	return nil
+}
+
+func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
+	for _, record := range command.GetDepots() {
+		depot, err := decodeDepotRecord(record)
+		if err != nil {
+			return err
+		}
+		previous, known := t.depots.GetByID(depot.ID)
+		depot.Number, depot.Draining = previous.Number, previous.Draining
+		if !known {
+			depot.Number = DepotNumber(len(t.depots.rows) + 1)
+		}
+		t.writeDepot(depot)
+		if known && depot.Site != previous.Site {
+			// Any of its extents may now have two replicas at one site.
+			if err := t.markDepotUnsettled(depot.Number); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writeDepot replaces a row of the depot table, or appends the next one.
+func (t *transaction) writeDepot(depot Depot) {
+	if !t.ownsDepots {
+		t.depots = &DepotTable{rows: slices.Clone(t.depots.rows), numbers: maps.Clone(t.depots.numbers)}
+		t.ownsDepots = true
+	}
+	if int(depot.Number) > len(t.depots.rows) {
+		t.depots.rows = append(t.depots.rows, depot)
+		t.depots.numbers[depot.ID] = depot.Number
+	}
+	t.depots.rows[depot.Number-1] = depot
+	t.setMessage(newKey(tableDepot).withDepot(depot.Number), depot.EncodeRecord())
+}

@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// PolicyChange is an augment or a trim. An augment never lowers the target
+// count, and a trim never raises it.
+type PolicyChange struct {
+	IsTrim   bool
+	Replicas int           // the target count; zero derives it from Sites
+	Sites    []exnode.Site // pinned by an augment, excluded by a trim
+}
+
+// DecodePolicyChange converts a message to a change.
+func DecodePolicyChange(message *pb.PolicyChange) PolicyChange {
+	sites := pbconv.ConvertStrings[exnode.Site](message.GetSites())
+	slices.Sort(sites)
+	return PolicyChange{IsTrim: message.GetTrim(), Replicas: int(message.GetReplicas()), Sites: slices.Compact(sites)}
+}
+
+// IsInEffect reports whether policy still includes the change.
+func (c PolicyChange) IsInEffect(policy exnode.Policy) bool {
+	switch {
+	case c.Replicas == 0 && len(c.Sites) == 0:
+		return c.IsTrim == (policy.TargetReplicas == policy.MinReplicas)
+	case c.IsTrim:
+		return (c.Replicas == 0 || policy.TargetReplicas <= c.Replicas) && len(exnode.SubtractSites(c.Sites, policy.ExcludedSites)) == 0
+	default:
+		return policy.TargetReplicas >= c.Replicas && len(exnode.SubtractSites(c.Sites, policy.PinnedSites)) == 0
+	}
+}
+
+// augmentPolicy applies an augment to a file that already has a complete replica at each of completeSites.
+func (c PolicyChange) augmentPolicy(policy exnode.Policy, completeSites, onlineSites []exnode.Site) (exnode.Policy, error) {
+	if offline := exnode.SubtractSites(c.Sites, onlineSites); len(offline) > 0 {
+		return policy, reject(connect.CodeResourceExhausted, "site %q has no online depot", offline[0])
+	}
+	newPins := exnode.SubtractSites(c.Sites, policy.PinnedSites)
+	policy.PinnedSites = slices.Concat(policy.PinnedSites, newPins)
+	policy.ExcludedSites = exnode.SubtractSites(policy.ExcludedSites, c.Sites)
+	siteCount := len(exnode.SubtractSites(onlineSites, policy.ExcludedSites))
+
+	target := c.Replicas
+	if target == 0 && len(c.Sites) == 0 {
+		target = policy.TargetReplicas + 1
+	} else if target == 0 {
+		target = min(policy.TargetReplicas+len(exnode.SubtractSites(newPins, completeSites)), siteCount)
+	}
+	if target > policy.TargetReplicas && target > siteCount {
+		return policy, reject(connect.CodeResourceExhausted, "%d replicas need %d sites, but only %d are online and not excluded by a trim", target, target, siteCount)
+	}
+	policy.TargetReplicas = max(policy.TargetReplicas, target, len(policy.PinnedSites))
+	return policy, nil
+}
+
+// trimPolicy applies a trim to a file that has replicas at usedSites.
+func (c PolicyChange) trimPolicy(policy exnode.Policy, usedSites, onlineSites []exnode.Site) (exnode.Policy, error) {
+	newExclusions := exnode.SubtractSites(c.Sites, policy.ExcludedSites)
+	policy.ExcludedSites = slices.Concat(policy.ExcludedSites, newExclusions)
+	policy.PinnedSites = exnode.SubtractSites(policy.PinnedSites, c.Sites)
+
+	target := c.Replicas
+	if target == 0 && len(c.Sites) == 0 {
+		target = policy.MinReplicas
+	} else if target == 0 {
+		vacatedCount := len(newExclusions) - len(exnode.SubtractSites(newExclusions, usedSites))
+		target = max(policy.TargetReplicas-vacatedCount, policy.MinReplicas)
+	}
+	if len(newExclusions) > 0 {
+		target = min(target, len(exnode.SubtractSites(onlineSites, policy.ExcludedSites)))
+	}
+	if target < policy.MinReplicas {
+		return policy, reject(connect.CodeAborted, "the trim would lower the replica count to %d, and the file's minimum is %d", target, policy.MinReplicas)
+	}
+	policy.TargetReplicas = min(policy.TargetReplicas, target)
+	policy.PinnedSites = policy.PinnedSites[:min(len(policy.PinnedSites), policy.TargetReplicas)]
+	return policy, nil
+}

@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Saving a new file looks up four keys that do not exist, and each lookup
+// visits every level of the database. The keys of one batch are usually close
+// together, so one scan of their range answers them all.
+const (
+	// minPrefetchLookups is the number of lookups from which a scan is cheaper.
+	minPrefetchLookups = 32
+	// prefetchRowsPerLookup abandons the scan of a range that holds many other keys.
+	prefetchRowsPerLookup = 4
+)
+
+// keySet lists every key that may exist in a range.
+type keySet struct {
+	keyRange
+	suffixes map[string]bool
+}
+
+func (s keySet) covers(rowKey key) bool {
+	return rowKey[0] == s.start[0] && bytes.Compare(s.start, rowKey) <= 0 && bytes.Compare(rowKey, s.end) < 0
+}
+
+// prefetchKeys prepares for lookupCount lookups of keys from first up to those
+// that start with last. It changes only their speed, never their results.
+func (t *transaction) prefetchKeys(first, last key, lookupCount int) error {
+	if lookupCount < minPrefetchLookups {
+		return nil
+	}
+	keys := keyRange{start: first, end: withPrefix(last).end}
+	suffixes, more, err := Collect(scanRows(&t.reader, keys, decodeKeySuffix), prefetchRowsPerLookup*lookupCount)
+	if more || err != nil {
+		return err
+	}
+	result := keySet{keyRange: keys, suffixes: make(map[string]bool, len(suffixes)+lookupCount)}
+	for _, suffix := range suffixes {
+		result.suffixes[suffix] = true
+	}
+	t.keySets = append(t.keySets, result)
+	return nil
+}
+
+func (r *reader) isKnownAbsent(rowKey key) bool {
+	for _, set := range r.keySets {
+		if set.covers(rowKey) {
+			return !set.suffixes[string(rowKey[1:])]
+		}
+	}
+	return false
+}
+
+// addToKeySets keeps the key sets complete when a key is written.
+func (t *transaction) addToKeySets(rowKey key) {
+	for _, set := range t.keySets {
+		if set.covers(rowKey) {
+			set.suffixes[string(rowKey[1:])] = true
+		}
+	}
+}
+
+// prefetchFileKeys prefetches the keys that saving the updates looks up.
+func (t *transaction) prefetchFileKeys(upload Upload, updates []*pb.FileUpdate) error {
+	if len(updates) == 0 {
+		return nil
+	}
+	comparePaths := func(a, b *pb.FileUpdate) int { return bytes.Compare(a.GetPath(), b.GetPath()) }
+	firstPath, lastPath := string(slices.MinFunc(updates, comparePaths).GetPath()), string(slices.MaxFunc(updates, comparePaths).GetPath())
+	extentCount, firstOffset, lastOffset := 0, int64(math.MaxInt64), int64(0)
+	for _, update := range updates {
+		for _, extent := range update.GetExtents() {
+			extentCount, firstOffset, lastOffset = extentCount+1, min(firstOffset, extent.GetOffset()), max(lastOffset, extent.GetOffset())
+		}
+	}
+	return cmp.Or(
+		t.prefetchKeys(encodeEntryKey(firstPath), encodeEntryKey(lastPath), len(updates)),
+		t.prefetchKeys(encodePendingKey(upload.ID, firstPath), encodePendingKey(upload.ID, lastPath), len(updates)),
+		t.prefetchKeys(encodeRegistrationPrefix(upload.Epoch, firstPath, firstOffset), encodeRegistrationPrefix(upload.Epoch, lastPath, lastOffset), extentCount),
+	)
+}

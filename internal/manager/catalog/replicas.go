@@ -1,0 +1,200 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// EncodeReference names the extent in a command.
+func (id ExtentID) EncodeReference() *pb.ExtentReference {
+	return &pb.ExtentReference{ContentId: uint64(id.Content), Offset: id.Offset}
+}
+
+// EncodeReplicaReference names one replica of the extent in a command.
+func (id ExtentID) EncodeReplicaReference(depot DepotNumber, manageKey exnode.ManageKey) *pb.ReplicaReference {
+	return &pb.ReplicaReference{Extent: id.EncodeReference(), DepotNumber: uint32(depot), ManageKey: manageKey[:]}
+}
+
+func decodeExtentReference(reference *pb.ExtentReference) ExtentID {
+	return ExtentID{Content: exnode.ContentID(reference.GetContentId()), Offset: reference.GetOffset()}
+}
+
+func (t *transaction) decodeReplicaReference(reference *pb.ReplicaReference) (Replica, error) {
+	depot, found := t.depots.Get(DepotNumber(reference.GetDepotNumber()))
+	if !found {
+		return Replica{}, reject(connect.CodeInvalidArgument, "depot %d is not registered", reference.GetDepotNumber())
+	}
+	manageKey, err := exnode.ParseBytes[exnode.ManageKey](reference.GetManageKey())
+	return Replica{Depot: depot.Number, Key: manageKey, State: exnode.StateVerified}, err
+}
+
+// GetLiveExtent returns an extent with its content. It is not found once the file is replaced or removed.
+func (r *reader) GetLiveExtent(id ExtentID) (content Content, extent Extent, found bool, err error) {
+	if content, found, err = r.GetContent(id.Content); found {
+		extent, found, err = r.GetExtent(id)
+	}
+	return content, extent, found, err
+}
+
+// GetLapsedLeaseCount returns how many listed replicas have ever been lost to an expired lease.
+func (r *reader) GetLapsedLeaseCount() (int64, error) {
+	count, _, err := getRow(r, newKey(tableLapsedLeases), decodeInt64Value)
+	return count, err
+}
+
+// replicaEditor changes the replicas of many extents. It reads and writes a
+// content's record once for each run of its extents, and must be flushed at the end.
+type replicaEditor struct {
+	t       *transaction
+	content Content
+}
+
+// editReplicas replaces the replicas of an extent by the result of edit, which
+// may modify the list that it is given. It does nothing if the extent does not exist.
+func (e *replicaEditor) editReplicas(reference *pb.ExtentReference, edit func(Content, Extent) []Replica) error {
+	id := decodeExtentReference(reference)
+	if id.Content != e.content.ID {
+		e.flush()
+		content, found, err := e.t.GetContent(id.Content)
+		if e.content = content; !found {
+			return err
+		}
+	}
+	extent, found, err := e.t.GetExtent(id)
+	if !found {
+		return err
+	}
+	draft := extent
+	draft.Replicas = slices.Clone(extent.Replicas)
+	if replicas := edit(e.content, draft); !slices.Equal(replicas, extent.Replicas) {
+		e.t.writeReplicas(&e.content, extent, replicas)
+	}
+	return nil
+}
+
+func (e *replicaEditor) flush() {
+	if e.content.Version == e.t.revision {
+		e.t.writeContent(&e.content)
+	}
+}
+
+func (t *transaction) markReplicas(command *pb.MarkReplicasCommand) error {
+	lapseCount, err := t.GetLapsedLeaseCount()
+	if err != nil {
+		return err
+	}
+	editor := replicaEditor{t: t}
+	defer editor.flush()
+	for _, mark := range command.GetMarks() {
+		replica, err := t.decodeReplicaReference(mark.GetReplica())
+		if err != nil {
+			return err
+		}
+		err = editor.editReplicas(mark.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
+			index := extent.FindReplica(replica.Depot, replica.Key)
+			if index < 0 {
+				return extent.Replicas
+			}
+			if mark.GetLapsed() {
+				lapseCount++
+			}
+			return setReplicaState(extent.Replicas, index, pbconv.DecodeReplicaState(mark.GetState()))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	t.setRow(newKey(tableLapsedLeases), appendInt64(nil, lapseCount))
+	return nil
+}
+
+func setReplicaState(replicas []Replica, index int, state exnode.ReplicaState) []Replica {
+	switch state {
+	case exnode.StateAbsent:
+		return slices.Delete(replicas, index, index+1)
+	case exnode.StateVerified, exnode.StateCorrupt:
+		replicas[index].State = state
+	case exnode.StateUnknown:
+		// A read error may be transient, so it never disqualifies the last source for repair.
+		if slices.ContainsFunc(replicas, func(other Replica) bool { return other != replicas[index] && other.State == exnode.StateVerified }) {
+			replicas[index].State = state
+		}
+	}
+	return replicas
+}
+
+func (t *transaction) addReplicas(command *pb.AddReplicasCommand) error {
+	// A duplicate older than resultPeriod would not be recognised, and could list a freed allocation again.
+	validity := min(time.Duration(command.GetValidityNanos()), time.Duration(resultPeriod))
+	if age := t.time.Sub(Time(command.GetTime())); age > validity {
+		return reject(connect.CodeAborted, "the new replicas were confirmed %v ago, the limit is %v", age, validity)
+	}
+	editor := replicaEditor{t: t}
+	defer editor.flush()
+	for _, addition := range command.GetAdditions() {
+		replica, err := t.decodeReplicaReference(addition.GetReplica())
+		if err != nil {
+			return err
+		}
+		isListed := false
+		err = editor.editReplicas(addition.GetReplica().GetExtent(), func(_ Content, extent Extent) []Replica {
+			isListed = extent.FindReplica(replica.Depot, replica.Key) >= 0
+			if isListed || !bytes.Equal(extent.Digest[:], addition.GetDigest()) {
+				return extent.Replicas
+			}
+			isListed = true
+			return append(extent.Replicas, replica)
+		})
+		if err != nil {
+			return err
+		}
+		if !isListed {
+			t.enqueueFree(replica)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) removeReplicas(command *pb.RemoveReplicasCommand) error {
+	editor := replicaEditor{t: t}
+	defer editor.flush()
+	for _, removal := range command.GetRemovals() {
+		err := editor.editReplicas(removal.GetExtent(), func(content Content, extent Extent) []Replica {
+			remaining := slices.DeleteFunc(slices.Clone(extent.Replicas), func(replica Replica) bool {
+				return containsKey(removal.GetRemovedKeys(), replica.Key)
+			})
+			health := t.assessSurvivors(remaining, removal.GetSurvivorKeys())
+			if uint64(content.PolicyVersion) != removal.GetPolicyVersion() || !health.Satisfies(content.Policy.MinReplicas) {
+				return extent.Replicas
+			}
+			return remaining
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assessSurvivors applies the health rule to those of replicas that survivorKeys names.
+func (t *transaction) assessSurvivors(replicas []Replica, survivorKeys [][]byte) exnode.Health {
+	var survivors []exnode.Replica
+	for _, replica := range replicas {
+		if containsKey(survivorKeys, replica.Key) {
+			depot, _ := t.depots.Get(replica.Depot)
+			survivors = append(survivors, exnode.Replica{Depot: depot.Depot, State: replica.State})
+		}
+	}
+	return exnode.AssessHealth(survivors, 0)
+}
+
+func containsKey(keys [][]byte, manageKey exnode.ManageKey) bool {
+	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, manageKey[:]) })
+}

@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// fileSaver executes a SaveFiles command. Files succeed or fail independently
+// within one transaction, so every step validates before it writes.
+type fileSaver struct {
+	*transaction
+	upload     Upload
+	confirmed  *confirmation
+	leastLease time.Duration // over the counted replicas of the committed files
+}
+
+// HasCommit reports whether any of the updates saves a file.
+func HasCommit(updates []*pb.FileUpdate) bool {
+	return slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool { return update.GetCommit() != nil })
+}
+
+func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResponse, error) {
+	upload, err := t.RequireUpload(command.GetToken(), t.caller.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if HasCommit(command.GetFiles()) {
+		if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), upload.Policy); err != nil {
+			return nil, err
+		}
+	}
+	confirmed, err := t.decodeConfirmation(command.GetConfirmation())
+	if err != nil {
+		return nil, err
+	}
+	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
+		return nil, err
+	}
+	t.recordHeartbeat(upload)
+	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
+	results := make([]*pb.FileResult, len(command.GetFiles()))
+	for index, update := range command.GetFiles() {
+		result := &pb.FileResult{}
+		if err := saver.saveFile(update, result); errors.Is(err, errStorage) {
+			return nil, err
+		} else if err != nil {
+			result.ErrorCode, result.ErrorMessage = encodeRejection(err)
+		}
+		results[index] = result
+	}
+	if err := t.checkQuota(upload.Owner, t.usageDeltas[upload.Owner]); err != nil {
+		return nil, err
+	}
+	return &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}, nil
+}
+
+func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error {
+	path, commit := string(update.GetPath()), update.GetCommit()
+	extents, err := decodeStoredExtents(update, s.upload.Epoch)
+	if err := cmp.Or(ValidatePath(path), err); err != nil {
+		return err
+	}
+	if !exnode.IsWithin(path, s.upload.Root) {
+		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
+	}
+	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
+		return s.updateContent(update, extents, result)
+	}
+	if len(extents) > 0 {
+		return reject(connect.CodeInvalidArgument, "%q has %d extents, but its commit saves no new content", path, len(extents))
+	}
+	if err := s.commitAttributes(path, commit, s.upload.Policy.Retention); err != nil {
+		return err
+	}
+	result.Version, result.ContentId = uint64(s.revision), commit.GetKeepContentId()
+	return nil
+}
+
+// updateContent registers extents for a pending file, and commits it if asked to.
+func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, result *pb.FileResult) error {
+	content, isNew, err := s.registerExtents(update, extents)
+	if err != nil {
+		return err
+	}
+	result.ContentId = uint64(content.ID)
+	health := s.confirmed.newHealthCheck(content.Policy)
+	if update.GetCommit() != nil {
+		err = s.commitContent(&content, update.GetCommit(), s.scanAllExtents(content, extents), health)
+	} else {
+		for _, extent := range extents {
+			health.addExtent(extent)
+		}
+	}
+	result.DeficientExtents = health.deficient
+
+	switch {
+	case !content.IsPending():
+		result.Version, s.leastLease = uint64(s.revision), min(s.leastLease, health.leastLease)
+		if !isNew {
+			s.deleteRow(encodePendingKey(s.upload.ID, content.Path))
+		}
+	case isNew && (err != nil || len(extents) == 0):
+		s.discardContent(content)
+	default:
+		s.writeContent(&content)
+		s.setRow(encodePendingKey(s.upload.ID, content.Path), appendInt64(nil, int64(content.ID)))
+		for _, extent := range extents {
+			s.recordChange(Change{Kind: ExtentRegistered, Path: content.Path, Extent: extent.ExtentID})
+		}
+	}
+	return err
+}
+
+// registerExtents adds extents to the pending content of an update, and
+// replaces each by its stored form. The caller must write or discard the content.
+func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (content Content, isNew bool, err error) {
+	path := string(update.GetPath())
+	previous, found, err := s.getPendingContent(s.upload.ID, path)
+	if err != nil {
+		return Content{}, false, err
+	}
+	content, isNew = previous, !found || update.GetRestart()
+	if isNew {
+		content = Content{ID: s.allocateContentID(), Path: path, Owner: s.upload.Owner, Upload: s.upload.ID}
+	}
+	content.Policy = s.upload.Policy
+	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
+	if err != nil {
+		return Content{}, false, err
+	}
+	if found && isNew {
+		s.discardContent(previous)
+	}
+	for index, change := range registrations {
+		s.writeRegistration(&content, change)
+		extents[index] = change.updated
+	}
+	return content, isNew, nil
+}
+
+// scanAllExtents iterates over the extents of a content. For a small file,
+// registered is all of them, and the database is not read.
+func (s *fileSaver) scanAllExtents(content Content, registered []Extent) Scan[Extent] {
+	if int64(len(registered)) < content.ExtentCount {
+		return s.ScanExtents(content.ID, 0)
+	}
+	return func(yield func(Extent, error) bool) {
+		for _, extent := range registered {
+			if !yield(extent, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package catalog_test
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// session is one user with an open upload.
+type session struct {
+	*catalogtest.Fixture
+	t     testing.TB
+	ctx   context.Context
+	token *pb.UploadToken
+}
+
+// startSession returns a session of alice on a new catalog of five sites, whose invariants are checked when the test ends.
+func startSession(t testing.TB) session {
+	fixture := catalogtest.New(t)
+	fixture.AddSites(5)
+	t.Cleanup(func() {
+		view := fixture.OpenLocalView()
+		defer view.Close()
+		checkInvariants(t, view)
+	})
+	return session{Fixture: fixture, t: t}.switchUser("alice")
+}
+
+func (s session) switchUser(name string) session {
+	s.ctx = catalogtest.WithUser(s.t.Context(), name)
+	s.token = s.MustOpenUpload(s.ctx, nil)
+	return s
+}
+
+// saveFile applies one update, after edits have changed its complete confirmation.
+func (s session) saveFile(update *pb.FileUpdate, edits ...func(*pb.Confirmation)) *pb.FileResult {
+	s.t.Helper()
+	command := s.NewSaveCommand(s.ctx, s.token, update)
+	for _, edit := range edits {
+		edit(command.GetSaveFiles().GetConfirmation())
+	}
+	return s.MustPropose(s.ctx, command).GetSaveFiles().GetResults()[0]
+}
+
+func (s session) mustSaveFile(update *pb.FileUpdate, edits ...func(*pb.Confirmation)) *pb.FileResult {
+	s.t.Helper()
+	result := s.saveFile(update, edits...)
+	require.NotZero(s.t, result.GetVersion(), result)
+	return result
+}
+
+func (s session) requireRejected(expected connect.Code, update *pb.FileUpdate) {
+	s.t.Helper()
+	result := s.saveFile(update)
+	require.Equal(s.t, expected, connect.Code(result.GetErrorCode()), result)
+	require.Zero(s.t, result.GetVersion())
+}
+
+func (s session) removeBatch(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	result, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_Remove{Remove: request}})
+	return result.GetRemove(), err
+}
+
+func (s session) removeTree(path string) error {
+	for request := (&pb.RemoveRequest{Path: []byte(path), Recursive: true}); ; {
+		response, err := s.removeBatch(request)
+		if !response.GetMore() {
+			return err
+		}
+		request.Cursor = response.GetNextCursor()
+	}
+}
+
+func (s session) moveBatch(source, destination string, cursor []byte) (*pb.MoveResponse, error) {
+	request := &pb.MoveRequest{Source: []byte(source), Destination: []byte(destination), Cursor: cursor}
+	result, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_Move{Move: request}})
+	return result.GetMove(), err
+}
+
+func (s session) moveTree(source, destination string) error {
+	for cursor := []byte(nil); ; {
+		response, err := s.moveBatch(source, destination, cursor)
+		if !response.GetMore() {
+			return err
+		}
+		cursor = response.GetNextCursor()
+	}
+}
+
+func (s session) closeUpload(keepResumable bool) {
+	s.MustPropose(s.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: s.token, KeepResumable: keepResumable}}})
+}
+
+func (s session) listSortKeys() (sortKeys []string) {
+	for _, entry := range listEntries(s.t, s.GetView()) {
+		sortKeys = append(sortKeys, entry.SortKey())
+	}
+	return sortKeys
+}
+
+func (s session) listExtents(result *pb.FileResult) []catalog.Extent {
+	return collectAll(s.t, s.GetView().ScanExtents(exnode.ContentID(result.GetContentId()), 0))
+}
+
+func newRegistration(path string, extents ...*pb.StoredExtent) *pb.FileUpdate {
+	return &pb.FileUpdate{Path: []byte(path), Extents: extents}
+}
+
+func newCommitUpdate(path string, extentCount int64, extents ...*pb.StoredExtent) *pb.FileUpdate {
+	return &pb.FileUpdate{Path: []byte(path), Extents: extents, Commit: catalogtest.NewCommit(extentCount * catalogtest.ExtentLength)}
+}

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// formatVersion identifies the layout of keys and records.
+const formatVersion = 1
+
+// Revision is the log index of a command. Every exNode that the command
+// changes takes it as its version.
+type Revision = exnode.Version
+
+// Time is catalog time: how long the catalog has had a leader, measured on the
+// leaders' monotonic clocks. It never runs faster than real time, so no clock
+// step can end a retention or an upload early.
+type Time time.Duration
+
+// Add returns t plus a non-negative duration, saturating instead of overflowing.
+func (t Time) Add(duration time.Duration) Time { return t + min(Time(duration), math.MaxInt64-t) }
+
+// Sub returns the duration from earlier to t.
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
+
+// Settings are the parameters of a cluster.
+type Settings struct {
+	DefaultReplicas int           // k
+	MinLease        time.Duration // T
+	RepairWindow    time.Duration // W
+}
+
+// DefaultSettings hold until a configure command is applied.
+var DefaultSettings = Settings{DefaultReplicas: 3, MinLease: 20 * time.Minute, RepairWindow: 4 * time.Hour}
+
+// Encode converts the settings to a message.
+func (s Settings) Encode() *pb.Settings {
+	return &pb.Settings{DefaultReplicas: uint32(s.DefaultReplicas), MinLeaseNanos: int64(s.MinLease), RepairWindowNanos: int64(s.RepairWindow)}
+}
+
+func decodeSettings(message *pb.Settings) Settings {
+	return Settings{
+		DefaultReplicas: int(message.GetDefaultReplicas()),
+		MinLease:        time.Duration(message.GetMinLeaseNanos()),
+		RepairWindow:    time.Duration(message.GetRepairWindowNanos()),
+	}
+}
+
+// Counters are the catalog's totals.
+type Counters struct {
+	Files int64 // saved regular files
+	Bytes int64 // their sizes, before replication
+	// Extents and Allocations include those of pending files, and of removed
+	// files that have not been collected yet.
+	Extents     int64
+	Allocations int64
+}
+
+// state is the part of the database that is also kept in memory. Copies share
+// the depot table and the depot usage, which are copied before a write.
+type state struct {
+	revision    Revision
+	time        Time
+	settings    Settings
+	lastContent exnode.ContentID
+	counters    Counters
+	depots      *DepotTable
+	depotUsage  []DepotUsage // at the depot's number minus one
+}
+
+// Revision returns the revision of the last applied log entry.
+func (s *state) Revision() Revision { return s.revision }
+
+// Time returns the catalog time.
+func (s *state) Time() Time { return s.time }
+
+// Settings returns the cluster's parameters.
+func (s *state) Settings() Settings { return s.settings }
+
+// Counters returns the catalog's totals.
+func (s *state) Counters() Counters { return s.counters }
+
+// Depots returns the depot table, which stays valid after its view is closed.
+func (s *state) Depots() *DepotTable { return s.depots }
+
+func (s *state) encodeRecord() *pb.StateRecord {
+	return &pb.StateRecord{
+		FormatVersion: formatVersion,
+		Revision:      uint64(s.revision),
+		Time:          int64(s.time),
+		Settings:      s.settings.Encode(),
+		LastContentId: uint64(s.lastContent),
+		FileCount:     s.counters.Files,
+		FileBytes:     s.counters.Bytes,
+		ExtentCount:   s.counters.Extents,
+	}
+}
+
+// loadState reads r.state from r.source.
+func (r *reader) loadState() error {
+	r.state = state{settings: DefaultSettings, depots: newDepotTable()}
+	record, found, err := getRow(r, newKey(tableState), decodeMessage[pb.StateRecord])
+	if !found {
+		return err
+	}
+	if version := record.GetFormatVersion(); version != formatVersion {
+		return fmt.Errorf("catalog has format version %d, this release reads version %d", version, formatVersion)
+	}
+	r.revision = Revision(record.GetRevision())
+	r.time = Time(record.GetTime())
+	r.settings = decodeSettings(record.GetSettings())
+	r.lastContent = exnode.ContentID(record.GetLastContentId())
+	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}
+	return r.loadDepots()
+}
+
+func (t *transaction) applySettings(message *pb.Settings) error {
+	settings := decodeSettings(message)
+	if settings.DefaultReplicas < 1 || settings.MinLease <= 0 || settings.RepairWindow <= 0 {
+		return reject(connect.CodeInvalidArgument, "settings %+v must all be positive", settings)
+	}
+	t.settings = settings
+	return nil
+}

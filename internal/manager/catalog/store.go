@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/suvela/depotfs/internal/manager/consensus"
+)
+
+// StoreConfig holds the parameters of a Store. Only Directory is required.
+type StoreConfig struct {
+	Directory  string
+	FileSystem vfs.FS // nil selects the operating system's
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// OnReplicasAdded is called from Apply for each depot on which a command
+	// listed new replicas, before any view shows them. It must not block.
+	OnReplicasAdded func(depot Depot, revision Revision)
+	// OnReplicasLoaded is called instead when the store is opened or restored,
+	// with the last revision that listed a replica on the depot.
+	OnReplicasLoaded func(depot Depot, lastAdded Revision)
+	// OnRevisionReached is called before a view at revision is published. It must not block.
+	OnRevisionReached func(revision Revision)
+}
+
+// Store is one manager's copy of the catalog.
+type Store struct {
+	config  StoreConfig
+	options *pebble.Options
+	db      *pebble.DB
+	metrics *storeMetrics
+
+	// Only Apply and Restore use state and changeLog, and they never run concurrently.
+	state     state
+	changeLog changeLog
+
+	// mutex guards latest. It is never held during I/O, so a stalled write
+	// cannot delay a reader such as lease renewal.
+	mutex  sync.Mutex
+	latest *View
+}
+
+var _ consensus.StateMachine = (*Store)(nil)
+
+// OpenStore opens the catalog in config.Directory, or creates an empty one.
+func OpenStore(config StoreConfig) (*Store, error) {
+	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
+	options := newPebbleOptions(config.FileSystem, cmp.Or(config.Logger, slog.Default()))
+	db, err := pebble.Open(config.Directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open catalog in %s: %w", config.Directory, err)
+	}
+	store := &Store{config: config, options: options, db: db}
+	if err := store.reloadState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load catalog in %s: %w", config.Directory, err), db.Close())
+	}
+	store.metrics = newStoreMetrics(store)
+	return store, nil
+}
+
+// Close closes the database. Every view must be closed first.
+func (s *Store) Close() error {
+	s.latest.Close()
+	return s.db.Close()
+}
+
+// OpenView returns the latest applied state, without blocking. The caller must close it.
+func (s *Store) OpenView() *View {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latest.references.Add(1)
+	return s.latest
+}
+
+// AppliedIndex implements [consensus.StateMachine].
+func (s *Store) AppliedIndex() uint64 {
+	view := s.OpenView()
+	defer view.Close()
+	return uint64(view.revision)
+}
+
+// Apply implements [consensus.StateMachine]. Each result is a *pb.CommandResult.
+func (s *Store) Apply(entries []consensus.Entry) ([]any, error) {
+	defer prometheus.NewTimer(s.metrics.applyDuration).ObserveDuration()
+	results := make([]any, len(entries))
+	for index, entry := range entries {
+		result, err := s.applyEntry(entry)
+		if err != nil {
+			return nil, fmt.Errorf("apply log entry %d: %w", entry.Index, err)
+		}
+		results[index] = result
+	}
+	s.publishView()
+	return results, nil
+}
+
+// Sync implements [consensus.StateMachine].
+func (s *Store) Sync() error { return wrapStorageError(s.db.LogData(nil, pebble.Sync)) }
+
+// reloadState reads the in-memory state from the database and publishes it.
+func (s *Store) reloadState() error {
+	loader := reader{source: s.db}
+	if err := loader.loadState(); err != nil {
+		return err
+	}
+	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
+	if s.config.OnReplicasLoaded != nil {
+		for _, depot := range s.state.depots.List() {
+			s.config.OnReplicasLoaded(depot, s.state.GetDepotUsage(depot.Number).LastAdded)
+		}
+	}
+	s.publishView()
+	return nil
+}
+
+func (s *Store) publishView() {
+	if s.config.OnRevisionReached != nil {
+		s.config.OnRevisionReached(s.state.revision)
+	}
+	view := &View{reader: reader{source: s.db.NewSnapshot(), state: s.state}, changeLog: s.changeLog, superseded: make(chan struct{})}
+	view.references.Store(1)
+	s.mutex.Lock()
+	previous := s.latest
+	s.latest = view
+	s.mutex.Unlock()
+	if previous != nil {
+		close(previous.superseded)
+		previous.Close()
+	}
+}

@@ -1,0 +1,114 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// tokenPurgeInterval is how often the records of expired tokens are deleted.
+const tokenPurgeInterval = Time(time.Hour)
+
+func encodeTokenKey(secretHash []byte) key { return newKey(tableToken).withBytes(secretHash) }
+
+// RequireToken returns an unexpired token, which may have no uses left.
+func (r *reader) RequireToken(secretHash []byte) (*pb.TokenRecord, error) {
+	token, found, err := getRow(r, encodeTokenKey(secretHash), decodeMessage[pb.TokenRecord])
+	if err == nil && (!found || r.isTokenExpired(token)) {
+		err = reject(connect.CodeUnauthenticated, "the token has expired or was never issued")
+	}
+	return token, err
+}
+
+func (r *reader) isTokenExpired(token *pb.TokenRecord) bool {
+	return r.time >= Time(token.GetExpiryNanos())
+}
+
+func validateTokenRequest(request *pb.CreateTokenRequest) error {
+	switch grant := request.GetGrant(); {
+	case len(request.GetSecretHash()) != sha256.Size:
+		return reject(connect.CodeInvalidArgument, "secret_hash has %d bytes, expected %d", len(request.GetSecretHash()), sha256.Size)
+	case request.GetValidityNanos() <= 0 || grant.GetUseCount() == 0:
+		return reject(connect.CodeInvalidArgument, "a token's validity and use count must be positive")
+	case grant.GetName() == "" && !identity.Role(grant.GetRole()).IsNode():
+		return reject(connect.CodeInvalidArgument, "a token for role %q needs a name", grant.GetRole())
+	default:
+		return getGrantedIdentity(cmp.Or(grant.GetName(), "unnamed"), grant).Validate()
+	}
+}
+
+func (t *transaction) createToken(request *pb.CreateTokenRequest) error {
+	if err := validateTokenRequest(request); err != nil {
+		return err
+	}
+	grant := request.GetGrant()
+	if grant.GetName() != "" {
+		principal, err := t.claimName(grant.GetName(), grant)
+		if err != nil {
+			return err
+		}
+		// A user exists from the invitation on, so that a quota or a revocation can precede the login.
+		if !identity.Role(grant.GetRole()).IsNode() {
+			t.writePrincipal(principal)
+		}
+	}
+	expiry := t.time.Add(time.Duration(request.GetValidityNanos()))
+	t.setMessage(encodeTokenKey(request.GetSecretHash()), &pb.TokenRecord{Grant: grant, ExpiryNanos: int64(expiry), Creator: t.caller.GetName()})
+	return nil
+}
+
+func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal, error) {
+	token, err := t.RequireToken(command.GetSecretHash())
+	if err != nil {
+		return nil, err
+	}
+	grant := token.GetGrant()
+	switch creator, _, err := t.GetPrincipal(token.GetCreator()); {
+	case err != nil:
+		return nil, err
+	case creator.GetRevoked():
+		return nil, reject(connect.CodeUnauthenticated, "the token was created by %s, who is revoked", creator.GetName())
+	case grant.GetUseCount() == 0:
+		return nil, reject(connect.CodeUnauthenticated, "the token has already been used")
+	case !slices.Contains(command.GetExpectedRoles(), grant.GetRole()):
+		return nil, reject(connect.CodePermissionDenied, "the token is for role %s, expected %s", grant.GetRole(), strings.Join(command.GetExpectedRoles(), " or "))
+	}
+	principal, err := t.claimName(cmp.Or(grant.GetName(), command.GetName()), grant)
+	if err != nil {
+		return nil, err
+	}
+	grant.UseCount--
+	principal.Enrolled = true
+	t.setMessage(encodeTokenKey(command.GetSecretHash()), token)
+	t.writePrincipal(principal)
+	return principal, nil
+}
+
+// expireTokens deletes expired tokens if the time has advanced from previous into a new purge interval.
+func (t *transaction) expireTokens(previous Time) error {
+	if t.time/tokenPurgeInterval == previous/tokenPurgeInterval {
+		return nil
+	}
+	decodeKeyIfExpired := func(secretHash, value []byte) (key, error) {
+		if token, err := decodeMessage[pb.TokenRecord](secretHash, value); err != nil || !t.isTokenExpired(token) {
+			return nil, err
+		}
+		return encodeTokenKey(secretHash), nil
+	}
+	for expired, err := range scanRows(&t.reader, withPrefix(newKey(tableToken)), decodeKeyIfExpired) {
+		if err != nil {
+			return err
+		}
+		if expired != nil {
+			t.deleteRow(expired)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// transaction is the execution of one command. It reads its own writes, and
+// none of them takes effect if the command is rejected.
+//
+// Its methods must be deterministic: no clock, no randomness, and no result
+// that depends on the iteration order of a map.
+type transaction struct {
+	reader
+	batch    *pebble.Batch
+	caller   *pb.Caller
+	writeErr error // the first failed write, which commit returns
+
+	ownsDepots       bool            // the depot table is already a private copy
+	knownDirectories map[string]bool // directories that ensureParents found or created
+
+	// commit writes each of these once, however often the command changed it.
+	changedDepotUsage map[DepotNumber]DepotUsage
+	usageDeltas       map[string]int64       // by owner
+	frees             map[DepotNumber][]byte // concatenated manage keys
+
+	changes []Change
+}
+
+func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
+	batch := s.db.NewIndexedBatch()
+	t := &transaction{
+		reader:            reader{source: batch, state: s.state},
+		batch:             batch,
+		caller:            caller,
+		knownDirectories:  map[string]bool{},
+		changedDepotUsage: map[DepotNumber]DepotUsage{},
+		usageDeltas:       map[string]int64{},
+		frees:             map[DepotNumber][]byte{},
+	}
+	t.revision = revision
+	return t
+}
+
+// commitTransaction stores the writes of t and its revision atomically. It
+// does not sync: the replicated log is durable, and is replayed after a crash.
+func (s *Store) commitTransaction(t *transaction) error {
+	t.flushDepotUsage()
+	t.flushFrees()
+	t.recordDiscardedRevisions(s.state.revision)
+	t.setMessage(newKey(tableState), t.encodeRecord())
+	if err := cmp.Or(t.flushOwnerUsage(), wrapStorageError(t.writeErr)); err != nil {
+		return err
+	}
+	if err := t.batch.Commit(pebble.NoSync); err != nil {
+		return wrapStorageError(err)
+	}
+	s.state = t.state
+	s.changeLog.append(t.changes)
+	for number, usage := range t.changedDepotUsage {
+		if usage.LastAdded == t.revision && s.config.OnReplicasAdded != nil {
+			s.config.OnReplicasAdded(t.depots.rows[number-1], t.revision)
+		}
+	}
+	return nil
+}
+
+// close discards the writes of t, unless it was committed.
+func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
+
+func (t *transaction) setRow(rowKey key, value []byte) {
+	t.addToKeySets(rowKey)
+	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
+}
+
+func (t *transaction) setMessage(rowKey key, message proto.Message) {
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	t.writeErr = cmp.Or(t.writeErr, err)
+	t.setRow(rowKey, value)
+}
+
+func (t *transaction) deleteRow(rowKey key) {
+	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
+}
+
+// mayModify reports whether the caller is the given owner or an admin.
+func (t *transaction) mayModify(owner string) bool {
+	return t.caller.GetAdmin() || t.caller.GetName() == owner
+}
+
+// checkOwner rejects a change to an entry that the caller may not modify.
+func (t *transaction) checkOwner(entry Entry) error {
+	if !t.mayModify(entry.Owner) {
+		return reject(connect.CodePermissionDenied, "%q belongs to %s, and %s is not an admin", entry.Path, entry.Owner, t.caller.GetName())
+	}
+	return nil
+}
+
+// deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
+func (t *transaction) deleteRange(keys keyRange) {
+	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.start, keys.end, nil))
+}

@@ -1,0 +1,312 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/admission"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+const (
+	heartbeatInterval = 2 * time.Second
+	// interruptTimeout is the silence after which an upload is interrupted and
+	// loses its reservation. Its client's next request makes it active again.
+	interruptTimeout = 10 * time.Second
+	// A resumable upload is dropped after this many repair windows of silence, any other after T.
+	resumableWindows = 6
+	// minDropTimeout is the least such silence, however short W and T are.
+	minDropTimeout = 2 * time.Minute
+)
+
+// UploadID names an open upload.
+type UploadID uint64
+
+// Upload is a set of pending files and a reservation of space.
+type Upload struct {
+	ID             UploadID
+	Epoch          uint64 // the revision at which the current client opened or resumed it
+	Owner          string
+	Root           string
+	Source         []byte // identifies the local data; empty if the upload cannot be resumed
+	Policy         exnode.Policy
+	RemainingBytes int64
+	LastHeartbeat  Time
+	Interrupted    bool
+	Superseded     bool // followers do not wait for it to be resumed
+	RootRemoved    bool // since the last heartbeat; it is dropped instead of becoming interrupted
+	WriterSite     exnode.Site
+}
+
+// IsResumable reports whether another client can continue the upload.
+func (u Upload) IsResumable() bool { return len(u.Source) > 0 }
+
+// getDropTimeout returns the silence after which an upload is dropped.
+func (u Upload) getDropTimeout(settings Settings) time.Duration {
+	if !u.IsResumable() {
+		return max(minDropTimeout, settings.MinLease)
+	}
+	return max(minDropTimeout, resumableWindows*settings.RepairWindow)
+}
+
+func encodeUploadKey(id UploadID) key { return newKey(tableUpload).withUint64(uint64(id)) }
+
+func encodePendingKey(upload UploadID, path string) key {
+	return newKey(tablePending).withUint64(uint64(upload)).withString(path)
+}
+
+func decodeUpload(suffix, value []byte) (Upload, error) {
+	record, err := decodeMessage[pb.UploadRecord](suffix, value)
+	return Upload{
+		ID:             UploadID(record.GetToken().GetId()),
+		Epoch:          record.GetToken().GetEpoch(),
+		Owner:          record.GetOwner(),
+		Root:           string(record.GetRoot()),
+		Source:         record.GetSource(),
+		Policy:         pbconv.DecodePolicy(record.GetPolicy()),
+		RemainingBytes: record.GetRemainingBytes(),
+		LastHeartbeat:  Time(record.GetHeartbeatTime()),
+		Interrupted:    record.GetInterrupted(),
+		Superseded:     record.GetSuperseded(),
+		RootRemoved:    record.GetRootRemoved(),
+		WriterSite:     exnode.Site(record.GetWriterSite()),
+	}, err
+}
+
+func (u Upload) encodeToken() *pb.UploadToken {
+	return &pb.UploadToken{Id: uint64(u.ID), Epoch: u.Epoch}
+}
+
+func (t *transaction) writeUpload(upload Upload) {
+	t.setMessage(encodeUploadKey(upload.ID), &pb.UploadRecord{
+		Token:          upload.encodeToken(),
+		Owner:          upload.Owner,
+		Root:           []byte(upload.Root),
+		Source:         upload.Source,
+		Policy:         pbconv.EncodePolicy(upload.Policy),
+		RemainingBytes: upload.RemainingBytes,
+		HeartbeatTime:  int64(upload.LastHeartbeat),
+		Interrupted:    upload.Interrupted,
+		Superseded:     upload.Superseded,
+		RootRemoved:    upload.RootRemoved,
+		WriterSite:     string(upload.WriterSite),
+	})
+}
+
+// ScanUploads iterates over the active and interrupted uploads in order of ID.
+func (r *reader) ScanUploads() Scan[Upload] {
+	return scanRows(r, withPrefix(newKey(tableUpload)), decodeUpload)
+}
+
+// RequireUpload returns the upload of a user's token. It fails with
+// CodeAborted if the upload has ended or another client has resumed it.
+func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, error) {
+	upload, found, err := getRow(r, encodeUploadKey(UploadID(token.GetId())), decodeUpload)
+	switch {
+	case err != nil:
+	case !found:
+		err = reject(connect.CodeAborted, "upload %d has been closed or has expired", token.GetId())
+	case upload.Owner != user:
+		err = reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
+	case upload.Epoch != token.GetEpoch():
+		err = reject(connect.CodeAborted, "another client has resumed the upload of %q", upload.Root)
+	}
+	return upload, err
+}
+
+func (r *reader) decodePendingRow(_, value []byte) (Content, error) {
+	return r.RequireContent(decodeContentID(value))
+}
+
+// ScanPending iterates over the pending contents of an upload in order of
+// path, starting after the given path, which may be empty.
+func (r *reader) ScanPending(upload UploadID, after string) Scan[Content] {
+	return scanRows(r, withPrefix(encodePendingKey(upload, "")).startAfter(encodePendingKey(upload, after)), r.decodePendingRow)
+}
+
+func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool, error) {
+	return getRow(r, encodePendingKey(upload, path), r.decodePendingRow)
+}
+
+func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadResponse, error) {
+	request := command.GetRequest()
+	policy, err := t.settings.ResolvePolicy(request.GetPolicy())
+	if err := cmp.Or(err, ValidatePath(string(request.GetRoot()))); err != nil {
+		return nil, err
+	}
+	if length := max(len(request.GetSource()), len(request.GetWriterSite())); length > maxSourceLength {
+		return nil, reject(connect.CodeInvalidArgument, "source or writer_site has %d bytes, the limit is %d", length, maxSourceLength)
+	}
+	upload := Upload{
+		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
+		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
+		WriterSite: exnode.Site(request.GetWriterSite()),
+	}
+	previous, resumed, err := t.findResumableUpload(upload)
+	if resumed {
+		upload.ID = previous.ID
+		t.enqueueOrphans(previous.Epoch)
+		err = t.deleteRegistrations(previous.Epoch)
+	}
+	if err := cmp.Or(err, t.admitUpload(upload, command.GetSpace()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
+		return nil, err
+	}
+	t.writeUpload(upload)
+	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	return &pb.OpenUploadResponse{
+		Token: upload.encodeToken(), Resumed: resumed, Policy: pbconv.EncodePolicy(policy),
+		Settings: t.settings.Encode(), HeartbeatIntervalNanos: int64(heartbeatInterval),
+	}, nil
+}
+
+func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
+	if !upload.IsResumable() {
+		return Upload{}, false, nil
+	}
+	for other, err := range t.ScanUploads() {
+		if err != nil || other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source) {
+			return other, err == nil, err
+		}
+	}
+	return Upload{}, false, nil
+}
+
+// admitUpload rejects a reservation that does not fit. It runs in the state
+// machine, so two uploads cannot both be granted the same space.
+func (t *transaction) admitUpload(upload Upload, space *pb.ClusterSpace) error {
+	if upload.RemainingBytes < 0 {
+		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", upload.RemainingBytes)
+	}
+	if err := t.checkReservationQuota(upload); err != nil {
+		return err
+	}
+	reserved := []admission.Demand{{Bytes: space.GetRepairBytes(), Replicas: 1}}
+	for other, err := range t.ScanUploads() {
+		if err != nil {
+			return err
+		}
+		if other.ID != upload.ID && !other.Interrupted {
+			reserved = append(reserved, admission.Demand{Bytes: other.RemainingBytes, Replicas: other.Policy.TargetReplicas})
+		}
+	}
+	if err := admission.Check(t.decodeSiteSpace(space), reserved, upload.RemainingBytes, upload.Policy); err != nil {
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	return nil
+}
+
+// decodeSiteSpace brings a proposer's estimate up to date. An upload that has finished since
+// the estimate would otherwise count neither there nor as a reservation.
+func (t *transaction) decodeSiteSpace(space *pb.ClusterSpace) []admission.SiteSpace {
+	sites, listedBytes := make([]admission.SiteSpace, len(space.GetSites())), t.SumBytesBySite()
+	for index, estimate := range space.GetSites() {
+		site, addedBytes := exnode.Site(estimate.GetSite()), int64(0)
+		if estimate.ListedBytes != nil {
+			addedBytes = max(0, listedBytes[site]-estimate.GetListedBytes())
+		}
+		sites[index] = admission.SiteSpace{Site: site, FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), UsedBytes: estimate.GetUsedBytes() + addedBytes}
+	}
+	return sites
+}
+
+func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
+	upload, err := t.RequireUpload(command.GetRequest().GetToken(), t.caller.GetName())
+	if err != nil {
+		return err
+	}
+	reservedBytes := upload.RemainingBytes
+	upload.RemainingBytes = command.GetRequest().GetRemainingBytes()
+	if upload.RemainingBytes < 0 || upload.RemainingBytes > reservedBytes {
+		if err := t.admitUpload(upload, command.GetSpace()); err != nil {
+			return err
+		}
+	}
+	t.recordHeartbeat(upload)
+	return nil
+}
+
+func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
+	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
+	if connect.CodeOf(err) == connect.CodeAborted {
+		return nil // this epoch has already ended
+	}
+	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {
+		t.enqueueOrphansOn(request.GetOrphanDepotNumbers(), upload.Epoch)
+		err = t.deleteRegistrations(upload.Epoch)
+		upload.Epoch = uint64(t.revision) // rejects the client's requests that are still in transit
+	}
+	switch {
+	case err != nil:
+		return err
+	case request.GetKeepResumable():
+		upload.Superseded = false
+		if t.setInterrupted(upload, true); upload.IsResumable() {
+			return nil
+		}
+		return t.discardPendingFiles(upload)
+	case request.GetCompleted():
+		return cmp.Or(t.supersedeUploads(upload), t.dropUpload(upload))
+	default:
+		return t.dropUpload(upload)
+	}
+}
+
+func (t *transaction) recordHeartbeat(upload Upload) {
+	upload.LastHeartbeat, upload.Superseded, upload.RootRemoved = t.time, false, false
+	t.setInterrupted(upload, false)
+}
+
+func (t *transaction) setInterrupted(upload Upload, interrupted bool) {
+	if upload.Interrupted != interrupted {
+		t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	}
+	upload.Interrupted = interrupted
+	t.writeUpload(upload)
+}
+
+func (t *transaction) discardPendingFiles(upload Upload) error {
+	for content, err := range t.ScanPending(upload.ID, "") {
+		if err != nil {
+			return err
+		}
+		t.discardContent(content)
+	}
+	return nil
+}
+
+// dropUpload deletes an upload and discards its pending files.
+func (t *transaction) dropUpload(upload Upload) error {
+	if err := t.discardPendingFiles(upload); err != nil {
+		return err
+	}
+	t.deleteRow(encodeUploadKey(upload.ID))
+	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
+	return t.deleteRegistrations(upload.Epoch)
+}
+
+// abortUpload drops an upload without its client, which may have died with allocations in flight.
+func (t *transaction) abortUpload(upload Upload) error {
+	t.enqueueOrphans(upload.Epoch)
+	return t.dropUpload(upload)
+}
+
+func (t *transaction) expireUploads() error {
+	for upload, err := range t.ScanUploads() {
+		switch silence := t.time.Sub(upload.LastHeartbeat); {
+		case err != nil:
+		case silence > upload.getDropTimeout(t.settings), silence > interruptTimeout && upload.RootRemoved:
+			err = t.abortUpload(upload)
+		case silence > interruptTimeout && !upload.Interrupted:
+			t.setInterrupted(upload, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

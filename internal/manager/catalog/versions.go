@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+)
+
+// recordDiscardedRevisions remembers the revisions that a restore or recovery has skipped, if t is the first command after one.
+func (t *transaction) recordDiscardedRevisions(previous Revision) {
+	if uint64(previous) < consensus.GetEpochStart(uint64(t.revision)) {
+		t.setRow(newKey(tableDiscarded).withUint64(uint64(t.revision)), appendInt64(nil, int64(previous)))
+	}
+}
+
+// checkVersionCondition rejects a change to the entry at path if the entry last changed after
+// expected. It also does if expected was discarded, since the caller then saw a state that is lost.
+func (r *reader) checkVersionCondition(path string, changed, expected exnode.Version) error {
+	if changed > expected {
+		return reject(connect.CodeAborted, "%q changed at version %d, after version %d", path, changed, expected)
+	}
+	if uint64(expected) >= consensus.GetEpochStart(uint64(r.revision)) {
+		return nil
+	}
+	keys := withPrefix(newKey(tableDiscarded)).startAfter(newKey(tableDiscarded).withUint64(uint64(expected)))
+	lastKept, found, err := getFirstRow(r, keys, decodeInt64Value)
+	if found && expected > exnode.Version(lastKept) {
+		return reject(connect.CodeAborted, "version %d of %q was discarded when the catalog went back to version %d", expected, path, lastKept)
+	}
+	return err
+}

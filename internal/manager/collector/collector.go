@@ -1,0 +1,112 @@
+// Package collector returns the space of removed data. On the leader, it
+// removes files whose retention has ended, deletes the extents of removed files
+// in bounded batches, and frees delisted and orphaned allocations on their depots.
+//
+// It acts only on committed removals, so a deposed leader that keeps running
+// can do no harm. If it stops, lease expiry still returns delisted allocations.
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// passInterval is the pause between passes. It batches the removals of a busy cluster.
+const passInterval = 200 * time.Millisecond
+
+// DepotClient is the part of [depotclient.Client] that a Collector uses.
+type DepotClient interface {
+	Free(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey) error
+	FenceTags(ctx context.Context, depot exnode.Depot, tags []uint64) ([]exnode.AllocationID, error)
+	FreeAllocations(ctx context.Context, depot exnode.Depot, ids []exnode.AllocationID) error
+}
+
+// Collector is one manager's garbage collector.
+type Collector struct {
+	catalog *catalog.Catalog
+	depots  DepotClient
+	logger  *slog.Logger
+
+	// indexScanMutex keeps the search for orphans on many depots from taking more than one core from renewal.
+	indexScanMutex sync.Mutex
+}
+
+// New returns a Collector. The caller must call Run.
+func New(replicated *catalog.Catalog, depots DepotClient, logger *slog.Logger) *Collector {
+	return &Collector{catalog: replicated, depots: depots, logger: logger}
+}
+
+// Run collects garbage whenever this manager leads, until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	frees := newFreeScheduler(c, (*catalog.View).ListDepotsWithFrees, c.planDelistedJob)
+	orphans := newFreeScheduler(c, (*catalog.View).ListDepotsWithOrphans, c.planOrphanJob)
+	var loops sync.WaitGroup
+	loops.Go(func() { c.repeatPass(ctx, "expire files", c.expireFiles) })
+	loops.Go(func() { c.repeatPass(ctx, "delete extents", c.deleteExtents) })
+	loops.Go(func() { c.repeatPass(ctx, "free allocations", frees.runPass) })
+	loops.Go(func() { c.repeatPass(ctx, "free orphans", orphans.runPass) })
+	loops.Wait()
+	frees.workers.Wait()
+	orphans.workers.Wait()
+}
+
+func (c *Collector) repeatPass(ctx context.Context, name string, runPass func(context.Context, *catalog.View) error) {
+	for wait.Sleep(ctx, passInterval) == nil {
+		if !c.catalog.IsLeader() {
+			continue
+		}
+		view := c.catalog.OpenLocalView()
+		err := runPass(ctx, view)
+		view.Close()
+		if err != nil && ctx.Err() == nil {
+			c.logger.Warn("garbage collection failed", "pass", name, "error", err)
+		}
+	}
+}
+
+func (c *Collector) expireFiles(ctx context.Context, view *catalog.View) error {
+	return forEachBatch(view.ScanExpired(), func(contents []uint64) error {
+		_, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: &pb.ExpireFilesCommand{Contents: contents}}})
+		return err
+	})
+}
+
+func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error {
+	return forEachBatch(view.ScanGarbage(), func(contents []uint64) error {
+		for len(contents) > 0 {
+			command := &pb.CollectGarbageCommand{Contents: contents}
+			result, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
+			if err != nil {
+				return err
+			}
+			contents = contents[result.GetCollectGarbage().GetCompletedContents():]
+		}
+		return nil
+	})
+}
+
+func forEachBatch(scan catalog.Scan[exnode.ContentID], process func(contents []uint64) error) error {
+	var batch []uint64
+	for id, err := range scan {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, uint64(id)); len(batch) == catalog.BatchLimit {
+			if err := process(batch); err != nil {
+				return err
+			}
+			batch = nil
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return process(batch)
+}

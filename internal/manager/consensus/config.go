@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/suvela/depotfs/internal/manager/consensus/raftlog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	// DefaultVoterCount lets a group survive the loss of two sites.
+	DefaultVoterCount       = 5
+	defaultRetainedLogBytes = 32 << 20
+)
+
+// The event loop measures time in ticks. A paused or starved process misses
+// ticks, so it does not mistake its own delay for the silence of its peers.
+const (
+	tickInterval   = 50 * time.Millisecond
+	heartbeatTicks = 2
+	statusTicks    = 5
+	// The first candidate campaigns after electionTicks without a leader.
+	electionTicks = 16
+	// A peer is live for livenessTicks after its last envelope.
+	livenessTicks = 60
+	// Requests fail with ErrUnavailable after leaderlessTicks without a leader.
+	leaderlessTicks = 60
+	// A leader resigns after applying nothing for stallTicks while another voter is ahead of it.
+	stallTicks = 30
+	// A peer is caught up if it has applied what this node had 1 to 2 times lagTicks ago.
+	lagTicks = 20
+	// A voter is replaced once it has not been caught up for replacementTicks. A standby
+	// already holds the whole state, so a needless replacement costs only two log entries.
+	replacementTicks = 100
+)
+
+// Config describes one member of a group.
+type Config struct {
+	// Self is this manager. Its Voter field is ignored.
+	Self Member
+	// Directory holds the log and snapshots in transit.
+	Directory string
+	// MembershipPath names a file, outside the data directory, in which the node
+	// records the newest member list. It stops a data directory from the time of
+	// a smaller group from forming a quorum of its own.
+	MembershipPath string
+	StateMachine   StateMachine
+	// Client connects to the other managers. It must have no overall timeout.
+	Client *http.Client
+	// LogFileSystem defaults to the operating system's.
+	LogFileSystem vfs.FS
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+
+	// Tests override the defaults of these.
+	voterCount       int
+	retainedLogBytes int64
+}
+
+func (c Config) applyDefaults() Config {
+	c.voterCount = cmp.Or(c.voterCount, DefaultVoterCount)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.LogFileSystem = cmp.Or(c.LogFileSystem, vfs.Default)
+	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)
+	return c
+}
+
+func (c Config) getSpoolDirectory() string { return filepath.Join(c.Directory, "snapshots") }
+
+// openLog opens the log and returns the checkpoint at which the state machine
+// resumes. If the log does not cover the state machine's applied index, the two
+// come from different times, and the node starts as an empty one.
+func (c Config) openLog() (*raftlog.Log, *pb.RaftCheckpoint, error) {
+	appliedIndex := c.StateMachine.AppliedIndex()
+	log, err := raftlog.Open(c.LogFileSystem, filepath.Join(c.Directory, "log"), appliedIndex, newLibraryLogger(c.Logger))
+	if err != nil {
+		return nil, nil, err
+	}
+	applied, err := log.GetCheckpoint(appliedIndex)
+	if err != nil {
+		c.Logger.Warn("the Raft log does not match the catalog; a snapshot is required", "error", err)
+		applied = &pb.RaftCheckpoint{}
+		if err := log.Reset(applied); err != nil {
+			log.Close()
+			return nil, nil, err
+		}
+	}
+	return log, applied, nil
+}

@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const membershipFileVersion = 1
+
+// Member is one manager of a group.
+type Member struct {
+	// Name is the name in the manager's certificate. It identifies the member.
+	Name    string
+	Site    exnode.Site
+	Address string
+	// Voter is false for a standby, which holds a full copy but has no vote.
+	Voter bool
+}
+
+// deriveMemberID returns the Raft node ID for a name. IDs lie in [2^62, 2^63),
+// clear of those that Raft reserves and of placeholderID.
+func deriveMemberID(name string) uint64 {
+	hash := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(hash[:])>>2 | 1<<62
+}
+
+func findMember(members []Member, name string) int {
+	return slices.IndexFunc(members, func(member Member) bool { return member.Name == name })
+}
+
+func encodeMember(member Member) *pb.RaftMember {
+	return &pb.RaftMember{Name: member.Name, Site: string(member.Site), Address: member.Address, Voter: member.Voter}
+}
+
+func encodeMembers(members []Member) []*pb.RaftMember {
+	encoded := make([]*pb.RaftMember, len(members))
+	for i, member := range members {
+		encoded[i] = encodeMember(member)
+	}
+	return encoded
+}
+
+func decodeMember(member *pb.RaftMember) Member {
+	return Member{Name: member.GetName(), Site: exnode.Site(member.GetSite()), Address: member.GetAddress(), Voter: member.GetVoter()}
+}
+
+func decodeMembers(membership *pb.RaftMembership) []Member {
+	members := make([]Member, len(membership.GetMembers()))
+	for i, member := range membership.GetMembers() {
+		members[i] = decodeMember(member)
+	}
+	return members
+}
+
+func buildConfState(membership *pb.RaftMembership) *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, member := range membership.GetMembers() {
+		if id := deriveMemberID(member.GetName()); member.GetVoter() {
+			state.Voters = append(state.Voters, id)
+		} else {
+			state.Learners = append(state.Learners, id)
+		}
+	}
+	return state
+}
+
+// loadNewestMembership returns the newer of logged and the membership in the file at path, which may be absent.
+func loadNewestMembership(path string, logged *pb.RaftMembership) (*pb.RaftMembership, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return logged, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := jsonfile.CheckVersion(path, "format_version", membershipFileVersion); err != nil {
+		return nil, err
+	}
+	file := &pb.RaftMembershipFile{}
+	if err := protojson.Unmarshal(data, file); err != nil {
+		return nil, fmt.Errorf("parse membership file %s: %w", path, err)
+	}
+	if logged.GetIndex() >= file.GetMembership().GetIndex() {
+		return logged, nil
+	}
+	return file.GetMembership(), nil
+}
+
+func saveMembership(path string, membership *pb.RaftMembership) error {
+	file := &pb.RaftMembershipFile{FormatVersion: membershipFileVersion, Membership: membership}
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(file)
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, data, 0o600); err != nil {
+		return fmt.Errorf("write membership file %s: %w", path, err)
+	}
+	return platform.SyncDirectory(filepath.Dir(path))
+}

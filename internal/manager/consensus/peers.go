@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/manager/consensus/peerstream"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// peer is the event loop's record of another member.
+type peer struct {
+	member Member
+	// address is where the peer last said that it listens, or else member.Address.
+	address string
+	// Entries have a connection of their own, so that heartbeats and votes never queue behind them.
+	control, bulk outbox
+
+	// status is from the last current envelope, received at heardTick; nil if there was none.
+	status          *pb.RaftPeerStatus
+	heardTick       int
+	caughtUpTick    int
+	membershipIndex uint64
+
+	heartbeatResponseTick int
+
+	// hasRestarted lasts for the iteration of the event loop that detects the restart.
+	hasRestarted        bool
+	isReceivingSnapshot bool
+	hasLoggedConflict   bool
+}
+
+// outbox collects the output for one connection during an iteration of the event loop.
+type outbox struct {
+	sender         *peerstream.Sender
+	stopSender     context.CancelFunc
+	messages       []*raftpb.Message
+	memberRequests []*pb.RaftMemberRequest
+	// isDue requests an envelope even if there is no message.
+	isDue bool
+}
+
+func (p *peer) isLive(tick int) bool { return p.status != nil && tick-p.heardTick < livenessTicks }
+
+// adoptMembership makes a committed membership the newest one, unless a newer one is known.
+func (l *eventLoop) adoptMembership(membership *pb.RaftMembership) {
+	previousIndex := l.newestMembership.GetIndex()
+	if membership.GetIndex() <= previousIndex || len(membership.GetMembers()) == 0 {
+		return
+	}
+	if epoch := getEpoch(membership.GetIndex()); epoch > getEpoch(previousIndex) {
+		l.config.Logger.Warn("joining a rebuilt group, whose catalog replaces the local one", "epoch", epoch)
+		l.advanceTerm(l.raft.BasicStatus().GetTerm() + 1)
+		l.floor = nil
+		for _, peer := range l.peers {
+			peer.status = nil
+		}
+	}
+	l.newestMembership = membership
+	l.node.logTasks.push(logTask{write: func(context.Context) error { return saveMembership(l.config.MembershipPath, membership) }})
+	l.node.members.store(decodeMembers(membership))
+	l.updatePeers()
+	l.publishStatus()
+}
+
+// updatePeers connects to the newest membership's members and disconnects from all others.
+func (l *eventLoop) updatePeers() {
+	members := l.node.Members()
+	for id, peer := range l.peers {
+		if findMember(members, peer.member.Name) < 0 {
+			peer.control.stopSender()
+			peer.bulk.stopSender()
+			delete(l.peers, id)
+		}
+	}
+	for _, member := range members {
+		id := deriveMemberID(member.Name)
+		if id == l.selfID {
+			continue
+		}
+		if l.peers[id] == nil {
+			l.peers[id] = &peer{caughtUpTick: l.tick}
+		}
+		peer := l.peers[id]
+		if member.Address != peer.member.Address {
+			l.connectPeer(peer, member.Address)
+		}
+		peer.member = member
+	}
+}
+
+func (l *eventLoop) connectPeer(peer *peer, address string) {
+	if address == peer.address {
+		return
+	}
+	peer.address = address
+	peer.control.isDue = true
+	for _, outbox := range []*outbox{&peer.control, &peer.bulk} {
+		if outbox.sender != nil {
+			outbox.stopSender()
+		}
+		sender := peerstream.NewSender(l.config.Client, "https://"+address+envelopesPath)
+		outbox.sender = sender
+		outbox.stopSender = l.startTask(func(ctx context.Context) error {
+			sender.Run(ctx, l.config.Logger)
+			return nil
+		})
+	}
+}
+
+func (l *eventLoop) sendMessage(message *raftpb.Message) {
+	peer := l.peers[message.GetTo()]
+	// A heartbeat from before a restart would commit entries that the peer may no longer have.
+	if peer == nil || (peer.hasRestarted && message.GetType() == raftpb.MsgHeartbeat) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgSnap:
+		l.startSnapshotTransfer(peer)
+	case raftpb.MsgApp, raftpb.MsgProp:
+		peer.bulk.messages = append(peer.bulk.messages, message)
+	default:
+		peer.control.messages = append(peer.control.messages, message)
+	}
+}
+
+func (l *eventLoop) flushPeers() error {
+	for id, peer := range l.peers {
+		peer.hasRestarted = false
+		for _, outbox := range []*outbox{&peer.control, &peer.bulk} {
+			for outbox.isDue || len(outbox.messages) > 0 {
+				if err := outbox.sendEnvelope(l.buildEnvelope(id, peer)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// sendEnvelope moves about maxMessageBytes of pending output into envelope and queues it.
+func (o *outbox) sendEnvelope(envelope *pb.RaftEnvelope) error {
+	for byteCount := 0; len(o.messages) > 0 && byteCount < maxMessageBytes; {
+		data, err := proto.Marshal(o.messages[0])
+		if err != nil {
+			return err
+		}
+		envelope.Messages = append(envelope.Messages, data)
+		byteCount += len(data)
+		o.messages[0], o.messages = nil, o.messages[1:]
+	}
+	envelope.MemberRequests, o.memberRequests, o.isDue = o.memberRequests, nil, false
+	o.sender.Enqueue(envelope)
+	return nil
+}
+
+func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
+	membership := l.newestMembership
+	if peer.membershipIndex >= membership.GetIndex() && peer.heardTick+2*statusTicks > l.tick {
+		// A silent peer gets the full list, because it may have restarted without one.
+		membership = &pb.RaftMembership{GroupId: membership.GetGroupId(), Index: membership.GetIndex()}
+	}
+	return &pb.RaftEnvelope{
+		SenderName:    l.config.Self.Name,
+		SenderAddress: l.config.Self.Address,
+		Session:       l.sessions.buildHeader(peerID),
+		Status:        l.buildPeerStatus(),
+		Membership:    membership,
+	}
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// decodeMessages parses the Raft messages in envelope, and refuses any that a peer never sends in one.
+func decodeMessages(envelope *pb.RaftEnvelope) ([]*raftpb.Message, error) {
+	messages := make([]*raftpb.Message, len(envelope.GetMessages()))
+	for i, data := range envelope.GetMessages() {
+		messages[i] = &raftpb.Message{}
+		if err := proto.Unmarshal(data, messages[i]); err != nil {
+			return nil, fmt.Errorf("decode Raft message from %q: %w", envelope.GetSenderName(), err)
+		}
+		if kind := messages[i].GetType(); kind < 0 || kind == raftpb.MsgSnap || raft.IsLocalMsg(kind) {
+			return nil, fmt.Errorf("unexpected Raft message type %v from %q", kind, envelope.GetSenderName())
+		}
+	}
+	return messages, nil
+}
+
+func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb.Message) {
+	peerID := deriveMemberID(envelope.GetSenderName())
+	peer := l.admitSender(peerID, envelope.GetMembership())
+	if peer == nil {
+		return
+	}
+	peer.membershipIndex = envelope.GetMembership().GetIndex()
+	l.connectPeer(peer, cmp.Or(envelope.GetSenderAddress(), peer.address))
+
+	verdict := l.sessions.checkHeader(peerID, envelope.GetSession())
+	peer.control.isDue = peer.control.isDue || verdict.needsReply
+	for _, id := range verdict.restartedIDs {
+		l.discardPromises(id)
+	}
+	if verdict.isCurrent {
+		l.recordPeerStatus(peerID, peer, envelope.GetStatus())
+	}
+	for _, message := range messages {
+		if verdict.isCurrent || isClientMessage(message) {
+			l.handleMessage(message, envelope.GetStatus().GetApplied().GetIndex())
+		}
+	}
+	for _, request := range envelope.GetMemberRequests() {
+		if l.isLeader() {
+			l.requestMemberChange(memberChange{member: decodeMember(request.GetMember()), remove: request.GetRemove()})
+		}
+	}
+}
+
+// isClientMessage reports whether message relays a client's request. It makes
+// no promise about the sender's disk, so it is valid in any session.
+func isClientMessage(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return kind == raftpb.MsgProp || kind == raftpb.MsgReadIndex || kind == raftpb.MsgReadIndexResp
+}
+
+// admitSender learns from the sender's membership, and returns nil unless the sender is a member of this group.
+func (l *eventLoop) admitSender(peerID uint64, membership *pb.RaftMembership) *peer {
+	own := l.newestMembership
+	if own != nil && getEpoch(own.GetIndex()) == getEpoch(membership.GetIndex()) && own.GetGroupId() != membership.GetGroupId() {
+		if peer := l.peers[peerID]; peer != nil && !peer.hasLoggedConflict {
+			peer.hasLoggedConflict = true
+			l.config.Logger.Error("ignoring a manager whose group was created or rebuilt separately", "manager", peer.member.Name)
+		}
+		return nil
+	}
+	l.adoptMembership(membership)
+	return l.peers[peerID]
+}
+
+func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, status *pb.RaftPeerStatus) {
+	wasLive := peer.isLive(l.tick)
+	peer.status, peer.heardTick = status, l.tick
+	if l.isCaughtUp(peer) {
+		peer.caughtUpTick = l.tick
+	}
+	if peerID == l.leadership.leaderID && len(status.GetDurableIndexes()) > 0 {
+		l.publishDurableIndexes(status.GetDurableIndexes())
+	}
+	l.learnFloor()
+	if !wasLive {
+		l.publishStatus()
+	}
+}
+
+func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
+	if message.GetTo() != l.selfID || !l.floor.admitsMessage(message, senderIndex, l.node.log.LastPosition()) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgProp:
+		for _, entry := range message.GetEntries() {
+			l.proposeEntry(&raftpb.Entry{Data: entry.GetData()})
+		}
+		return
+	case raftpb.MsgHeartbeatResp:
+		if !l.admitHeartbeatResponse(message.GetFrom()) {
+			return
+		}
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= l.raft.BasicStatus().GetTerm() {
+			l.election.recordLeader(l.tick, message.GetTerm())
+		}
+	}
+	l.stepMessage(message)
+}
+
+// admitHeartbeatResponse admits one response per tick from a peer whose log
+// position is still being probed. Raft answers each with a full message of
+// entries, and every read sends a heartbeat, so a peer that resumes after a
+// pause would otherwise be sent the same entries hundreds of times.
+func (l *eventLoop) admitHeartbeatResponse(peerID uint64) bool {
+	peer := l.peers[peerID]
+	if peer == nil {
+		return false
+	}
+	if peer.heartbeatResponseTick != l.tick {
+		peer.heartbeatResponseTick = l.tick
+		return true
+	}
+	isProbed := false
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbed = isProbed || id == peerID && progress.State == tracker.StateProbe
+	})
+	return !isProbed
+}
+
+// discardPromises stops counting the votes and acknowledgements received from a
+// member that may have restarted, because it may have lost them with its disk.
+func (l *eventLoop) discardPromises(peerID uint64) {
+	if peer := l.peers[peerID]; peer != nil {
+		peer.hasRestarted, peer.control.isDue = true, true
+	}
+	switch status := l.raft.BasicStatus(); status.RaftState {
+	case raft.StateCandidate:
+		l.advanceTerm(status.GetTerm() + 1) // abandons the election
+	case raft.StateLeader:
+		l.resetProgress(peerID)
+		l.sessions.rotateToken(peerID)
+	}
+}

@@ -1,0 +1,53 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestComputeFloor(t *testing.T) {
+	type statuses = map[string]*pb.RaftPeerStatus
+	members := []Member{{Name: "standby"}}
+	for _, name := range []string{"self", "a", "b", "c", "d"} {
+		members = append(members, Member{Name: name, Voter: true})
+	}
+	older, newer, newest := &pb.RaftPosition{Term: 2, Index: 90}, &pb.RaftPosition{Term: 3, Index: 50}, &pb.RaftPosition{Term: 3, Index: 51}
+	empty := &pb.RaftPeerStatus{}
+	trusted := &pb.RaftPeerStatus{HasFloor: true, Term: 4, Last: older}
+	restarted := &pb.RaftPeerStatus{Term: 3, Last: newer}
+
+	for name, test := range map[string]struct {
+		statuses statuses
+		expected *recoveryFloor
+	}{
+		"trusted minority":      {statuses{"self": empty, "a": trusted, "b": trusted, "c": restarted, "standby": trusted}, nil},
+		"trusted majority":      {statuses{"self": empty, "a": trusted, "b": trusted, "c": trusted}, &recoveryFloor{4, older}},
+		"all voters":            {statuses{"self": empty, "a": empty, "b": empty, "c": trusted, "d": restarted}, &recoveryFloor{4, newer}},
+		"only a standby's disk": {statuses{"self": empty, "a": empty, "b": empty, "c": empty, "d": empty, "standby": {Applied: newer, Last: newest}}, &recoveryFloor{0, newer}},
+	} {
+		require.Equal(t, test.expected, computeFloor(members, test.statuses), name)
+	}
+	require.Nil(t, computeFloor(nil, statuses{"self": empty}))
+}
+
+func TestFloorRestrictsVotesAndLeaders(t *testing.T) {
+	const base = 1 << epochShift
+	floor := &recoveryFloor{term: 5, position: &pb.RaftPosition{Term: 4, Index: base + 10}}
+	admitsVote := func(term, logTerm, index uint64) bool {
+		return floor.admitsMessage(&raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &term, LogTerm: &logTerm, Index: &index}, index, nil)
+	}
+	require.True(t, admitsVote(6, 4, base+10))
+	require.False(t, admitsVote(5, 4, base+10), "a term in which the member may have voted")
+	require.False(t, admitsVote(6, 4, base+9), "a log below the floor")
+	require.False(t, admitsVote(9, 8, 10), "a log of an earlier epoch")
+
+	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()}
+	require.True(t, floor.admitsMessage(heartbeat, base, nil))
+	require.False(t, floor.admitsMessage(heartbeat, base-1, nil))
+	require.False(t, (*recoveryFloor)(nil).admitsMessage(heartbeat, base, nil))
+	require.False(t, floor.admitsMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()}, base, &pb.RaftPosition{Term: 4, Index: base + 9}))
+}

@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Status is one node's view of its group, at most a tick old.
+type Status struct {
+	// Leader is the leader's name, or empty if this node knows of none.
+	Leader                          string
+	Term, CommitIndex, AppliedIndex uint64
+	// Recovering is true until the log holds everything that this member may have acknowledged before it started.
+	Recovering bool
+	Members    []MemberStatus
+
+	liveSiteCount int
+}
+
+// MemberStatus is one node's view of a member.
+type MemberStatus struct {
+	Member
+	// Live means that the member was heard from in the last 3 seconds.
+	Live bool
+	// CaughtUp means that the member is answering, and its state is at most about 2 seconds behind.
+	CaughtUp     bool
+	AppliedIndex uint64
+
+	// hasFailed means that the member has not been caught up for replacementTicks.
+	hasFailed bool
+}
+
+// Status returns the node's view of its group. The caller must not modify Members.
+func (n *Node) Status() Status { return n.status.load() }
+
+// Members returns the newest member list known, in the order of addition. It
+// needs no leader. The caller must not modify the list.
+func (n *Node) Members() []Member { return n.members.load() }
+
+// IsLeader reports whether this node believes that it leads. Two nodes can
+// believe so at once, so safety must not depend on the answer.
+func (n *Node) IsLeader() bool { return n.Status().Leader == n.config.Self.Name }
+
+// LiveSites returns the number of sites with a live manager, as seen by this
+// node or by the leader, whichever sees more.
+func (n *Node) LiveSites() int { return n.Status().liveSiteCount }
+
+// EncodeStatus returns the node's view of its group as a message.
+func (n *Node) EncodeStatus() *pb.GetGroupStatusResponse {
+	status := n.Status()
+	return &pb.GetGroupStatusResponse{
+		Name:         n.config.Self.Name,
+		Leader:       status.Leader,
+		Recovering:   status.Recovering,
+		Last:         n.log.LastPosition(),
+		AppliedIndex: status.AppliedIndex,
+		Members:      encodeMembers(n.Members()),
+	}
+}
+
+func (s Status) listVoters() (live, silent []string) {
+	for _, member := range s.Members {
+		if member.Voter && member.Live {
+			live = append(live, member.Name)
+		} else if member.Voter {
+			silent = append(silent, member.Name)
+		}
+	}
+	return live, silent
+}
+
+func (s Status) describeOutage(selfName string) string {
+	state := "has no leader"
+	if s.Recovering {
+		state = "is recovering after a start"
+	}
+	live, silent := s.listVoters()
+	return fmt.Sprintf("manager %s %s (live voters %v, unreachable voters %v)", selfName, state, live, silent)
+}
+
+func (l *eventLoop) isCaughtUp(peer *peer) bool {
+	return l.tick-peer.heardTick < electionTicks && peer.status.GetHasFloor() &&
+		peer.status.GetApplied().GetIndex() >= max(l.caughtUpIndex, 1)
+}
+
+func (l *eventLoop) describeMembers() []MemberStatus {
+	members := l.node.Members()
+	statuses := make([]MemberStatus, len(members))
+	for i, member := range members {
+		statuses[i].Member = member
+		if member.Name == l.config.Self.Name {
+			statuses[i] = MemberStatus{Member: member, Live: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex()}
+		} else if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
+			statuses[i] = MemberStatus{
+				Member:       member,
+				Live:         peer.isLive(l.tick),
+				CaughtUp:     l.isCaughtUp(peer),
+				AppliedIndex: peer.status.GetApplied().GetIndex(),
+				hasFailed:    l.tick-peer.caughtUpTick > replacementTicks,
+			}
+		}
+	}
+	return statuses
+}
+
+func (l *eventLoop) publishStatus() {
+	basic := l.raft.BasicStatus()
+	status := Status{
+		Term:         basic.GetTerm(),
+		CommitIndex:  basic.GetCommit(),
+		AppliedIndex: l.applied.GetIndex(),
+		Recovering:   l.isRecovering(),
+		Members:      l.describeMembers(),
+	}
+	liveSites := map[exnode.Site]bool{}
+	for _, member := range status.Members {
+		if member.Live {
+			liveSites[member.Site] = true
+		}
+	}
+	status.liveSiteCount = len(liveSites)
+	if leader := l.peers[basic.Lead]; leader != nil {
+		status.Leader = leader.member.Name
+		status.liveSiteCount = max(status.liveSiteCount, int(leader.status.GetLiveSiteCount()))
+	} else if basic.Lead == l.selfID {
+		status.Leader = l.config.Self.Name
+	}
+	l.node.status.store(status)
+}
+
+func (l *eventLoop) publishLeadership() {
+	basic := l.raft.BasicStatus()
+	if basic.Lead != raft.None {
+		l.lastLeaderTick = l.tick
+	}
+	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: l.tick-l.lastLeaderTick > leaderlessTicks}
+	if current == l.leadership {
+		return
+	}
+	l.publishStatus()
+	if current.leaderID != l.leadership.leaderID {
+		l.config.Logger.Info("leader changed", "leader", l.node.Status().Leader, "term", current.term)
+	}
+	l.leadership, l.leader = current, leaderState{}
+	l.node.leadership.store(current)
+}
+
+func (l *eventLoop) publishDurableIndexes(indexes []uint64) {
+	if !slices.Equal(indexes, l.node.durableIndexes.load()) {
+		l.node.durableIndexes.store(indexes)
+	}
+}
+
+func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
+	status := &pb.RaftPeerStatus{Term: l.raft.BasicStatus().GetTerm(), Last: l.node.log.LastPosition(), Applied: l.applied}
+	if l.floor != nil {
+		status.HasFloor = true
+		status.Last = maxPosition(status.GetLast(), l.floor.position)
+	}
+	if l.leadership.leaderID == l.selfID {
+		status.DurableIndexes = l.node.durableIndexes.load()
+		status.LiveSiteCount = uint32(l.node.LiveSites())
+	}
+	return status
+}

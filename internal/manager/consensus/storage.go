@@ -1,0 +1,171 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/suvela/depotfs/internal/manager/consensus/raftlog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// laggingPeerRetentionFactor multiplies the retained log size while a live peer
+// needs the entries. Without it, a long snapshot transfer would be obsolete on arrival.
+const laggingPeerRetentionFactor = 128
+
+// raftStorage adapts the log to raft.Storage.
+type raftStorage struct {
+	*raftlog.Log
+	// applied is the state machine's checkpoint at start.
+	applied *pb.RaftCheckpoint
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	stored, applied := s.HardState(), s.applied.GetPosition()
+	// The commit index is not synced, and a checkpoint can be installed before its term is stored.
+	state := &raftpb.HardState{Term: new(max(stored.GetTerm(), applied.GetTerm())), Commit: new(max(stored.GetCommit(), applied.GetIndex()))}
+	if state.GetTerm() == stored.GetTerm() {
+		state.Vote = stored.Vote
+	}
+	return state, buildConfState(s.applied.GetMembership()), nil
+}
+
+// Snapshot returns only a lower bound on the index. The transfer captures the state when it starts.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	firstIndex, err := s.FirstIndex()
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(firstIndex - 1)}}, err
+}
+
+// logTask is a write, and the messages that may be sent once it is durable.
+type logTask struct {
+	write     func(context.Context) error
+	responses []*raftpb.Message
+}
+
+// applyTask is a MsgStorageApply, or a barrier that is closed once all earlier tasks are complete.
+type applyTask struct {
+	message *raftpb.Message
+	barrier chan struct{}
+}
+
+// processLogTasks writes tasks with one sync, and then releases the messages that depend on them.
+func (n *Node) processLogTasks(ctx context.Context, tasks []logTask) error {
+	var responses []*raftpb.Message
+	for _, task := range tasks {
+		if err := task.write(ctx); err != nil {
+			return fmt.Errorf("write Raft state: %w", err)
+		}
+		responses = append(responses, task.responses...)
+	}
+	if err := n.log.Sync(); err != nil {
+		return fmt.Errorf("sync Raft log: %w", err)
+	}
+	return n.postEvent(func(loop *eventLoop) { loop.deliverResponses(responses) })
+}
+
+// writeAppendMessage carries out a MsgStorageAppend. snapshot is nil unless message has one.
+func (n *Node) writeAppendMessage(ctx context.Context, message *raftpb.Message, snapshot *spooledSnapshot) error {
+	if snapshot != nil {
+		if err := n.installSnapshot(ctx, snapshot); err != nil {
+			return err
+		}
+	}
+	var hardState *raftpb.HardState
+	if message.Term != nil {
+		hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+	}
+	return n.log.Append(hardState, message.GetEntries())
+}
+
+func (n *Node) processApplyTasks(_ context.Context, tasks []applyTask) error {
+	var entries []*raftpb.Entry
+	var responses []*raftpb.Message
+	for _, task := range tasks {
+		entries = append(entries, task.message.GetEntries()...)
+		responses = append(responses, task.message.GetResponses()...)
+	}
+	if len(entries) > 0 {
+		if err := n.applyEntries(entries); err != nil {
+			return err
+		}
+		last := entries[len(entries)-1]
+		if err := n.postEvent(func(loop *eventLoop) {
+			loop.deliverResponses(responses)
+			loop.setApplied(&pb.RaftPosition{Term: last.GetTerm(), Index: last.GetIndex()})
+		}); err != nil {
+			return err
+		}
+	}
+	for _, task := range tasks {
+		if task.barrier != nil {
+			close(task.barrier)
+		}
+	}
+	return nil
+}
+
+func (n *Node) applyEntries(logEntries []*raftpb.Entry) error {
+	ids, entries := make([]requestID, len(logEntries)), make([]Entry, len(logEntries))
+	for i, logEntry := range logEntries {
+		ids[i], entries[i] = decodeEntry(logEntry)
+	}
+	values, err := n.config.StateMachine.Apply(entries)
+	if err != nil {
+		return fmt.Errorf("apply entries %d to %d: %w", entries[0].Index, entries[len(entries)-1].Index, err)
+	}
+	for i, id := range ids {
+		n.completeProposal(id, Result{Index: entries[i].Index, Value: values[i]})
+	}
+	return nil
+}
+
+// compactLog shortens the log to its retained size once it is twice as long.
+func (l *eventLoop) compactLog() {
+	log, retainedBytes := l.node.log, l.config.retainedLogBytes
+	firstIndex, _ := log.FirstIndex()
+	if l.isCompacting || log.FindTailStart(2*retainedBytes) < firstIndex {
+		return
+	}
+	index := log.FindTailStart(retainedBytes)
+	if l.isLeader() {
+		index = max(min(index, l.findReplicatedIndex()), log.FindTailStart(laggingPeerRetentionFactor*retainedBytes))
+	}
+	if index = min(index, l.applied.GetIndex()); index < firstIndex {
+		return
+	}
+	l.isCompacting = true
+	l.startTask(func(context.Context) error {
+		if err := l.node.syncStateMachine(); err != nil {
+			return fmt.Errorf("sync state machine before compacting the log to index %d: %w", index, err)
+		}
+		l.node.logTasks.push(logTask{write: func(context.Context) error {
+			return cmp.Or(log.Compact(index), l.node.postEvent(func(loop *eventLoop) { loop.isCompacting = false }))
+		}})
+		return nil
+	})
+}
+
+// findReplicatedIndex returns the highest index that no live peer still needs.
+func (l *eventLoop) findReplicatedIndex() uint64 {
+	index := l.applied.GetIndex()
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch peer := l.peers[id]; {
+		case peer == nil || !peer.isLive(l.tick):
+		case progress.State == tracker.StateReplicate:
+			index = min(index, progress.Match)
+		default:
+			index = min(index, progress.Next-1)
+		}
+	})
+	return index
+}
+
+func (n *Node) syncStateMachine() error {
+	n.stateMutex.RLock()
+	defer n.stateMutex.RUnlock()
+	return n.config.StateMachine.Sync()
+}

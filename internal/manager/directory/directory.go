@@ -1,0 +1,284 @@
+// Package directory tracks which depots are online and how much space they have.
+//
+// Each depot sends heartbeats to every manager ([Sender]), and each manager
+// keeps its own [Directory] in memory. The directory is a hint: no safety rule
+// depends on it, and renewal tries a depot whatever the directory says.
+package directory
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+)
+
+const (
+	// The heartbeat interval grows with the depot count, so that a manager
+	// receives at most 100 heartbeats a second from up to 1,000 depots.
+	intervalPerDepot     = 10 * time.Millisecond
+	minHeartbeatInterval = time.Second
+	maxHeartbeatInterval = 10 * time.Second
+	// heartbeatGracePeriod is added to 1.25 intervals to give the silence timeout.
+	heartbeatGracePeriod = 3 * time.Second
+	silenceTick          = 250 * time.Millisecond
+
+	reasonRenewalFailing = "no manager can renew its leases"
+)
+
+// Status is a depot's report on itself.
+type Status struct {
+	CapacityBytes   int64
+	FreeBytes       int64
+	AllocationCount int64
+	MaxLease        time.Duration // L
+	ActiveTransfers int
+}
+
+// Entry is what one manager knows about a depot. For one silence timeout after
+// the manager starts, a depot without a heartbeat is neither online nor offline.
+type Entry struct {
+	// Depot, Status, NodeName and StartedAt come from the last heartbeat, and are zero without one.
+	exnode.Depot
+	Status
+	NodeName  string
+	StartedAt time.Time
+
+	Online bool
+	// OfflineSince is zero unless the depot is offline.
+	OfflineSince time.Time
+	// LastHealthyAt is the time of the last heartbeat. It is zero if there was
+	// none, or if no manager could renew the depot's leases at that time.
+	LastHealthyAt time.Time
+	// LastGrantAt is the latest time accepted by [Directory.ReportGrant], or zero.
+	LastGrantAt time.Time
+}
+
+// IsOffline reports whether the depot is known to be down.
+func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
+
+type record struct {
+	Entry
+	incarnation    uint64
+	uptime         time.Duration // in the last heartbeat
+	heartbeatCount uint64
+	heardAt        time.Duration // in Directory.runningTime
+	renewalFailing bool
+	heartbeatAt    time.Duration // in Directory.runningTime
+	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
+	isHeartbeatLate bool
+}
+
+// Directory is one manager's list of depots. It is safe for concurrent use.
+type Directory struct {
+	logger      *slog.Logger
+	revocations *identity.Revocations
+	startedAt   time.Time
+	arrivals    chan struct{}
+
+	mutex   sync.RWMutex
+	records map[exnode.DepotID]*record
+	// runningTime counts ticks instead of reading a clock, so that a manager
+	// that was paused or starved does not mark the depots offline.
+	runningTime time.Duration
+}
+
+// New returns an empty directory, in which a depot is offline once revocations has its node name.
+func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
+	return &Directory{
+		logger: logger, revocations: revocations, startedAt: time.Now(),
+		arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
+	}
+}
+
+// IsRevoked reports whether the certificates of the depot with this node name are revoked.
+// Such a depot still answers, and is renewed until its replicas are replaced. So a caller that
+// asks depots whatever their entries say must check this before it counts an answer.
+func (d *Directory) IsRevoked(nodeName string) bool { return d.revocations.Contains(nodeName) }
+
+// Get returns the entry of a depot.
+func (d *Directory) Get(id exnode.DepotID) Entry {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.getEntry(id)
+}
+
+func (d *Directory) getEntry(id exnode.DepotID) Entry {
+	if record, found := d.records[id]; found {
+		return record.Entry
+	}
+	if d.runningTime > d.getSilenceTimeout() {
+		return Entry{OfflineSince: d.startedAt}
+	}
+	return Entry{}
+}
+
+// ListOnline returns the entries of the online depots, in no particular order.
+func (d *Directory) ListOnline() []Entry {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	entries := make([]Entry, 0, len(d.records))
+	for _, record := range d.records {
+		if record.Online {
+			entries = append(entries, record.Entry)
+		}
+	}
+	return entries
+}
+
+// Arrivals returns a channel for one receiver. It has a value after a depot has
+// come online, or has changed its site, address or maximum lease.
+func (d *Directory) Arrivals() <-chan struct{} { return d.arrivals }
+
+// ReportUnreachable marks a depot offline until its next heartbeat or grant. Call it
+// when a request to the depot has failed for a reason other than slowness.
+func (d *Directory) ReportUnreachable(id exnode.DepotID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.markOffline(id, "a request failed")
+}
+
+// ReportGrant takes a lease that the depot granted at or after grantedAt, to any
+// manager, as proof that it was reachable. After a partition, uploads succeed seconds before
+// the heartbeat gets through its stalled connection. It ignores a time in the future, which
+// results from a lease that was granted before the depot's maximum was lowered.
+func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	age := time.Since(grantedAt)
+	if age < 0 || age > d.getSilenceTimeout() {
+		return
+	}
+	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
+		record.LastGrantAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
+		if grantedAt.After(record.OfflineSince) {
+			d.markOnline(id)
+		}
+	}
+}
+
+// SetRenewalFailing keeps a depot offline, despite its heartbeats, while no
+// manager can renew its leases, so that repair starts before they end.
+func (d *Directory) SetRenewalFailing(id exnode.DepotID, failing bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ensureRecord(id).renewalFailing = failing
+	if failing {
+		d.markOffline(id, reasonRenewalFailing)
+	}
+}
+
+// Run marks silent depots offline until ctx ends.
+func (d *Directory) Run(ctx context.Context) {
+	ticks := time.Tick(silenceTick)
+	for {
+		select {
+		case <-ticks:
+			d.advanceTick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *Directory) advanceTick() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.runningTime += silenceTick
+	for id, record := range d.records {
+		switch {
+		case record.IsOffline():
+		case d.IsRevoked(record.NodeName):
+			d.markOffline(id, "it is revoked")
+		case d.runningTime-record.heardAt > d.getSilenceTimeout():
+			d.markOffline(id, "heartbeat timeout")
+		case record.renewalFailing && time.Since(record.LastGrantAt) > d.getSilenceTimeout():
+			d.markOffline(id, reasonRenewalFailing)
+		}
+	}
+}
+
+// heartbeat is a validated HeartbeatRequest.
+type heartbeat struct {
+	depot       exnode.Depot
+	nodeName    string
+	status      Status
+	incarnation uint64
+	uptime      time.Duration
+}
+
+// recordHeartbeat returns the heartbeat's number and the time until the next is due. A heartbeat that
+// a later one has overtaken, as on a connection from before a partition, is ignored and has number zero.
+func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := d.ensureRecord(beat.depot.ID)
+	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
+		return 0, d.getHeartbeatInterval(), nil
+	}
+	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
+	if record.Online && record.Address != beat.depot.Address && d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+		return 0, 0, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
+	}
+	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
+		wait.Notify(d.arrivals)
+	}
+	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.runningTime
+	record.heartbeatCount++
+	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
+	record.heartbeatAt, record.uptime = d.runningTime, beat.uptime
+	if record.incarnation != beat.incarnation {
+		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
+	}
+	record.LastHealthyAt = time.Time{}
+	if !record.renewalFailing {
+		record.LastHealthyAt = time.Now()
+		d.markOnline(beat.depot.ID)
+	}
+	return record.heartbeatCount, d.getHeartbeatInterval(), nil
+}
+
+// recordDisconnect marks a depot offline, unless a later heartbeat has arrived
+// on another connection, or this one was so late that a live depot would have closed it too.
+func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if record := d.records[id]; record.heartbeatCount == heartbeatNumber && !record.isHeartbeatLate {
+		d.markOffline(id, "the heartbeat connection closed")
+	}
+}
+
+// markOnline leaves a depot that has sent no heartbeat neither online nor offline.
+func (d *Directory) markOnline(id exnode.DepotID) {
+	record := d.ensureRecord(id)
+	if record.IsOffline() {
+		d.logger.Info("depot is online", "depot", id, "address", record.Address)
+	}
+	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
+}
+
+func (d *Directory) markOffline(id exnode.DepotID, reason string) {
+	if record := d.ensureRecord(id); !record.IsOffline() {
+		record.Online, record.OfflineSince = false, time.Now()
+		d.logger.Warn("depot is offline", "depot", id, "address", record.Address, "reason", reason)
+	}
+}
+
+func (d *Directory) ensureRecord(id exnode.DepotID) *record {
+	if d.records[id] == nil {
+		d.records[id] = &record{Entry: d.getEntry(id)}
+	}
+	return d.records[id]
+}
+
+func (d *Directory) getHeartbeatInterval() time.Duration {
+	return min(max(time.Duration(len(d.records))*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
+}
+
+func (d *Directory) getSilenceTimeout() time.Duration {
+	return d.getHeartbeatInterval()*5/4 + heartbeatGracePeriod
+}

@@ -1,0 +1,180 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+const (
+	heartbeatTimeout = maxHeartbeatInterval + heartbeatGracePeriod
+	minRetryDelay    = 100 * time.Millisecond
+	// maxRetryDelay is below the silence timeout, so that a restarted manager
+	// hears from every live depot before it declares any offline.
+	maxRetryDelay    = 2 * minHeartbeatInterval
+	maxResponseBytes = 4 << 20
+)
+
+// Sender sends one depot's heartbeats to every manager. All fields are required.
+type Sender struct {
+	Dialer    transport.Dialer
+	Secret    exnode.DepotSecret
+	Address   string // at which others reach the depot
+	GetStatus func() Status
+	// Managers are the addresses to start with. Replies add the others.
+	Managers []string
+	// OnManagersChanged and OnRevocations receive what the replies say. They are
+	// never called concurrently. Revoked names from a lagging manager may be incomplete.
+	OnManagersChanged func(addresses []string)
+	OnRevocations     func(names []string)
+	Logger            *slog.Logger
+}
+
+// clusterUpdate is one manager's latest ClusterInfo.
+type clusterUpdate struct {
+	manager string
+	cluster *pb.ClusterInfo
+}
+
+// senderSession is the state of one call to Sender.Run.
+type senderSession struct {
+	Sender
+	client      *http.Client
+	incarnation uint64
+	startedAt   time.Time
+	updates     chan clusterUpdate
+
+	workers sync.WaitGroup
+	cancels map[string]context.CancelFunc // by manager address
+	lists   map[string][]string           // the manager list that each manager last sent
+}
+
+// Run sends heartbeats until ctx ends. It retries an unreachable manager forever.
+func (s Sender) Run(ctx context.Context) {
+	session := &senderSession{
+		Sender:      s,
+		client:      s.Dialer.NewClient(identity.RoleManager),
+		incarnation: rand.Uint64(),
+		startedAt:   time.Now(),
+		updates:     make(chan clusterUpdate),
+		cancels:     make(map[string]context.CancelFunc),
+		lists:       make(map[string][]string),
+	}
+	defer session.client.CloseIdleConnections()
+	defer session.workers.Wait()
+	session.setManagers(ctx, slices.Sorted(slices.Values(s.Managers)))
+	for {
+		select {
+		case update := <-session.updates:
+			session.applyUpdate(ctx, update)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *senderSession) applyUpdate(ctx context.Context, update clusterUpdate) {
+	if names := update.cluster.GetRevokedNames(); len(names) > 0 {
+		s.OnRevocations(names)
+	}
+	s.lists[update.manager] = update.cluster.GetManagerAddresses()
+	managers := mergeManagerLists(s.Managers, s.lists)
+	if !slices.Equal(managers, s.Managers) {
+		s.setManagers(ctx, managers)
+		s.OnManagersChanged(managers)
+	}
+}
+
+// mergeManagerLists returns, in order, every address that is in current or in
+// one of lists, except those that a majority of current omits. So a stale list
+// from a lagging manager cannot disconnect the depot from the others.
+func mergeManagerLists(current []string, lists map[string][]string) []string {
+	merged := slices.Concat(append(slices.Collect(maps.Values(lists)), current)...)
+	slices.Sort(merged)
+	return slices.DeleteFunc(slices.Compact(merged), func(address string) bool {
+		omissionCount := 0
+		for _, list := range lists {
+			if len(list) > 0 && !slices.Contains(list, address) {
+				omissionCount++
+			}
+		}
+		return omissionCount > len(current)/2
+	})
+}
+
+func (s *senderSession) setManagers(ctx context.Context, managers []string) {
+	s.Managers = managers
+	for address, cancel := range s.cancels {
+		if !slices.Contains(managers, address) {
+			cancel()
+			delete(s.cancels, address)
+			delete(s.lists, address)
+		}
+	}
+	for _, address := range managers {
+		if s.cancels[address] == nil {
+			var workerCtx context.Context
+			workerCtx, s.cancels[address] = context.WithCancel(ctx)
+			s.workers.Go(func() { s.sendHeartbeats(workerCtx, address) })
+		}
+	}
+}
+
+// sendHeartbeats needs no timer while it succeeds: the manager paces it by holding each request.
+func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
+	client := pbconnect.NewDirectoryServiceClient(s.client, "https://"+manager,
+		connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
+	var clusterDigest []byte
+	retryDelay := minRetryDelay
+	for ctx.Err() == nil {
+		requestCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		response, err := client.Heartbeat(requestCtx, s.buildRequest(clusterDigest))
+		cancel()
+		if err != nil {
+			if retryDelay == minRetryDelay && ctx.Err() == nil {
+				s.Logger.Warn("heartbeat failed", "manager", manager, "error", err)
+			}
+			_ = wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) // the loop checks ctx
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+			continue
+		}
+		retryDelay = minRetryDelay
+		if cluster := response.GetCluster(); cluster != nil {
+			clusterDigest = cluster.GetDigest()
+			select {
+			case s.updates <- clusterUpdate{manager, cluster}:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
+	status := s.GetStatus()
+	return &pb.HeartbeatRequest{
+		DepotSecret:     s.Secret[:],
+		Address:         s.Address,
+		Incarnation:     s.incarnation,
+		UptimeNanos:     int64(time.Since(s.startedAt)),
+		CapacityBytes:   status.CapacityBytes,
+		FreeBytes:       status.FreeBytes,
+		AllocationCount: status.AllocationCount,
+		MaxLeaseNanos:   int64(status.MaxLease),
+		ActiveTransfers: uint32(status.ActiveTransfers),
+		ClusterDigest:   clusterDigest,
+	}
+}

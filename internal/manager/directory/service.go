@@ -1,0 +1,126 @@
+package directory
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// Service receives heartbeats. The caller must restrict it to depots.
+type Service struct {
+	Directory *Directory
+	// ListManagers returns the address of every manager.
+	ListManagers func() []string
+	// Stopping is closed when the manager stops, which releases the held requests.
+	Stopping <-chan struct{}
+
+	watches sync.Map // exnode.DepotID to the function that stops its latest watchConnection
+}
+
+var _ pbconnect.DirectoryServiceHandler = (*Service)(nil)
+
+// Heartbeat records a depot's status, and holds the request until the next
+// heartbeat is due. A killed depot closes the connection, so it is noticed at
+// once however long the interval is.
+func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	beat, err := decodeHeartbeat(request, transport.GetPeer(ctx))
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	number, interval, err := s.Directory.recordHeartbeat(beat)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeAlreadyExists, err)
+	}
+	s.watchConnection(ctx, beat.depot.ID, number, interval)
+	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
+		return &pb.HeartbeatResponse{Cluster: cluster}, nil
+	}
+	select {
+	case <-time.After(computeHoldTime(beat.depot.ID, interval, clock.Wall())):
+		return &pb.HeartbeatResponse{}, nil
+	case <-s.Stopping:
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))
+	case <-ctx.Done():
+		s.Directory.recordDisconnect(beat.depot.ID, number)
+		return nil, ctx.Err()
+	}
+}
+
+// watchConnection notices a depot that exits after the reply to a heartbeat and before its next one.
+// It ignores a close that comes much later, because a live depot also closes after its timeout.
+func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, heartbeatNumber uint64, interval time.Duration) {
+	deadline := time.Now().Add(interval + heartbeatGracePeriod/2)
+	stop := context.AfterFunc(transport.GetConnectionContext(ctx), func() {
+		if time.Now().Before(deadline) && !s.isStopping() {
+			s.Directory.recordDisconnect(depot, heartbeatNumber)
+		}
+	})
+	if stopPrevious, found := s.watches.Swap(depot, stop); found {
+		stopPrevious.(func() bool)()
+	}
+}
+
+func (s *Service) isStopping() bool {
+	select {
+	case <-s.Stopping:
+		return true
+	default:
+		return false
+	}
+}
+
+// computeHoldTime returns the time, at most interval, until a depot's next heartbeat
+// is due. Waking a process costs more than a heartbeat, so the depots are due in a few
+// groups, and at the same instant at all managers whose clocks agree.
+func computeHoldTime(depot exnode.DepotID, interval time.Duration, now time.Time) time.Duration {
+	const groupCount = 8
+	phase := interval / groupCount * time.Duration(depot[0]%groupCount)
+	return now.Add(-phase).Truncate(interval).Add(phase + interval).Sub(now)
+}
+
+func (s *Service) describeCluster() *pb.ClusterInfo {
+	managers, revoked := s.ListManagers(), s.Directory.revocations.List()
+	digest := sha256.Sum256(fmt.Append(nil, managers, revoked))
+	return &pb.ClusterInfo{Digest: digest[:], ManagerAddresses: managers, RevokedNames: revoked}
+}
+
+func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (heartbeat, error) {
+	secret, err := exnode.ParseBytes[exnode.DepotSecret](request.GetDepotSecret())
+	if err != nil {
+		return heartbeat{}, fmt.Errorf("depot_secret: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(request.GetAddress()); err != nil {
+		return heartbeat{}, fmt.Errorf("address: %w", err)
+	}
+	status := Status{
+		CapacityBytes:   request.GetCapacityBytes(),
+		FreeBytes:       request.GetFreeBytes(),
+		AllocationCount: request.GetAllocationCount(),
+		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
+		ActiveTransfers: int(request.GetActiveTransfers()),
+	}
+	if status.MaxLease <= 0 || status.FreeBytes < 0 || status.FreeBytes > status.CapacityBytes {
+		return heartbeat{}, fmt.Errorf("invalid status %+v: expected MaxLease > 0 and 0 <= FreeBytes <= CapacityBytes", status)
+	}
+	return heartbeat{
+		depot:       exnode.Depot{ID: secret.DepotID(), Site: peer.Site, Address: request.GetAddress()},
+		nodeName:    peer.Name,
+		status:      status,
+		incarnation: request.GetIncarnation(),
+		uptime:      max(0, time.Duration(request.GetUptimeNanos())),
+	}, nil
+}

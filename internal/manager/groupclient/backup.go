@@ -1,0 +1,64 @@
+package groupclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Backup describes a backup file.
+type Backup struct {
+	Revision uint64 `json:"revision"`
+	Bytes    int64  `json:"bytes"`
+}
+
+// BackUpCatalog writes a snapshot of the catalog to path, readable only by its
+// owner. It replaces an existing file only with a complete, verified snapshot.
+func (c Client) BackUpCatalog(ctx context.Context, path string) (Backup, error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return Backup{}, err
+	}
+	defer func() { _ = file.Cleanup() }() // the backup's own error matters more
+	backup, err := c.downloadSnapshot(ctx, file)
+	if err != nil {
+		return Backup{}, err
+	}
+	if err := catalog.VerifySnapshot(io.NewSectionReader(file, 0, backup.Bytes)); err != nil {
+		return Backup{}, err
+	}
+	return backup, file.CloseAtomicallyReplace()
+}
+
+func (c Client) downloadSnapshot(ctx context.Context, destination io.Writer) (backup Backup, err error) {
+	leader, err := c.WaitForLeader(ctx)
+	if err != nil {
+		return backup, err
+	}
+	stallErr := connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager at %s sent nothing for %v", leader.Address, c.Timeout))
+	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, c.Timeout, stallErr)
+	defer stop()
+	stream, err := c.newService(leader.Address).BackUpCatalog(ctx, &pb.BackUpCatalogRequest{})
+	if err != nil {
+		return backup, cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		reportProgress()
+		count, err := destination.Write(stream.Msg().GetData())
+		if err != nil {
+			return backup, err
+		}
+		backup = Backup{Revision: stream.Msg().GetRevision(), Bytes: backup.Bytes + int64(count)}
+	}
+	return backup, cmp.Or(context.Cause(ctx), stream.Err())
+}

@@ -1,0 +1,165 @@
+package inventory
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxAdoptionBatchBytes bounds how long finished copies wait to be listed.
+const maxAdoptionBatchBytes = 256 << 20
+
+// adoption is an unlisted allocation that holds the bytes of an extent.
+type adoption struct {
+	depotclient.InventoryItem
+	extent catalog.ExtentID
+}
+
+type unlistedCopy struct {
+	depot catalog.DepotNumber
+	id    exnode.AllocationID
+}
+
+// planAdoptions chooses the unlisted allocations that bring extents toward k confirmed sites.
+func planAdoptions(view *catalog.View, depots map[catalog.DepotNumber]*depotSurvey) (map[catalog.DepotNumber][]adoption, error) {
+	copies := map[exnode.Digest][]unlistedCopy{}
+	for number, surveyed := range depots {
+		for id, item := range surveyed.unlisted {
+			copies[item.Digest] = append(copies[item.Digest], unlistedCopy{number, id})
+		}
+	}
+	suspects, err := findSuspectExtents(view, depots)
+	if err != nil {
+		return nil, err
+	}
+	adoptions := map[catalog.DepotNumber][]adoption{}
+	for id := range suspects {
+		content, extent, _, err := view.GetLiveExtent(id)
+		if err != nil {
+			return nil, err
+		}
+		sites := findConfirmedSites(extent, depots)
+		for _, candidate := range copies[extent.Digest] {
+			if surveyed := depots[candidate.depot]; len(sites) < content.Policy.MinReplicas && !sites[surveyed.depot.Site] {
+				sites[surveyed.depot.Site] = true
+				adoptions[candidate.depot] = append(adoptions[candidate.depot], adoption{surveyed.unlisted[candidate.id], id})
+			}
+		}
+	}
+	return adoptions, nil
+}
+
+// findSuspectExtents returns the extents that may have fewer than k replicas in existence.
+func findSuspectExtents(view *catalog.View, depots map[catalog.DepotNumber]*depotSurvey) (map[catalog.ExtentID]bool, error) {
+	suspects := map[catalog.ExtentID]bool{}
+	for _, surveyed := range depots {
+		for _, id := range surveyed.unconfirmed {
+			suspects[id] = true
+		}
+	}
+	for id, err := range view.ScanUnsettled(catalog.ExtentID{}) {
+		if err != nil {
+			return nil, err
+		}
+		suspects[id] = true
+	}
+	return suspects, nil
+}
+
+func findConfirmedSites(extent catalog.Extent, depots map[catalog.DepotNumber]*depotSurvey) map[exnode.Site]bool {
+	sites := map[exnode.Site]bool{}
+	for _, replica := range extent.Replicas {
+		surveyed := depots[replica.Depot]
+		if _, isUnconfirmed := surveyed.unconfirmed[replica.Key]; !isUnconfirmed && replica.State == exnode.StateVerified {
+			sites[surveyed.depot.Site] = true
+		}
+	}
+	return sites
+}
+
+// AdoptCopies gives extents that are short of replicas new ones, from unlisted
+// allocations with their digest. It copies each allocation and never takes it
+// over, because the allocation may belong to an upload in progress.
+func (k Keeper) AdoptCopies(ctx context.Context) error {
+	result, err := k.surveyDepots(ctx)
+	if err != nil {
+		return err
+	}
+	var unlistedCount int64
+	for _, depot := range result.report.GetDepots() {
+		unlistedCount += depot.GetUnlistedCount()
+	}
+	k.Logger.Warn(`nothing is freed until an admin runs "depotfs catalog release"`,
+		"unlisted_allocations", unlistedCount, "adoptable_allocations", result.report.GetAdoptableCount())
+
+	var group errgroup.Group
+	group.SetLimit(depotConcurrency)
+	for number, adoptions := range result.adoptions {
+		group.Go(func() (err error) {
+			source, totalBytes := result.depots[number], int64(0)
+			for len(adoptions) > 0 {
+				count, batchBytes := measureBatch(adoptions)
+				totalBytes += batchBytes
+				err = cmp.Or(err, k.adoptBatch(ctx, source.depot, result.chooseTarget(source, totalBytes), adoptions[:count]))
+				adoptions = adoptions[count:]
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func measureBatch(adoptions []adoption) (count int, byteCount int64) {
+	for ; count < min(len(adoptions), catalog.BatchLimit) && byteCount < maxAdoptionBatchBytes; count++ {
+		byteCount += adoptions[count].Length
+	}
+	return count, byteCount
+}
+
+// chooseTarget prefers the source itself, which costs no wide-area traffic. The reconciler corrects any other placement.
+func (s survey) chooseTarget(source *depotSurvey, byteCount int64) catalog.Depot {
+	if source.freeBytes >= byteCount {
+		return source.depot
+	}
+	return slices.MaxFunc(slices.Collect(maps.Values(s.depots)), func(a, b *depotSurvey) int { return cmp.Compare(a.freeBytes, b.freeBytes) }).depot
+}
+
+// adoptBatch lists the copies that succeed, and returns the first failure.
+func (k Keeper) adoptBatch(ctx context.Context, source, target catalog.Depot, adoptions []adoption) error {
+	request := depotclient.CopyRequest{Source: source.Depot, Target: target.Depot}
+	keys := make([]exnode.ManageKey, len(adoptions))
+	for i, adopted := range adoptions {
+		keys[i] = exnode.NewManageKey()
+		request.Items = append(request.Items, depotclient.CopyItem{SourceID: &adopted.ID, TargetKey: keys[i].WriteKey(), Digest: adopted.Digest})
+	}
+	results, copyErr := k.Depots.Copy(ctx, request)
+
+	view := k.Catalog.OpenLocalView()
+	command := &pb.AddReplicasCommand{Time: int64(view.Time()), ValidityNanos: int64(target.MaxLease)}
+	view.Close()
+	for i, result := range results {
+		if err := cmp.Or(result.SourceErr, result.TargetErr); err != nil {
+			copyErr = cmp.Or(copyErr, err)
+			continue
+		}
+		command.ValidityNanos = min(command.ValidityNanos, int64(time.Until(result.Deadline)/2))
+		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
+			Replica: adoptions[i].extent.EncodeReplicaReference(target.Number, keys[i]),
+			Digest:  adoptions[i].Digest[:],
+		})
+	}
+	if len(command.Additions) == 0 {
+		return copyErr
+	}
+	_, err := k.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
+	return cmp.Or(err, copyErr)
+}

@@ -1,0 +1,80 @@
+// Package inventory reconciles a catalog that has gone back in time with the
+// depots, which have not.
+//
+// After a restore, the catalog lists replicas that were since moved, and lacks
+// the keys of those that replaced them. Until an admin releases the catalog's
+// hold, a [Keeper] renews every allocation, listed or not, and lists new copies
+// of those whose digest matches an extent that is short of replicas.
+package inventory
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+const (
+	// depotTimeout limits one control request to a depot.
+	depotTimeout = 10 * time.Second
+	// depotConcurrency limits the depots that are listed or copied from at once.
+	depotConcurrency = 32
+)
+
+// Keeper protects the depots' contents while the catalog is held.
+type Keeper struct {
+	Catalog *catalog.Catalog
+	Depots  *depotclient.Client
+	Logger  *slog.Logger
+}
+
+// Run works until ctx ends. It does nothing unless the catalog is held.
+func (k Keeper) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	// A task keeps its key busy while it runs and for the delay that it returns.
+	var busyKeys sync.Map
+	startTask := func(key any, task func() time.Duration) {
+		if _, isBusy := busyKeys.LoadOrStore(key, nil); !isBusy {
+			tasks.Go(func() { time.AfterFunc(task(), func() { busyKeys.Delete(key) }) })
+		}
+	}
+	for {
+		view := k.Catalog.OpenLocalView()
+		isHeld, err := view.IsHeld()
+		depots, settings := view.Depots().List(), view.Settings()
+		view.Close()
+		if isHeld || err != nil {
+			for _, depot := range depots {
+				startTask(depot.ID, func() time.Duration { return k.refreshDepot(ctx, depot.Depot, depot.MaxLease) })
+			}
+			if k.Catalog.IsLeader() {
+				startTask("adoption", func() time.Duration {
+					if err := k.AdoptCopies(ctx); err != nil {
+						k.Logger.Warn("adoption of unlisted copies failed", "error", err)
+					}
+					return settings.MinLease / 4
+				})
+			}
+		}
+		if wait.Sleep(ctx, settings.GetTickInterval()) != nil {
+			return
+		}
+	}
+}
+
+// refreshDepot returns the delay until the depot is due again.
+func (k Keeper) refreshDepot(ctx context.Context, depot exnode.Depot, maxLease time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, depotTimeout)
+	defer cancel()
+	if err := k.Depots.RefreshAll(ctx, depot); err != nil {
+		k.Logger.Debug("refresh of unlisted allocations failed", "depot", depot.ID, "error", err)
+		return 0
+	}
+	return maxLease / 3
+}

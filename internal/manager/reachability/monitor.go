@@ -1,0 +1,126 @@
+// Package reachability keeps leadership on a manager that reaches the depots.
+//
+// Repair, augment, trim, drain, the audit cycle and frees all run on the leader,
+// but Raft requires only that a leader reaches other managers. The directory
+// cannot show the difference: heartbeats travel from depot to manager, and a
+// lease granted to any manager marks a depot online. So the managers send probes.
+package reachability
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	// The delay after a check grows with its probes, which limits a manager to 20 a second on average.
+	minCheckInterval = time.Second
+	intervalPerProbe = 50 * time.Millisecond
+	// minTransferInterval limits how often one manager gives up leadership on an
+	// unstable network, because each transfer cancels the copies in progress.
+	minTransferInterval = time.Minute
+)
+
+// Group is the consensus group. [consensus.Node] implements it.
+type Group interface {
+	IsLeader() bool
+	Status() consensus.Status
+	TransferLeadership(name string)
+}
+
+// Monitor transfers leadership to a voter that reaches clearly more depots. All fields are required.
+type Monitor struct {
+	Group       Group
+	ListDepots  func() []catalog.Depot
+	LocalProber Prober
+	GetProber   func(consensus.Member) Prober
+	Logger      *slog.Logger
+}
+
+// Run checks whenever this manager leads, until ctx ends.
+func (m Monitor) Run(ctx context.Context) {
+	for delay := time.Duration(0); wait.Sleep(ctx, max(delay, minCheckInterval)) == nil; {
+		successor, probeCount := m.findSuccessor(ctx)
+		delay = time.Duration(probeCount) * intervalPerProbe
+		if successor != "" && m.transferLeadership(ctx, successor) {
+			delay = minTransferInterval
+		}
+	}
+}
+
+// transferLeadership reports whether this manager has stopped leading.
+func (m Monitor) transferLeadership(ctx context.Context, successor string) bool {
+	m.Logger.Warn("transferring leadership to a manager that reaches more depots", "manager", successor)
+	m.Group.TransferLeadership(successor)
+	return wait.Sleep(ctx, minCheckInterval) == nil && !m.Group.IsLeader()
+}
+
+// findSuccessor returns the name of the voter that should lead instead, or "",
+// and the number of distinct depots probed. A voter must win three comparisons in a row.
+// The first, on a sample, keeps dead depots from causing probes of every depot.
+func (m Monitor) findSuccessor(ctx context.Context) (name string, probeCount int) {
+	candidates := listCandidates(m.Group.Status())
+	if !m.Group.IsLeader() || len(candidates) == 0 {
+		return "", 0
+	}
+	sample, all := buildRequests(m.ListDepots())
+	if probeCount = len(sample.GetDepotNumbers()); measureReach(ctx, m.LocalProber, sample).depotCount == probeCount {
+		return "", probeCount
+	}
+	for _, request := range []*pb.ProbeDepotsRequest{sample, all, all} {
+		probeCount = len(request.GetDepotNumbers())
+		if candidates = m.selectBetterCandidates(ctx, candidates, request); len(candidates) == 0 {
+			return "", probeCount
+		}
+	}
+	return candidates[0].Name, probeCount
+}
+
+// selectBetterCandidates has this manager and the candidates probe at the same
+// time, so that a depot's own failure counts against all of them. It takes at
+// least minCheckInterval, so that consecutive comparisons outlast a brief fault.
+func (m Monitor) selectBetterCandidates(ctx context.Context, candidates []candidate, request *pb.ProbeDepotsRequest) []candidate {
+	var probes sync.WaitGroup
+	var own reach
+	probes.Go(func() { own = measureReach(ctx, m.LocalProber, request) })
+	for index, other := range candidates {
+		probes.Go(func() { candidates[index].reach = measureReach(ctx, m.GetProber(other.Member), request) })
+	}
+	_ = wait.Sleep(ctx, minCheckInterval) // no probe succeeds once ctx has ended
+	probes.Wait()
+	return rankCandidates(candidates, own)
+}
+
+// measureReach returns zero if the manager does not answer.
+func measureReach(ctx context.Context, prober Prober, request *pb.ProbeDepotsRequest) reach {
+	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+	defer cancel()
+	response, err := prober.ProbeDepots(ctx, request)
+	if err != nil {
+		return reach{}
+	}
+	return reach{siteCount: int(response.GetSiteCount()), depotCount: int(response.GetDepotCount())}
+}
+
+// buildRequests returns the probes of one random depot at each site, and of every depot.
+func buildRequests(depots []catalog.Depot) (sample, all *pb.ProbeDepotsRequest) {
+	sample, all = &pb.ProbeDepotsRequest{}, &pb.ProbeDepotsRequest{}
+	var sampledSites []exnode.Site
+	for _, index := range rand.Perm(len(depots)) {
+		depot := depots[index]
+		all.DepotNumbers = append(all.DepotNumbers, uint32(depot.Number))
+		if !slices.Contains(sampledSites, depot.Site) {
+			sample.DepotNumbers, sampledSites = append(sample.DepotNumbers, uint32(depot.Number)), append(sampledSites, depot.Site)
+		}
+	}
+	return sample, all
+}

@@ -1,0 +1,70 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+)
+
+// condition says how the replicas on a depot are treated.
+type condition uint8
+
+const (
+	conditionUsable   condition = iota
+	conditionAwaited            // offline, but briefly enough that it is expected back
+	conditionFailed             // offline: its replicas are replaced
+	conditionDraining           // its replicas are replaced, and are sources while it is online
+)
+
+// graceDivisor limits the wait for an offline depot to this part of the repair window.
+const graceDivisor = 8
+
+// depotConditions holds the condition of every depot that lists replicas and is not usable.
+type depotConditions map[catalog.DepotNumber]condition
+
+func readConditions(view *catalog.View, resolver *renewal.Resolver) depotConditions {
+	conditions := depotConditions{}
+	for _, depot := range view.Depots().List() {
+		switch entry := resolver.Directory.Get(depot.ID); {
+		case view.GetDepotUsage(depot.Number).Replicas == 0:
+		case depot.Draining:
+			conditions[depot.Number] = conditionDraining
+		case entry.IsOffline():
+			leaseAtOutage := resolver.Leases.GetCoverage(depot.ID).EarliestDeadline.Sub(entry.OfflineSince)
+			conditions[depot.Number] = classifyOutage(time.Since(entry.OfflineSince), leaseAtOutage, view.Settings())
+		}
+	}
+	return conditions
+}
+
+// classifyOutage waits for a depot for half of the lease that it had when it
+// went offline, so that repair starts before the lease ends. An unknown lease counts as T.
+func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Settings) condition {
+	if leaseAtOutage <= 0 {
+		leaseAtOutage = settings.MinLease
+	}
+	if duration < min(settings.RepairWindow/graceDivisor, leaseAtOutage/2) {
+		return conditionAwaited
+	}
+	return conditionFailed
+}
+
+// getRepairDeadline allows 3/4 of the repair window from the start of the
+// extent's oldest outage, which leaves the rest for retries. Damage of any other
+// kind has an unknown age, so its deadline has already passed.
+func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
+	var outageStarts []time.Time
+	for _, replica := range extent.resolved {
+		// An outage starts at the last proof that the depot worked. This manager may have detected it much later.
+		if entry := s.resolver.Directory.Get(replica.Depot.ID); entry.IsOffline() {
+			proofs := []time.Time{entry.LastHealthyAt, s.resolver.Leases.GetCoverage(replica.Depot.ID).SweptAt}
+			outageStarts = append(outageStarts, slices.MaxFunc(proofs, time.Time.Compare))
+		}
+	}
+	if len(outageStarts) == 0 {
+		return time.Time{}
+	}
+	return slices.MinFunc(outageStarts, time.Time.Compare).Add(s.view.Settings().RepairWindow / 4 * 3)
+}

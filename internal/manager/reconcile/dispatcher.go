@@ -1,0 +1,163 @@
+package reconcile
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// roundDelay collects events before a round, which keeps its batches large.
+const roundDelay = 10 * time.Millisecond
+
+// dispatcher turns queued tasks into running batches. Only the goroutine of
+// run touches its state; others send it functions with post.
+type dispatcher struct {
+	*Reconciler
+	events       chan func()
+	backlogBytes atomic.Int64 // of repair, as last scanned
+	jobs         sync.WaitGroup
+
+	queue             taskQueue
+	copyCounts        map[catalog.ExtentID]int  // running copy batches that include the extent
+	hasRemoval        map[catalog.ExtentID]bool // whether a running removal batch does
+	removalJobCounts  [removalClassCount]int
+	pool              *placement.Pool
+	pacer             *pacer
+	sources           backoffTable
+	targets           backoffTable
+	sourcePenalties   penaltyTable
+	survivorPenalties penaltyTable
+}
+
+func newDispatcher(r *Reconciler) *dispatcher {
+	return &dispatcher{
+		Reconciler:        r,
+		events:            make(chan func()),
+		hasRemoval:        map[catalog.ExtentID]bool{},
+		copyCounts:        map[catalog.ExtentID]int{},
+		pool:              placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		pacer:             newPacer(),
+		sources:           backoffTable{},
+		sourcePenalties:   penaltyTable{},
+		survivorPenalties: penaltyTable{},
+		targets:           backoffTable{},
+	}
+}
+
+func (d *dispatcher) postEvent(ctx context.Context, event func()) {
+	select {
+	case d.events <- event:
+	case <-ctx.Done():
+	}
+}
+
+func (d *dispatcher) run(ctx context.Context) {
+	defer d.queueLength.Store(0)
+	defer d.jobs.Wait()
+	var afterEvent, afterPoll <-chan time.Time
+	for {
+		d.queueLength.Store(int64(len(d.queue.tasks)))
+		select {
+		case event := <-d.events:
+			if event(); afterEvent == nil && len(d.queue.tasks) > 0 {
+				afterEvent = time.After(roundDelay)
+			}
+			continue
+		case <-afterEvent:
+		case <-afterPoll:
+		case <-ctx.Done():
+			return
+		}
+		d.runRound(ctx)
+		if afterEvent, afterPoll = nil, nil; len(d.queue.tasks) > 0 {
+			afterPoll = time.After(pollInterval)
+		}
+	}
+}
+
+// runRound starts as many queued tasks as the limits allow.
+func (d *dispatcher) runRound(ctx context.Context) {
+	view := d.config.Catalog.OpenLocalView()
+	defer view.Close()
+	directory := d.config.Resolver.ListDepots(view)
+	userTransfers := map[exnode.Site]int{}
+	for _, info := range directory {
+		if info.GetOnline() {
+			userTransfers[exnode.Site(info.GetDepot().GetSite())] += int(info.GetActiveTransfers())
+		}
+	}
+	d.pool.Update(placement.ListCandidates(directory, view.Settings().MinLease))
+	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
+
+	current := newRound(d, newSnapshot(view, d.config.Resolver), userTransfers)
+	defer current.snapshot.Close()
+	d.queue.offerTasks(current.acceptTask)
+	d.queue.addTasks(current.requeued)
+	for _, batches := range current.copiesBySource {
+		for _, batch := range batches {
+			d.startCopyJob(ctx, batch)
+		}
+	}
+	for _, batch := range current.removals {
+		d.startRemovalJob(ctx, batch, view.Depots())
+	}
+}
+
+func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
+	// A depot that failed may have been merely slow.
+	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
+	d.jobs.Go(func() {
+		startedAt := time.Now()
+		transfer := d.transferBatch(ctx, batch, stallTimeout)
+		duration := time.Since(startedAt)
+		d.postEvent(ctx, func() {
+			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
+			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
+			d.pool.FinishTransfer(batch.target.ID, 0)
+			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, d.config.Resolver.Directory.Get(batch.target.ID).Online, time.Now())
+		})
+		outcome := d.completeBatch(ctx, batch, transfer)
+		d.postEvent(ctx, func() {
+			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
+			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
+			tasks := make([]task, len(batch.items))
+			for index, item := range batch.items {
+				d.releaseCopy(item.task.ExtentID)
+				tasks[index] = item.task
+			}
+			d.queue.addTasks(tasks) // to be retried, or to remove what the copies replace
+		})
+	})
+}
+
+func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, depots *catalog.DepotTable) {
+	d.jobs.Go(func() {
+		survivors := d.rereadSurvivors(ctx, batch, depots)
+		if err := d.removeSurplus(ctx, batch, survivors); err != nil && ctx.Err() == nil {
+			d.config.Logger.Warn("cannot remove surplus replicas", "error", err)
+		}
+		unreachable := findUnreachableDepots(survivors)
+		d.postEvent(ctx, func() {
+			d.removalJobCounts[batch.class]--
+			for depot := range unreachable {
+				d.survivorPenalties[depot] = time.Now()
+			}
+			for _, item := range batch.items {
+				delete(d.hasRemoval, item.survivors.ExtentID)
+			}
+		})
+	})
+}
+
+func (d *dispatcher) releaseCopy(id catalog.ExtentID) {
+	if d.copyCounts[id]--; d.copyCounts[id] == 0 {
+		delete(d.copyCounts, id)
+	}
+}

@@ -1,0 +1,141 @@
+package reconcile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+type fixture struct {
+	*audittest.Cluster
+	t          *testing.T
+	reconciler *Reconciler
+	registry   *prometheus.Registry
+}
+
+// newFixture returns a cluster whose repair window is so short that no outage is waited out.
+func newFixture(t *testing.T, siteCount int) *fixture {
+	t.Parallel()
+	f := &fixture{Cluster: audittest.Start(t, siteCount, 1<<20), t: t, registry: prometheus.NewRegistry()}
+	f.SetRepairWindow(time.Nanosecond)
+	f.reconciler = New(Config{Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Auditor: f.Auditor, Depots: f.DepotClient, Logger: f.Logger, Registerer: f.registry})
+	return f
+}
+
+func (f *fixture) startReconciler() { f.RunInBackground(f.reconciler.Run) }
+
+// runRoundToCompletion scans, runs one round of d with no depot in backoff, and waits for its jobs.
+func (f *fixture) runRoundToCompletion(d *dispatcher) {
+	for _, scan := range []scanFunc{(*snapshot).scanUnsettled, (*snapshot).scanAffected} {
+		_, err := d.queueWork(f.t.Context(), scan, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+		require.NoError(f.t, err)
+	}
+	clear(d.sources)
+	clear(d.targets)
+	d.runRound(f.t.Context())
+	finished := make(chan struct{})
+	go func() {
+		d.jobs.Wait()
+		close(finished)
+	}()
+	for {
+		select {
+		case event := <-d.events:
+			event()
+		case <-finished:
+			return
+		}
+	}
+}
+
+func (f *fixture) runRoundsUntilReplicaCount(d *dispatcher, path string, replicaCount int) {
+	f.t.Helper()
+	f.WaitUntil("each extent has the expected replica count", func() bool {
+		f.runRoundToCompletion(d)
+		return !slices.ContainsFunc(f.ListExtents(path), func(extent catalog.Extent) bool { return len(extent.Replicas) != replicaCount })
+	})
+}
+
+func (f *fixture) readMetric(name string) int {
+	families, err := f.registry.Gather()
+	require.NoError(f.t, err)
+	for _, family := range families {
+		if metric := family.GetMetric()[0]; family.GetName() == "depotfs_reconcile_"+name {
+			return int(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+		}
+	}
+	f.t.Fatalf("metric %s is not registered", name)
+	return 0
+}
+
+func (f *fixture) changePolicy(path string, change *pb.PolicyChange) {
+	command := &pb.ChangePolicyCommand{Request: &pb.ChangePolicyRequest{Path: []byte(path), Change: change}}
+	for _, depot := range f.Depots {
+		command.OnlineSites = append(command.OnlineSites, string(depot.Site))
+	}
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_ChangePolicy{ChangePolicy: command}})
+}
+
+// waitForReplicas waits until each extent of a file has exactly replicaCount replicas, all verified, and none on avoided.
+func (f *fixture) waitForReplicas(path string, replicaCount int, avoided ...catalog.DepotNumber) {
+	f.t.Helper()
+	f.WaitUntil("the replicas follow the policy", func() bool {
+		return !slices.ContainsFunc(f.ListExtents(path), func(extent catalog.Extent) bool {
+			return len(extent.Replicas) != replicaCount || slices.ContainsFunc(extent.Replicas, func(replica catalog.Replica) bool {
+				return replica.State != exnode.StateVerified || slices.Contains(avoided, replica.Depot)
+			})
+		})
+	})
+}
+
+// deliverFrees sends every free that the catalog has ever queued, so earlier ones arrive again, late.
+func (f *fixture) deliverFrees() {
+	view := f.Catalog.OpenLocalView()
+	defer view.Close()
+	for number, depot := range f.Depots {
+		var keys []exnode.ManageKey
+		for batch, err := range view.ScanFreeQueue(number) {
+			require.NoError(f.t, err)
+			keys = append(keys, batch.Keys...)
+		}
+		require.NoError(f.t, f.DepotClient.Free(f.t.Context(), depot.Depot, keys))
+	}
+}
+
+// requireGoodCopies asks the depots themselves whether each extent of a file has good copies at siteCount sites.
+func (f *fixture) requireGoodCopies(path string, siteCount int) {
+	f.t.Helper()
+	for _, extent := range f.ListExtents(path) {
+		sites := map[exnode.Site]bool{}
+		for _, replica := range extent.Replicas {
+			depot := f.Depots[replica.Depot]
+			allocations, err := f.DepotClient.Verify(f.t.Context(), depot.Depot, []exnode.ReadKey{replica.Key.ReadKey()}, depotclient.CallOptions{StallTimeout: time.Minute})
+			if err == nil && allocations[0].Check(extent.Length, extent.Digest) == nil {
+				sites[depot.Site] = true
+			}
+		}
+		require.GreaterOrEqual(f.t, len(sites), siteCount, "extent at offset %d", extent.Offset)
+	}
+}
+
+func (f *fixture) surveyDamage() Survey {
+	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver)
+	require.NoError(f.t, err)
+	return survey
+}
+
+// fillDepot takes all but freeBytes of a depot's space, without a heartbeat. The returned function gives it back.
+func (f *fixture) fillDepot(number catalog.DepotNumber, freeBytes int64) (release func()) {
+	depot, key := f.Depots[number], exnode.NewManageKey()
+	depot.Store(key, make([]byte, depot.GetStatus().FreeBytes-freeBytes))
+	return func() { require.NoError(f.t, f.DepotClient.Free(f.t.Context(), depot.Depot, []exnode.ManageKey{key})) }
+}

@@ -1,0 +1,66 @@
+package reconcile
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+const (
+	// maxQueuedTasks bounds memory. The least urgent tasks are dropped, and a later scan finds them again.
+	maxQueuedTasks = 1 << 17
+	// maxDeferredTasks is how many tasks of one priority a pass defers before it skips the rest.
+	maxDeferredTasks = 512
+)
+
+// task is an extent that needed work when it was scanned.
+type task struct {
+	catalog.ExtentID
+	priority priority
+	// sizeClass puts small files first, so that a huge augment does not delay a small
+	// one. It is coarse, so that files of similar size are read in the catalog's order.
+	sizeClass int
+}
+
+func newTask(extent *extentState, level priority) task {
+	return task{extent.ExtentID, level, bits.Len64(uint64(extent.content.Size) >> 20)}
+}
+
+func compareTasks(a, b task) int {
+	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.sizeClass, b.sizeClass), cmp.Compare(a.Content, b.Content), cmp.Compare(a.Offset, b.Offset))
+}
+
+// taskQueue holds tasks, most urgent first.
+type taskQueue struct {
+	tasks []task
+}
+
+// addTasks merges tasks, which it sorts in place, into the queue.
+func (q *taskQueue) addTasks(tasks []task) {
+	slices.SortFunc(tasks, compareTasks)
+	oldIndex := len(q.tasks) - 1
+	q.tasks = append(q.tasks, tasks...)
+	for newIndex := len(tasks) - 1; newIndex >= 0; {
+		if destination := &q.tasks[oldIndex+newIndex+1]; oldIndex >= 0 && compareTasks(q.tasks[oldIndex], tasks[newIndex]) > 0 {
+			*destination, oldIndex = q.tasks[oldIndex], oldIndex-1
+		} else {
+			*destination, newIndex = tasks[newIndex], newIndex-1
+		}
+	}
+	q.tasks = slices.Compact(q.tasks)
+	q.tasks = q.tasks[:min(len(q.tasks), maxQueuedTasks)]
+}
+
+// offerTasks passes tasks to accept in order, and removes those for which it returns true.
+func (q *taskQueue) offerTasks(accept func(task) bool) {
+	var deferredCounts [int(priorityRemoval) + 1]int
+	q.tasks = slices.DeleteFunc(q.tasks, func(next task) bool {
+		isAccepted := deferredCounts[next.priority] < maxDeferredTasks && accept(next)
+		if !isAccepted {
+			deferredCounts[next.priority]++
+		}
+		return isAccepted
+	})
+}

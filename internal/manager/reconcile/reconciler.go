@@ -1,0 +1,95 @@
+// Package reconcile moves extents toward their policy. Repair, augment, trim
+// and drain are all the same two steps: copy and commit, then verify and remove.
+//
+// Two scanners find extents that need work (scanner.go) and feed a priority
+// queue. The dispatcher plans each one again from the latest catalog (plan.go),
+// so work that has become needless is dropped, and starts batches of copies and
+// removals as the site links allow (pacer.go).
+//
+// It runs on the leader, so that one process paces each site. Safety does not
+// depend on that: it keeps no state that matters, frees nothing itself, and the
+// catalog checks every removal against the health rule.
+package reconcile
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/audit"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+)
+
+// pollInterval is how often state that sends no notification is read: leadership, the directory and the pacer.
+const pollInterval = 100 * time.Millisecond
+
+// Config holds the parameters of a Reconciler. All but Registerer are required.
+type Config struct {
+	Catalog    *catalog.Catalog
+	Resolver   *renewal.Resolver
+	Auditor    *audit.Auditor
+	Depots     *depotclient.Client
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Reconciler is one manager's reconciler.
+type Reconciler struct {
+	config Config
+
+	queueLength     atomic.Int64
+	copiedBytes     prometheus.Counter
+	failedCopies    prometheus.Counter
+	removedReplicas prometheus.Counter
+}
+
+// New returns a Reconciler. The caller must call Run.
+func New(config Config) *Reconciler {
+	factory := promauto.With(config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	r := &Reconciler{
+		config:          config,
+		copiedBytes:     newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
+		failedCopies:    newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
+		removedReplicas: newCounter("depotfs_reconcile_removed_replicas_total", "Replicas whose removal was proposed."),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "depotfs_reconcile_queued_extents", Help: "Extents that wait for a copy or a removal."},
+		func() float64 { return float64(r.queueLength.Load()) })
+	return r
+}
+
+// Run reconciles whenever this manager leads, until ctx ends.
+func (r *Reconciler) Run(ctx context.Context) {
+	for wait.Sleep(ctx, pollInterval) == nil {
+		if r.config.Catalog.IsLeader() {
+			r.runWhileLeader(ctx)
+		}
+	}
+}
+
+func (r *Reconciler) runWhileLeader(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d := newDispatcher(r)
+	workers.Go(func() { d.run(ctx) })
+	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanUnsettled) })
+	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanAffected) })
+	workers.Go(func() { r.runReassessment(ctx) })
+	for r.config.Catalog.IsLeader() {
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+)
+
+// extentState is an extent with everything that a decision about it depends on.
+type extentState struct {
+	catalog.Extent
+	content    catalog.Content
+	resolved   []exnode.Replica // the effective state of each of Replicas
+	conditions depotConditions
+	// survivorPenalties holds the depots whose re-read has just stalled or failed. Only a round sets it.
+	survivorPenalties map[exnode.DepotID]time.Duration
+}
+
+// snapshot joins a catalog view to the conditions of the depots. It must be closed before the view.
+type snapshot struct {
+	*catalog.ExtentReader
+	view       *catalog.View
+	resolver   *renewal.Resolver
+	conditions depotConditions
+}
+
+func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
+	return &snapshot{ExtentReader: view.NewExtentReader(), view: view, resolver: resolver, conditions: readConditions(view, resolver)}
+}
+
+// readExtent returns nil if the extent's file has been replaced or removed.
+func (s *snapshot) readExtent(id catalog.ExtentID) (*extentState, error) {
+	content, extent, found, err := s.GetLiveExtent(id)
+	if !found {
+		return nil, err
+	}
+	return &extentState{Extent: extent, content: content, resolved: s.resolver.ResolveExtent(s.view, extent).Replicas, conditions: s.conditions}, nil
+}
+
+// findAffectedReplica returns the index of the first replica on a depot that is not usable, or -1.
+func (e *extentState) findAffectedReplica() int {
+	return slices.IndexFunc(e.Replicas, func(replica catalog.Replica) bool { return e.conditions[replica.Depot] != conditionUsable })
+}
+
+// selectReplicas returns the extent with only the replicas at the given indexes.
+func (e *extentState) selectReplicas(indexes ...int) catalog.Extent {
+	selection := e.Extent
+	selection.Replicas = make([]catalog.Replica, len(indexes))
+	for position, index := range indexes {
+		selection.Replicas[position] = e.Replicas[index]
+	}
+	return selection
+}
+
+// scanUnsettled visits the extents whose committed replicas differ from their policy.
+func (s *snapshot) scanUnsettled(visit func(*extentState) error) error {
+	for id, err := range s.view.ScanUnsettled(catalog.ExtentID{}) {
+		if err == nil {
+			err = s.visitExtent(id, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanAffected visits, once each, the extents with a replica on a depot that is not usable.
+func (s *snapshot) scanAffected(visit func(*extentState) error) error {
+	for depot := range s.conditions {
+		for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
+			if err != nil {
+				return err
+			}
+			err = s.visitExtent(row.ExtentID, func(extent *extentState) error {
+				if extent.Replicas[extent.findAffectedReplica()].Key != row.Key {
+					return nil
+				}
+				return visit(extent)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) visitExtent(id catalog.ExtentID, visit func(*extentState) error) error {
+	extent, err := s.readExtent(id)
+	if extent == nil {
+		return err
+	}
+	return visit(extent)
+}

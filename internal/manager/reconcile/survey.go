@@ -1,0 +1,92 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+)
+
+// maxDamagedFiles is the number of files that a Survey names.
+const maxDamagedFiles = 20
+
+// Damage counts the extents that fail the health rule.
+type Damage struct {
+	UnderReplicatedExtents int64 // below k sites, lost ones included
+	LostExtents            int64
+	BacklogBytes           int64 // to copy until all but the lost ones are at k
+}
+
+func (d *Damage) addExtent(length int64, health exnode.Health, minReplicas int) {
+	d.UnderReplicatedExtents++
+	if health.IsLost() {
+		d.LostExtents++
+	} else {
+		d.BacklogBytes += length * int64(minReplicas-len(health.Sites))
+	}
+}
+
+// DamagedFile is the damage to one file.
+type DamagedFile struct {
+	Path string
+	Damage
+}
+
+// Survey is the damage to all saved files.
+type Survey struct {
+	Damage
+	FileCount int
+	Files     []DamagedFile // the worst: by lost extents, then by under-replicated ones
+}
+
+// SurveyDamage applies the health rule to every extent that may fail it. Its
+// cost grows with the damage, not with the catalog. Any manager may call it.
+func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver) (Survey, error) {
+	var survey Survey
+	files := map[exnode.ContentID]Damage{}
+	countExtent := func(extent *extentState) error {
+		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
+		if extent.content.IsPending() || health.Satisfies(minReplicas) {
+			return ctx.Err()
+		}
+		survey.addExtent(extent.Length, health, minReplicas)
+		damage := files[extent.Content]
+		damage.addExtent(extent.Length, health, minReplicas)
+		files[extent.Content] = damage
+		return ctx.Err()
+	}
+
+	current := newSnapshot(view, resolver)
+	defer current.Close()
+	err := cmp.Or(current.scanAffected(countExtent), current.scanUnsettled(func(extent *extentState) error {
+		if extent.findAffectedReplica() >= 0 {
+			return nil
+		}
+		return countExtent(extent)
+	}))
+	if err == nil {
+		survey.FileCount = len(files)
+		survey.Files, err = listWorstFiles(view, files)
+	}
+	return survey, err
+}
+
+func listWorstFiles(view *catalog.View, files map[exnode.ContentID]Damage) ([]DamagedFile, error) {
+	ids := slices.SortedFunc(maps.Keys(files), func(a, b exnode.ContentID) int {
+		first, second := files[a], files[b]
+		return cmp.Or(cmp.Compare(second.LostExtents, first.LostExtents), cmp.Compare(second.UnderReplicatedExtents, first.UnderReplicatedExtents), cmp.Compare(a, b))
+	})
+	var worst []DamagedFile
+	for _, id := range ids[:min(len(ids), maxDamagedFiles)] {
+		content, err := view.RequireContent(id)
+		if err != nil {
+			return nil, err
+		}
+		worst = append(worst, DamagedFile{content.Path, files[id]})
+	}
+	return worst, nil
+}

@@ -1,0 +1,115 @@
+package renewal
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/renewal/lease"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+const (
+	pollTimeout = 5 * time.Second
+	// minRoundInterval limits the rate of the polls that FetchExtents requests.
+	minRoundInterval = 5 * time.Millisecond
+)
+
+// GossipConfig holds the parameters of a Gossip. All are required.
+type GossipConfig struct {
+	Leases  *lease.Table
+	Catalog *catalog.Catalog
+	// ListPeers returns the other managers. It must not need a leader.
+	ListPeers func() []consensus.Member
+	Client    *http.Client
+	Logger    *slog.Logger
+}
+
+// Gossip copies the other managers' lease observations into the local table.
+// It saves duplicate sweeps: a manager that hears nothing renews everything itself.
+type Gossip struct {
+	config GossipConfig
+	wake   chan struct{}
+
+	mutex   sync.Mutex
+	cursors map[string]*pb.LeaseCursor // by peer name
+	polling map[string]bool            // by peer name
+}
+
+// NewGossip returns a Gossip. The caller must call Run.
+func NewGossip(config GossipConfig) *Gossip {
+	return &Gossip{
+		config:  config,
+		wake:    make(chan struct{}, 1),
+		cursors: make(map[string]*pb.LeaseCursor),
+		polling: make(map[string]bool),
+	}
+}
+
+// Run polls the peers until ctx ends. A slow peer delays no other.
+func (g *Gossip) Run(ctx context.Context) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for {
+		for _, peer := range g.config.ListPeers() {
+			if cursor, started := g.startPoll(peer.Name); started {
+				polls.Go(func() { g.finishPoll(peer.Name, g.pollPeer(ctx, peer, cursor)) })
+			}
+		}
+		time.Sleep(minRoundInterval)
+		select {
+		case <-g.wake:
+		case <-time.After(readTiming(g.config.Catalog).getPollInterval()):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// requestPoll starts a round of polls early. The result fires when it is worth
+// checking the table again.
+func (g *Gossip) requestPoll() <-chan time.Time {
+	wait.Notify(g.wake)
+	return time.After(minRoundInterval / 2)
+}
+
+func (g *Gossip) startPoll(peer string) (cursor *pb.LeaseCursor, started bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	started = !g.polling[peer]
+	g.polling[peer] = true
+	return g.cursors[peer], started
+}
+
+func (g *Gossip) finishPoll(peer string, cursor *pb.LeaseCursor) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.polling[peer], g.cursors[peer] = false, cursor
+}
+
+// pollPeer merges the peer's observations after cursor, and returns the next cursor.
+func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb.LeaseCursor) *pb.LeaseCursor {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	client := pbconnect.NewLeaseServiceClient(g.config.Client, "https://"+peer.Address, transport.WithoutCompression())
+	for more := true; more; {
+		sentAt := time.Now()
+		response, err := client.PollLeases(ctx, &pb.PollLeasesRequest{Cursor: cursor})
+		if err == nil {
+			err = mergeObservations(g.config.Leases, response.GetObservations(), sentAt)
+		}
+		if err != nil {
+			g.config.Logger.Debug("lease poll failed", "manager", peer.Name, "error", err)
+			break
+		}
+		cursor, more = response.GetCursor(), response.GetMore()
+	}
+	return cursor
+}

@@ -1,0 +1,190 @@
+// Package lease holds what one manager knows about the leases of listed
+// replicas. The knowledge is soft state: it is never written to disk or to the
+// Raft log, and its size depends on the depot count, not the replica count.
+//
+// Every deadline is a lower bound on this process's monotonic clock. A passed
+// deadline does not prove expiry, because an unreachable manager may have
+// renewed the lease since.
+package lease
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+)
+
+// Sweep is the result of refreshing every replica that the catalog listed on
+// one depot at one revision.
+type Sweep struct {
+	Revision  exnode.Version
+	StartedAt time.Time
+	// Deadline bounds the lease of every such replica that is not in Absent.
+	// It is zero if no lease was granted.
+	Deadline time.Time
+	// Absent lists the allocations that the depot no longer holds.
+	Absent []exnode.ManageKey
+}
+
+// Replica is an allocation that the catalog listed from revision Added to at least revision ListedAt.
+type Replica struct {
+	Key             exnode.ManageKey
+	Added, ListedAt exnode.Version
+}
+
+// Status is what is known about the lease of one replica.
+type Status struct {
+	// Deadline is zero if the lease is unknown or the replica is absent.
+	Deadline time.Time
+	Absent   bool
+	// AppliedAt is when the local catalog listed the replica. It is set only until a sweep covers the replica.
+	AppliedAt time.Time
+}
+
+// IsKnown reports whether a sweep or a confirmation covers the replica.
+func (s Status) IsKnown() bool { return s.Absent || !s.Deadline.IsZero() }
+
+// Coverage summarises the leases of all replicas that the local catalog copy
+// lists on one depot.
+type Coverage struct {
+	// EarliestDeadline is the minimum over the known leases, or zero if there is none.
+	EarliestDeadline time.Time
+	// SweptAt is the start of the covering sweep, or zero if there is none.
+	SweptAt time.Time
+	// UnknownSince is when the oldest replica with an unknown lease was listed,
+	// or zero if every lease is known.
+	UnknownSince time.Time
+	// AdditionCount is the number of revisions that added replicas after the sweep.
+	AdditionCount int
+}
+
+// Table maps a depot and the revision that added a replica to a lease
+// deadline. It is safe for concurrent use.
+type Table struct {
+	mutex  sync.RWMutex
+	depots map[exnode.DepotID]*depotLeases
+	// sequence numbers the local observations for ListObservations.
+	sequence uint64
+	// epochStart identifies the epoch of the local catalog.
+	epochStart uint64
+	onLease    func(exnode.DepotID, time.Time)
+}
+
+// NewTable returns a table for an empty catalog.
+func NewTable() *Table {
+	return &Table{depots: make(map[exnode.DepotID]*depotLeases), onLease: func(exnode.DepotID, time.Time) {}}
+}
+
+// SetLeaseObserver sets a function that receives the deadline of every later
+// observation, local or merged. It must not block or use the table.
+func (t *Table) SetLeaseObserver(onLease func(depot exnode.DepotID, deadline time.Time)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.onLease = onLease
+}
+
+// ObserveRevision tells the table the revision of the local catalog. A catalog
+// that was rebuilt or restored from a backup starts a new epoch, and may list
+// replicas that the previous one had dropped. So all leases become unknown.
+func (t *Table) ObserveRevision(revision exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isInEpoch(revision) {
+		return
+	}
+	t.epochStart = consensus.GetEpochStart(uint64(revision))
+	for _, leases := range t.depots {
+		*leases = depotLeases{loaded: addition{revision: leases.getLastAdded(), listedAt: time.Now()}}
+	}
+}
+
+func (t *Table) isInEpoch(revision exnode.Version) bool {
+	return consensus.GetEpochStart(uint64(revision)) == t.epochStart
+}
+
+// ObserveLoad tells the table that the catalog was opened or restored, and may
+// list replicas on depot from any revision up to lastAdded.
+func (t *Table) ObserveLoad(depot exnode.DepotID, lastAdded exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ensureDepot(depot).loaded = addition{revision: lastAdded, listedAt: time.Now()}
+}
+
+// ObserveAddition tells the table that revision lists new replicas on depot.
+// Their lease is unknown until a confirmation or a sweep covers them.
+func (t *Table) ObserveAddition(depot exnode.DepotID, revision exnode.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ensureDepot(depot).addListing(revision)
+}
+
+// RecordConfirmation records that every replica that revision added on depot
+// has a lease that lasts at least until deadline.
+func (t *Table) RecordConfirmation(depot exnode.DepotID, revision exnode.Version, deadline time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sequence++
+	t.ensureDepot(depot).addConfirmation(revision, deadline, t.sequence)
+	t.onLease(depot, deadline)
+}
+
+// RecordSweep records a complete sweep of depot by this manager. It takes
+// ownership of sweep.Absent.
+func (t *Table) RecordSweep(depot exnode.DepotID, sweep Sweep) {
+	slices.SortFunc(sweep.Absent, compareKeys)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isInEpoch(sweep.Revision) {
+		t.sequence++
+		t.ensureDepot(depot).addSweep(sweep, t.sequence)
+		t.onLease(depot, sweep.Deadline)
+	}
+}
+
+// GetStatus returns the lease of a replica on depot.
+func (t *Table) GetStatus(depot exnode.DepotID, replica Replica) Status {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findDepot(depot).getStatus(replica)
+}
+
+// GetLastDeadline returns the last known deadline of a replica that is still
+// listed, even if the latest sweep found it absent. It is zero if there is none.
+func (t *Table) GetLastDeadline(depot exnode.DepotID, key exnode.ManageKey, added exnode.Version) time.Time {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	leases, replica := t.findDepot(depot), Replica{Key: key, Added: added, ListedAt: math.MaxUint64}
+	if status := leases.getStatus(replica); !status.Absent {
+		return status.Deadline
+	}
+	return leases.previous.getStatus(replica).Deadline
+}
+
+// GetCoverage summarises the leases on depot.
+func (t *Table) GetCoverage(depot exnode.DepotID) Coverage {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.findDepot(depot).getCoverage()
+}
+
+func (t *Table) findDepot(depot exnode.DepotID) *depotLeases {
+	if leases, found := t.depots[depot]; found {
+		return leases
+	}
+	return &depotLeases{}
+}
+
+func (t *Table) ensureDepot(depot exnode.DepotID) *depotLeases {
+	leases, found := t.depots[depot]
+	if !found {
+		leases = &depotLeases{}
+		t.depots[depot] = leases
+	}
+	return leases
+}
+
+func compareKeys(a, b exnode.ManageKey) int { return bytes.Compare(a[:], b[:]) }

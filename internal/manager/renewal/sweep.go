@@ -1,0 +1,103 @@
+package renewal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal/lease"
+)
+
+// sweepBatchSize is the key count of one refresh request: 256 KiB of keys.
+const sweepBatchSize = 16384
+
+// sweepDepot refreshes every replica that the local catalog lists on a depot,
+// whatever its state. It records a lease bound only if every batch succeeded.
+// The caller must hold a scan slot, which sweepDepot releases.
+func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTimeout time.Duration) error {
+	view := r.config.Catalog.OpenLocalView()
+	defer view.Close()
+	sweep := lease.Sweep{Revision: view.Revision(), StartedAt: time.Now()}
+	var absentRows []catalog.IndexRow
+	batch := newSweepBatch(view.GetDepotUsage(depot.Number).Replicas)
+	for {
+		err := batch.readNext(view, depot.Number)
+		r.scanSlots.Release(1)
+		if err != nil {
+			return fmt.Errorf("scan the depot index: %w", err)
+		}
+		if len(batch.keys) == 0 {
+			break
+		}
+		result, err := r.refreshBatch(ctx, depot.Depot, batch.keys, requestTimeout)
+		if err != nil {
+			return err
+		}
+		if sweep.Deadline.IsZero() || result.Deadline.Before(sweep.Deadline) {
+			sweep.Deadline = result.Deadline
+		}
+		for _, exception := range result.Exceptions {
+			absentRows = append(absentRows, batch.rows[exception.Index])
+			sweep.Absent = append(sweep.Absent, batch.keys[exception.Index])
+		}
+		if len(batch.keys) < sweepBatchSize {
+			break
+		}
+		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	// Classifying an absence needs the previous bound, which RecordSweep replaces.
+	queueCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	err := r.queueAbsences(queueCtx, depot, absentRows)
+	r.config.Resolver.Leases.RecordSweep(depot.ID, sweep)
+	r.metrics.sweepDuration.Observe(time.Since(sweep.StartedAt).Seconds())
+	return err
+}
+
+func (r *Renewer) refreshBatch(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey, timeout time.Duration) (depotclient.RefreshResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	result, err := r.config.Depots.Refresh(ctx, depot, keys, depotclient.LongestLease)
+	if err == nil {
+		r.metrics.renewedLeases.Add(float64(len(keys) - len(result.Exceptions)))
+	} else if errors.Is(err, depotclient.ErrUnreachable) && ctx.Err() == nil {
+		r.config.Resolver.Directory.ReportUnreachable(depot.ID)
+	}
+	return result, err
+}
+
+// sweepBatch is a reusable page of one depot's index range.
+type sweepBatch struct {
+	rows []catalog.IndexRow
+	keys []exnode.ManageKey // of rows
+}
+
+func newSweepBatch(replicaCount int64) *sweepBatch {
+	capacity := min(replicaCount, sweepBatchSize)
+	return &sweepBatch{rows: make([]catalog.IndexRow, 0, capacity), keys: make([]exnode.ManageKey, 0, capacity)}
+}
+
+// readNext replaces the batch with the rows that follow it.
+func (b *sweepBatch) readNext(view *catalog.View, depot catalog.DepotNumber) error {
+	var lastRow catalog.IndexRow
+	if len(b.rows) > 0 {
+		lastRow = b.rows[len(b.rows)-1]
+	}
+	b.rows, b.keys = b.rows[:0], b.keys[:0]
+	for row, err := range view.ScanDepotIndex(depot, lastRow) {
+		if err != nil {
+			return err
+		}
+		b.rows, b.keys = append(b.rows, row), append(b.keys, row.Key)
+		if len(b.rows) == sweepBatchSize {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package access
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// Membership is what a principal needs in order to connect to its cluster.
+type Membership struct {
+	// Bundle is the PEM encoding of the credentials, private key included.
+	Bundle      []byte
+	Credentials *identity.Credentials
+	Managers    []managerclient.Manager
+	// AuthorityBundle is the certificate authority, private key included. Only a new manager receives it.
+	AuthorityBundle []byte
+}
+
+// Enrollment describes a principal that joins a cluster.
+type Enrollment struct {
+	Token Token
+	// ExpectedRoles are the roles that the token may grant.
+	ExpectedRoles []identity.Role
+	// Name and Address (host:port) describe a node. A name in the token's grant takes precedence.
+	Name, Address string
+	SourceAddress netip.Addr
+	Timeout       time.Duration
+}
+
+// Enroll exchanges a token for a certificate. The private key is generated here and is never sent.
+func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
+	token := enrollment.Token
+	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(token.authority), SourceAddress: enrollment.SourceAddress}
+	managers := managerclient.New(dialer, decodeManagers(token.managers), "", enrollment.Timeout)
+	defer managers.Close()
+	service := managerclient.NewService(managers, pbconnect.NewEnrollmentServiceClient)
+	return obtainCertificate(token.authority, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+		return service.Enroll(ctx, &pb.EnrollRequest{
+			RequestId: managerclient.NewRequestID(), Secret: token.secret,
+			ExpectedRoles: EncodeRoles(enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
+		})
+	})
+}
+
+// RenewCertificate returns a new key and certificate for the connection's identity.
+// address is the host:port of a node, and empty for a user.
+func (c *Connection) RenewCertificate(ctx context.Context, address string) (Membership, error) {
+	return obtainCertificate(c.Dialer.Credentials.Authority, address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
+		return c.Service.RenewCertificate(ctx, request)
+	})
+}
+
+// IsRenewalDue reports whether a third of the certificate's lifetime has passed.
+func IsRenewalDue(credentials *identity.Credentials) bool {
+	return credentials.Certificate().Leaf.NotAfter.Sub(clock.Wall()) < identity.CertificateValidity/3*2
+}
+
+// EncodeRoles converts roles to their wire form.
+func EncodeRoles(roles []identity.Role) []string {
+	names := make([]string, len(roles))
+	for index, role := range roles {
+		names[index] = string(role)
+	}
+	return names
+}
+
+func obtainCertificate(authority *x509.Certificate, address string, sendRequest func(*pb.CertificateRequest) (*pb.IssuedCertificate, error)) (Membership, error) {
+	key, err := identity.GenerateKey()
+	if err != nil {
+		return Membership{}, err
+	}
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return Membership{}, err
+	}
+	response, err := sendRequest(&pb.CertificateRequest{PublicKey: publicKey, Address: address})
+	if err != nil {
+		return Membership{}, err
+	}
+	certificate, err := x509.ParseCertificate(response.GetCertificate())
+	if err != nil {
+		return Membership{}, fmt.Errorf("parse issued certificate: %w", err)
+	}
+	membership := Membership{Managers: decodeManagers(response.GetManagers()), AuthorityBundle: response.GetAuthorityBundle()}
+	if membership.Bundle, err = identity.EncodeBundle(key, certificate, authority); err != nil {
+		return Membership{}, err
+	}
+	membership.Credentials, err = identity.ParseCredentials(membership.Bundle)
+	return membership, err
+}

@@ -1,0 +1,93 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// SaveClientConfig writes a client configuration to path, and its credentials beside it.
+func (m Membership) SaveClientConfig(path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	credentialsPath := strings.TrimSuffix(path, ".json") + ".pem"
+	if err := renameio.WriteFile(credentialsPath, m.Bundle, 0o600); err != nil {
+		return err
+	}
+	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
+}
+
+// RenewClientConfig replaces the credentials and the manager list of a client configuration.
+func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) (*identity.Credentials, error) {
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	config.Timeout = timeout
+	connection, err := Connect(config)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	membership, err := connection.RenewCertificate(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	var stored client.Config // keeps a relative credentials path relative
+	if err := jsonfile.Read(path, &stored); err != nil {
+		return nil, err
+	}
+	stored.Managers = membership.Managers
+	return membership.Credentials, errors.Join(renameio.WriteFile(config.CredentialsFile, membership.Bundle, 0o600), stored.Save(path))
+}
+
+// IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager
+// list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
+func IsUpdateDue(config client.Config, path string) bool {
+	const updateInterval, minManagerCount = 24 * time.Hour, 3
+	var file unix.Stat_t
+	if !config.AutoUpdate || unix.Stat(path, &file) != nil || int(file.Uid) != os.Geteuid() {
+		return false // replacing another account's files would make them unreadable to it
+	}
+	return len(config.Managers) < minManagerCount || clock.Wall().Sub(time.Unix(file.Mtim.Unix())) > updateInterval
+}
+
+// Connection is a principal's connection to the managers, for the calls that package client does not offer.
+type Connection struct {
+	Dialer   transport.Dialer
+	Managers *managerclient.Client
+	Service  pbconnect.AccessServiceClient
+}
+
+// Connect returns the connection that config describes. It connects on first use.
+func Connect(config client.Config) (*Connection, error) {
+	credentials, err := identity.LoadCredentials(config.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := credentials.CheckExpiry(); err != nil {
+		return nil, err
+	}
+	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
+	c.Managers = managerclient.New(c.Dialer, config.Managers, config.Site, config.Timeout)
+	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)
+	return c, nil
+}
+
+// Close closes idle connections.
+func (c *Connection) Close() { c.Managers.Close() }

@@ -1,0 +1,82 @@
+// Package transport carries HTTP over mutually authenticated TLS between the
+// clients and nodes of one cluster.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+)
+
+const (
+	handshakeTimeout = 30 * time.Second
+	// Clients close idle connections before servers do, so that a request never races with the close.
+	clientIdleTimeout = 60 * time.Second
+	serverIdleTimeout = 2 * clientIdleTimeout
+	// maxIdleConnectionsPerHost keeps every stream of a fast wide-area transfer warm.
+	maxIdleConnectionsPerHost = 64
+)
+
+// Dialer describes the local end of outgoing connections.
+type Dialer struct {
+	Credentials *identity.Credentials
+	// SourceAddress, if valid, is the address that connections are made from.
+	SourceAddress netip.Addr
+}
+
+// NewTransport returns an HTTP/1.1 transport, with a connection pool of its
+// own, that connects only to this cluster's nodes of the given role.
+func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
+	config := newTLSConfig()
+	config.RootCAs = newCertificatePool(d.Credentials)
+	config.ServerName = serverRole.ServerName()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return d.Credentials.Certificate(), nil
+	}
+	return &http.Transport{
+		DialContext:         d.dialTCP,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     clientIdleTimeout,
+		MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
+		DisableCompression:  true,
+	}
+}
+
+// NewClient returns an HTTP client on a new transport. It does not follow redirects.
+func (d Dialer) NewClient(serverRole identity.Role) *http.Client {
+	return &http.Client{
+		Transport:     d.NewTransport(serverRole),
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+func (d Dialer) newNetDialer() *net.Dialer {
+	dialer := &net.Dialer{Timeout: handshakeTimeout}
+	if d.SourceAddress.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddress, 0))
+	}
+	return dialer
+}
+
+func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := d.newNetDialer()
+	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, address) }))
+}
+
+func newTLSConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, Time: clock.Wall, SessionTicketsDisabled: true}
+}
+
+func newCertificatePool(credentials *identity.Credentials) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(credentials.Authority)
+	return pool
+}

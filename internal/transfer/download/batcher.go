@@ -1,0 +1,101 @@
+package download
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+)
+
+// batchDelay is how long an incomplete batch waits for another piece.
+const batchDelay = time.Millisecond
+
+// piece is a range whose buffer the batcher supplies.
+type piece struct {
+	fetch.Range
+	length int64
+	// onFinish is called exactly once. The range's buffer is valid only during the call.
+	onFinish func(*fetch.Range)
+}
+
+// batcher packs pieces into batches of one buffer, so that small files share
+// requests, and keeps as many batches in flight as the link needs.
+type batcher struct {
+	fetcher *fetch.Fetcher
+	pieces  chan *piece
+	// overflow is the piece that did not fit in the last batch.
+	overflow *piece
+	workers  sync.WaitGroup
+}
+
+func startBatcher(ctx context.Context, fetcher *fetch.Fetcher) *batcher {
+	b := &batcher{fetcher: fetcher, pieces: make(chan *piece, fetch.MinStreams)}
+	b.workers.Go(func() { b.dispatchBatches(ctx) })
+	return b
+}
+
+// addPiece blocks while every stream is busy. Once the context ends, pieces fail at once.
+func (b *batcher) addPiece(piece *piece) { b.pieces <- piece }
+
+func (b *batcher) stop() {
+	close(b.pieces)
+	b.workers.Wait()
+}
+
+func (b *batcher) dispatchBatches(ctx context.Context) {
+	finished, runningCount := make(chan struct{}, fetch.MaxStreams), 0
+	for {
+		if limit, raised := b.fetcher.WatchStreamLimit(); runningCount >= limit {
+			select {
+			case <-finished:
+				runningCount--
+			case <-raised:
+			}
+			continue
+		}
+		batch, size := b.collectBatch()
+		if len(batch) == 0 {
+			return
+		}
+		runningCount++
+		b.workers.Go(func() {
+			b.fetchBatch(ctx, batch, size)
+			finished <- struct{}{}
+		})
+	}
+}
+
+// collectBatch returns an empty batch only after stop.
+func (b *batcher) collectBatch() (batch []*piece, size int64) {
+	next := b.overflow
+	if next == nil {
+		next = <-b.pieces
+	}
+	timer := time.NewTimer(batchDelay)
+	for next != nil && size+next.length <= fetch.MaxRequestBytes && len(batch) < fetch.MaxRequestRanges {
+		batch, size = append(batch, next), size+next.length
+		select {
+		case next = <-b.pieces:
+			timer.Reset(batchDelay)
+		case <-timer.C:
+			next = nil
+		}
+	}
+	b.overflow = next
+	return batch, size
+}
+
+func (b *batcher) fetchBatch(ctx context.Context, batch []*piece, size int64) {
+	buffer := acquireBuffer(size)
+	defer releaseBuffer(buffer)
+	ranges, unused := make([]*fetch.Range, len(batch)), buffer
+	for index, piece := range batch {
+		piece.Buffer, unused = unused[:piece.length], unused[piece.length:]
+		ranges[index] = &piece.Range
+	}
+	b.fetcher.Fetch(ctx, ranges)
+	for _, piece := range batch {
+		piece.onFinish(&piece.Range)
+	}
+}

@@ -1,0 +1,91 @@
+package download
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// Reports are best effort: sweeps and audits find the same replicas later.
+const (
+	maxQueuedReports = 1000
+	reportTimeout    = 2 * time.Second
+)
+
+// catalog is a download's access to the managers. It implements [fetch.Catalog].
+type catalog struct {
+	listing.Reader
+	maintenance pbconnect.MaintenanceServiceClient
+
+	reporter    sync.WaitGroup
+	mutex       sync.Mutex
+	reports     []*pb.SuspectReplica
+	isReporting bool
+}
+
+func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.MaintenanceServiceClient) *catalog {
+	return &catalog{Reader: listing.Reader{Files: files, SkipLeaseWait: true}, maintenance: maintenance}
+}
+
+// listTree yields root and every entry below it.
+func (c *catalog) listTree(ctx context.Context, root string, includeExtents bool) iter.Seq2[exnode.ExNode, error] {
+	entries := c.List(ctx, root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: includeExtents, Prefetch: true, FailOnMove: true})
+	return func(yield func(exnode.ExNode, error) bool) {
+		entries(func(entry listing.Entry, err error) bool { return yield(c.newExNode(ctx, entry), err) })
+	}
+}
+
+func (c *catalog) newExNode(ctx context.Context, entry listing.Entry) exnode.ExNode {
+	return exnode.ExNode{File: entry.File, Extents: func(yield func(exnode.Extent, error) bool) {
+		c.Extents(ctx, entry)(func(extent exnode.Extent, err error) bool { return yield(extent, convertContentError(err)) })
+	}}
+}
+
+func (c *catalog) ReadExtents(ctx context.Context, content exnode.ContentID, offset int64, limit int) ([]exnode.Extent, error) {
+	page, err := c.ReadExtentPage(ctx, content, offset, limit)
+	return page.Extents, convertContentError(err)
+}
+
+func convertContentError(err error) error {
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return fetch.ErrSuperseded
+	}
+	return err
+}
+
+func (c *catalog) ReportReplica(content exnode.ContentID, extentOffset int64, allocation exnode.AllocationID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.reports) < maxQueuedReports {
+		c.reports = append(c.reports, &pb.SuspectReplica{ContentId: uint64(content), Offset: extentOffset, AllocationId: allocation[:]})
+	}
+	if !c.isReporting {
+		c.isReporting = true
+		c.reporter.Go(c.sendReports)
+	}
+}
+
+func (c *catalog) sendReports() {
+	for reports := c.takeReports(); len(reports) > 0; reports = c.takeReports() {
+		ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+		_, _ = c.maintenance.ReportReplicas(ctx, &pb.ReportReplicasRequest{Replicas: reports})
+		cancel()
+	}
+}
+
+func (c *catalog) takeReports() (reports []*pb.SuspectReplica) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reports, c.reports = c.reports, nil
+	c.isReporting = len(reports) > 0
+	return reports
+}

@@ -1,0 +1,171 @@
+package destination
+
+import (
+	"io/fs"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+)
+
+var fileAttributes = exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: time.Unix(1e9, 0)}
+
+func openTestTree(t *testing.T, localPath string) *Tree {
+	tree, err := OpenTree(localPath, DiskSyncer{})
+	require.NoError(t, err)
+	return tree
+}
+
+func writeFile(tree *Tree, name string, content []byte, attributes exnode.Attributes) error {
+	partial := tree.NewPartial(name, string(content))
+	defer partial.Close()
+	if err := partial.Write(0, content); err != nil {
+		return err
+	}
+	return partial.Publish(int64(len(content)), attributes)
+}
+
+func newExtent(offset int64, content string) exnode.Extent {
+	return exnode.Extent{Offset: offset, Length: int64(len(content)), Digest: exnode.ComputeDigest([]byte(content))}
+}
+
+func requireNames(t *testing.T, directory string, expected ...string) {
+	t.Helper()
+	actual, err := fs.Glob(os.DirFS(directory), "*")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func requireContent(t *testing.T, localPath, expected string) {
+	t.Helper()
+	actual, err := os.ReadFile(localPath)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func TestNothingIsWrittenOutsideTheTree(t *testing.T) {
+	root, outside := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(outside+"/file", []byte("original"), 0o600))
+	require.NoError(t, os.Symlink(outside, root+"/directory"))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/file"))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/"+entry{name: "resumed"}.getPartialEntry("key").name))
+
+	tree := openTestTree(t, root)
+	require.NoError(t, writeFile(tree, "directory/file", []byte("new"), fileAttributes))
+	require.NoError(t, writeFile(tree, "file", []byte("new"), fileAttributes))
+	require.Error(t, tree.NewPartial("resumed", "key").Write(0, []byte("new")))
+	require.Error(t, writeFile(tree, "../file", []byte("new"), fileAttributes))
+	require.Error(t, writeFile(tree, outside+"/file", []byte("new"), fileAttributes))
+	require.NoError(t, tree.Finish())
+	requireContent(t, outside+"/file", "original")
+	requireContent(t, root+"/directory/file", "new")
+}
+
+func TestEntriesOfAnotherTypeAreNotDeleted(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Mkdir(root+"/directory", 0o700))
+	require.NoError(t, os.WriteFile(root+"/file", []byte("original"), 0o600))
+	tree := openTestTree(t, root)
+	require.Error(t, writeFile(tree, "directory", nil, fileAttributes))
+	require.Error(t, tree.MakeSymlink("directory", exnode.Attributes{LinkTarget: "x"}))
+	require.ErrorContains(t, tree.MakeDirectory("file"), "not a directory")
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/file", "original")
+}
+
+func TestTwoDownloadsCannotShareAPartialFile(t *testing.T) {
+	root := t.TempDir()
+	tree := openTestTree(t, root)
+	first := tree.NewPartial("a", "key")
+	require.NoError(t, first.Write(0, []byte("first")))
+	require.ErrorIs(t, tree.NewPartial("a", "key").Write(0, []byte("other")), ErrBusy)
+	require.ErrorIs(t, tree.NewPartial("a", "key").Resume(), ErrBusy)
+	other := tree.NewPartial("a", "other key")
+	require.ErrorIs(t, other.Resume(), ErrBusy)
+	other.Close()
+	require.NoError(t, first.Publish(5, fileAttributes))
+	first.Close()
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/a", "first")
+	requireNames(t, root, "a")
+}
+
+func TestDownloadsOfDifferentContentsDoNotMixWithoutLocks(t *testing.T) {
+	root := t.TempDir()
+	tree := openTestTree(t, root)
+	first, second := tree.NewPartial("a", "first"), tree.NewPartial("a", "second")
+	defer first.Close()
+	defer second.Close()
+	require.NoError(t, first.Write(0, []byte("same 1")))
+	require.NoError(t, unix.Flock(int(first.file.Fd()), unix.LOCK_UN))
+
+	require.NoError(t, second.Resume())
+	require.True(t, second.ReuseExtent(newExtent(0, "same ")))
+	require.False(t, second.ReuseExtent(newExtent(5, "2")))
+	require.NoError(t, second.Write(5, []byte("22")))
+	require.NoError(t, first.Write(6, []byte("1")))
+	require.ErrorContains(t, first.Publish(7, fileAttributes), "another download")
+	require.NoError(t, second.Publish(7, fileAttributes))
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/a", "same 22")
+	requireNames(t, root, "a")
+}
+
+func TestReadOnlyDirectoryAcceptsARerunAndAnExistingRootKeepsItsMode(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Chmod(root, 0o710))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(root+"/sub", 0o700)) })
+	for _, content := range []string{"first", "second"} {
+		tree := openTestTree(t, root)
+		for _, name := range []string{RootName, "sub"} {
+			require.NoError(t, tree.DeclareDirectory(name, exnode.Attributes{Mode: 0o500, ModTime: time.Unix(1, 0)}))
+		}
+		require.NoError(t, writeFile(tree, "sub/a", []byte(content), fileAttributes))
+		require.NoError(t, tree.Finish())
+		requireContent(t, root+"/sub/a", content)
+	}
+	for localPath, expected := range map[string]fs.FileMode{root: 0o710, root + "/sub": 0o500} {
+		info, err := os.Stat(localPath)
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode().Perm())
+	}
+}
+
+func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
+	const partSize, partCount = 100_003, 64
+	root, expected := t.TempDir(), fetchtest.GenerateData(1, partSize*partCount)
+	tree := openTestTree(t, root)
+	partial := tree.NewPartial("a", "key")
+	defer partial.Close()
+	require.NoError(t, partial.Write(0, nil))
+	partial.mapping, partial.writes.writeMapped = newFileMapping(partial.file), partial.writeMapped // as on tmpfs
+	var writers errgroup.Group
+	for index := range int64(partCount) {
+		writers.Go(func() error { return partial.Write(index*partSize, expected[index*partSize:][:partSize]) })
+	}
+	require.NoError(t, writers.Wait())
+	require.NoError(t, partial.Publish(partSize*partCount, fileAttributes))
+	require.NoError(t, tree.Finish())
+	requireContent(t, root+"/a", string(expected))
+}
+
+func TestAnotherFileUnderThePartialNameIsNeverPublished(t *testing.T) {
+	root, partialName := t.TempDir(), entry{name: "a"}.getPartialEntry("key").name
+	tree := openTestTree(t, root)
+	partial := tree.NewPartial("a", "key")
+	defer partial.Close()
+	require.NoError(t, partial.Write(0, []byte("right")))
+	require.ErrorContains(t, writeFile(tree, partialName, []byte("wrong"), fileAttributes), "reserved")
+
+	require.NoError(t, os.Remove(root+"/"+partialName))
+	require.NoError(t, os.WriteFile(root+"/"+partialName, []byte("wrong"), 0o600))
+	require.Error(t, partial.Publish(5, fileAttributes))
+	require.NoError(t, tree.Finish())
+	require.NoFileExists(t, root+"/a")
+}

@@ -1,0 +1,57 @@
+// Package download turns exNodes into verified bytes: local trees ([Engine.Get])
+// and random or streamed reads of one file ([Reader]).
+//
+// It decides which ranges to read and where they go. Package fetch decides
+// which replicas they come from, and package destination writes local files.
+package download
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+)
+
+// Config configures an Engine.
+type Config struct {
+	Depots fetch.Loader
+	// Files and Maintenance are nil in an Engine that serves only GetPortable.
+	Files       pbconnect.FileServiceClient
+	Maintenance pbconnect.MaintenanceServiceClient
+	// Site is where the reader runs.
+	Site exnode.Site
+	// Timeout limits how long a download waits without progress.
+	Timeout time.Duration
+	Streams streams.Options
+}
+
+// Engine downloads files. It is safe for concurrent use, and its downloads
+// share what they learn about depots.
+type Engine struct {
+	fetcher *fetch.Fetcher
+	catalog *catalog
+	timeout time.Duration
+	// readAheadBudget bounds the bytes that all Readers hold beyond their own minimum.
+	readAheadBudget *semaphore.Weighted
+}
+
+// NewEngine returns an Engine, which the caller must close.
+func NewEngine(config Config) *Engine {
+	engine := &Engine{
+		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout,
+		readAheadBudget: semaphore.NewWeighted(fetch.MaxStreams * fetch.MaxRequestBytes),
+	}
+	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Streams: config.Streams}
+	if config.Files != nil {
+		fetchConfig.Catalog = engine.catalog
+	}
+	engine.fetcher = fetch.New(fetchConfig)
+	return engine
+}
+
+// Close waits briefly for reports of bad replicas to reach a manager.
+func (e *Engine) Close() { e.catalog.reporter.Wait() }

@@ -1,0 +1,140 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+)
+
+const (
+	minRetryInterval     = 50 * time.Millisecond
+	maxRetryInterval     = time.Second
+	maxConcurrentLookups = 16
+	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
+	minTimeoutRetention = 20 * time.Second
+)
+
+// lookup re-reads one task's extent from the catalog, since repair or trim may have moved its replicas.
+type lookup struct {
+	task *task
+	// wasUnrecoverable is isUnrecoverable when the lookup started. Only an exNode that was
+	// read after the last failure proves that no other replica exists.
+	wasUnrecoverable bool
+	extent           exnode.Extent
+	err              error
+}
+
+// handleExhausted retries tasks with backoff, and fails them after the timeout.
+func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time) {
+	if j.idleTime >= j.config.Timeout {
+		j.operation.hasTimedOut.Store(true)
+		for _, task := range tasks {
+			j.failTask(task, now)
+		}
+		return
+	}
+	if now.Before(j.nextRetryAt) {
+		return
+	}
+	j.nextRetryAt = now.Add(wait.ComputeBackoff(minRetryInterval, j.retryCount, maxRetryInterval))
+	j.retryCount++
+	lookups := make([]lookup, len(tasks))
+	for index, task := range tasks {
+		lookups[index] = lookup{task: task, wasUnrecoverable: j.isUnrecoverable(task, now), extent: task.Extent}
+		if !lookups[index].wasUnrecoverable {
+			task.forgetTransientFailures()
+		}
+	}
+	if !j.isLookingUp {
+		j.isLookingUp = true
+		go func() {
+			j.runLookups(ctx, lookups)
+			j.finishedLookups <- lookups
+		}()
+	}
+}
+
+// isUnrecoverable reports whether no listed replica is worth trying or waiting for.
+func (j *job) isUnrecoverable(task *task, now time.Time) bool {
+	isWorthWaitingFor := func(request *replicaRequest) bool {
+		if request.hasFailedPermanently() || j.hasTimedOutSince(request.replica.Depot, time.Time{}, now) {
+			return false
+		}
+		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxStallTimeout
+	}
+	return len(j.listUntriedReplicas(task, now)) == 0 && !slices.ContainsFunc(task.requests, isWorthWaitingFor)
+}
+
+// hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
+func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
+	timedOutAt := j.scores.getLastTimeout(depot)
+	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, minTimeoutRetention)
+}
+
+func (j *job) failTask(task *task, now time.Time) {
+	task.Err = task.newMissingError()
+	for _, request := range task.requests {
+		if !request.hasFailedPermanently() {
+			j.scores.recordTimeout(request.replica.Depot, now)
+		}
+	}
+}
+
+// runLookups runs without the job's mutex, and reads only immutable fields of the tasks.
+func (j *job) runLookups(ctx context.Context, lookups []lookup) {
+	if j.config.Catalog == nil {
+		return
+	}
+	byContent := map[exnode.ContentID][]*lookup{}
+	for index := range lookups {
+		content := lookups[index].task.Content
+		byContent[content] = append(byContent[content], &lookups[index])
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentLookups)
+	for content, lookups := range byContent {
+		group.Go(func() error {
+			lookUpContent(ctx, j.config.Catalog, content, lookups)
+			return nil
+		})
+	}
+	_ = group.Wait() // each lookup has its own error
+}
+
+func lookUpContent(ctx context.Context, catalog Catalog, content exnode.ContentID, lookups []*lookup) {
+	var page []exnode.Extent
+	var err error
+	for _, lookup := range lookups {
+		known := lookup.extent
+		if _, ok := exnode.FindExtent(page, known.Offset); !ok && err == nil {
+			page, err = catalog.ReadExtents(ctx, content, known.Offset, len(lookups))
+		}
+		current, _ := exnode.FindExtent(page, known.Offset)
+		lookup.extent, lookup.err = current, err
+		if err == nil && (current.Offset != known.Offset || current.Digest != known.Digest) {
+			lookup.err = ErrSuperseded // an open upload replaced the extent
+		}
+	}
+}
+
+func (j *job) applyLookups(lookups []lookup, now time.Time) {
+	j.isLookingUp = false
+	for _, lookup := range lookups {
+		switch task := lookup.task; {
+		case task.isFinished():
+		case errors.Is(lookup.err, ErrSuperseded):
+			task.Err = lookup.err
+		case lookup.err == nil:
+			task.Extent.Replicas, task.WasRefreshed = lookup.extent.Replicas, true
+			if lookup.wasUnrecoverable && j.isUnrecoverable(task, now) {
+				j.failTask(task, now)
+			}
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package download
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+)
+
+// fileJob writes extents of one content to one local file.
+type fileJob struct {
+	transfer     *transfer
+	node         exnode.ExNode
+	localName    string
+	avoidedSites []exnode.Site
+	// partial is nil if the file is identical already.
+	partial *destination.Partial
+
+	// references counts the planner and the unfinished pieces. After the last, a publisher calls onFinish and closes done.
+	references atomic.Int64
+	onFinish   func(*fileJob)
+	done       chan struct{}
+
+	mutex   sync.Mutex
+	err     error // the first failure other than a missing extent
+	missing missingSet
+}
+
+// newFileJob returns a job that the transfer waits for. The caller must call startPlanner.
+func (t *transfer) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
+	job := &fileJob{
+		transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites,
+		onFinish: onFinish, done: make(chan struct{}), missing: missingSet{},
+	}
+	job.references.Store(1)
+	t.jobs.Add(1)
+	return job
+}
+
+func (j *fileJob) startPlanner(plan func() error) {
+	j.transfer.planners.Go(func() error {
+		j.releaseReference(plan())
+		return nil
+	})
+}
+
+// releaseReference drops one reference, recording the holder's error.
+func (j *fileJob) releaseReference(err error) {
+	j.mutex.Lock()
+	j.err = cmp.Or(j.err, err)
+	j.mutex.Unlock()
+	if j.references.Add(-1) > 0 {
+		return
+	}
+	j.transfer.publishers.Go(func() error {
+		j.onFinish(j)
+		close(j.done)
+		j.transfer.jobs.Done()
+		return nil
+	})
+}
+
+// planFile queues whatever the destination lacks of a saved file.
+func (j *fileJob) planFile(ctx context.Context) error {
+	if isIdentical, err := j.keepIfIdentical(ctx); isIdentical || err != nil {
+		return err
+	}
+	contentKey, err := computeContentKey(j.node)
+	if err != nil {
+		return fmt.Errorf("%q: %w", j.node.Path, err)
+	}
+	j.partial = j.transfer.tree.NewPartial(j.localName, contentKey)
+	if err := j.partial.Resume(); err != nil || j.node.Size == 0 {
+		return err
+	}
+	return j.planExtents(ctx, j.node.CheckedExtents())
+}
+
+// computeContentKey identifies the bytes of a saved file. The size and time tell apart
+// equal content IDs of two clusters. A portable exNode has no ID, but has its digests at hand.
+func computeContentKey(node exnode.ExNode) (string, error) {
+	if node.Content != 0 {
+		return fmt.Sprint(node.Content, node.Size, node.ModTime.UnixNano()), nil
+	}
+	hash := sha256.New()
+	for extent, err := range node.CheckedExtents() {
+		if err != nil {
+			return "", err
+		}
+		hash.Write(extent.Digest[:])
+	}
+	return string(hash.Sum(nil)), nil
+}
+
+func (j *fileJob) keepIfIdentical(ctx context.Context) (bool, error) {
+	var matchedBytes atomic.Int64
+	isIdentical, err := j.transfer.tree.KeepIfIdentical(ctx, j.localName, j.node, func(length int64) {
+		matchedBytes.Add(length)
+		j.transfer.tally.addLocalBytes(length)
+	})
+	if !isIdentical {
+		j.transfer.tally.addLocalBytes(-matchedBytes.Load())
+	}
+	return isIdentical, err
+}
+
+// planExtents queues the extents that the partial file does not hold. It goes
+// on after a missing extent, so that the error names them all.
+func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Extent, error]) error {
+	var verifiers errgroup.Group
+	verifiers.SetLimit(runtime.GOMAXPROCS(0))
+	for extent, err := range extents {
+		if err != nil {
+			err = fmt.Errorf("%q: %w", j.node.Path, err)
+		}
+		if err = cmp.Or(err, ctx.Err(), j.getError()); err != nil {
+			return cmp.Or(verifiers.Wait(), err)
+		}
+		if !j.partial.MayReuse(extent) {
+			j.queueExtent(extent)
+			continue
+		}
+		verifiers.Go(func() error {
+			if j.partial.ReuseExtent(extent) {
+				j.transfer.tally.addLocalBytes(extent.Length)
+			} else {
+				j.queueExtent(extent)
+			}
+			return nil
+		})
+	}
+	return verifiers.Wait()
+}
+
+func (j *fileJob) queueExtent(extent exnode.Extent) {
+	for offset := extent.Offset; offset < extent.End() && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
+		j.references.Add(1)
+		j.transfer.batcher.addPiece(&piece{
+			Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
+			length:   min(fetch.MaxRequestBytes, extent.End()-offset),
+			onFinish: j.finishPiece,
+		})
+	}
+}
+
+func (j *fileJob) finishPiece(fetched *fetch.Range) {
+	switch {
+	case fetched.Err == nil:
+		j.transfer.tally.addTransferredBytes(int64(len(fetched.Buffer)))
+		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
+	case errors.Is(fetched.Err, fetch.ErrMissing):
+		j.mutex.Lock()
+		j.missing[newMissingExtent(j.node.Path, fetched.Extent)] = fetched.Err
+		j.mutex.Unlock()
+		j.releaseReference(nil)
+	default:
+		j.releaseReference(fetched.Err)
+	}
+}
+
+func (j *fileJob) getError() error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.err
+}
+
+func (j *fileJob) isMissing(extent exnode.Extent) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.missing[newMissingExtent(j.node.Path, extent)] != nil
+}
+
+// hasSucceeded is valid once the job has finished.
+func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) == 0 }
+
+// publishFile is the onFinish of a saved file.
+func (j *fileJob) publishFile() {
+	if j.partial != nil {
+		defer j.partial.Close()
+		if j.hasSucceeded() {
+			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
+		} else if errors.Is(j.err, fetch.ErrSuperseded) {
+			j.transfer.tally.addError(j.partial.Remove())
+		}
+	}
+	switch {
+	case j.err != nil:
+		j.transfer.recordError(j.node.Path, j.err)
+	case len(j.missing) > 0:
+		j.transfer.tally.addMissing(j.missing)
+	default:
+		j.transfer.tally.addDeliveredFile(j.node.Size)
+	}
+}

@@ -1,0 +1,126 @@
+package download
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+)
+
+const (
+	// maxRestarts is how many times Get restarts a file that is replaced while it is read.
+	maxRestarts = 8
+	// countDelay spares a short download the listing that counts its totals.
+	countDelay = time.Second
+)
+
+// Options selects what a download fetches.
+type Options struct {
+	// Include and Exclude are glob patterns, in which "**" spans directories. A
+	// pattern with a "/" matches the path relative to the downloaded root; any
+	// other matches a name at any depth. A match on a directory covers its
+	// contents. Exclude wins, and an empty Include selects everything.
+	Include, Exclude []string
+	// Follow downloads files while they are being uploaded, and returns once
+	// everything is delivered and no upload has been open for Linger.
+	Follow bool
+	Linger time.Duration
+	// SkipSync returns without waiting for the disk, which mostly speeds up small files
+	// (journal/download-writes.md). It is off because a power cut can then leave wrong
+	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
+	SkipSync bool
+	// OnProgress, if set, is called often, never concurrently. It must not block.
+	OnProgress func(Progress)
+}
+
+// Progress is the state of a download. A total is zero while it is unknown.
+type Progress struct {
+	Files, TotalFiles int64
+	Bytes, TotalBytes int64
+}
+
+// Result counts the regular files that a download delivered.
+type Result struct {
+	Files int64 `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// TransferredBytes leaves out what the destination already had.
+	TransferredBytes int64 `json:"transferred_bytes"`
+}
+
+// Get downloads the file or tree at the canonical remotePath. A file that fails
+// does not stop the others, so the Result is meaningful with an error too.
+func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options Options) (Result, error) {
+	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *transfer) error {
+		if options.Follow {
+			return newFollower(e, t, options.Linger).run(ctx)
+		}
+		// The listing below advances at the speed of the download, so totals need their own.
+		var counter sync.WaitGroup
+		defer counter.Wait()
+		countCtx, stopCounting := context.WithCancel(ctx)
+		defer stopCounting()
+		counter.Go(func() {
+			if wait.Sleep(countCtx, countDelay) == nil {
+				t.countTotals(e.catalog.listTree(countCtx, remotePath, false))
+			}
+		})
+
+		if err := t.addAll(ctx, e.catalog.listTree(ctx, remotePath, true)); err != nil {
+			return err
+		}
+		return e.restartSuperseded(ctx, t)
+	})
+}
+
+// restartSuperseded downloads the new content of files that were replaced after they were listed.
+func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
+	for restartCount := 0; ; restartCount++ {
+		t.jobs.Wait()
+		paths := t.tally.takeSuperseded()
+		if len(paths) == 0 {
+			return nil
+		}
+		for _, path := range paths {
+			switch entry, err := e.catalog.Stat(ctx, path, true); {
+			case connect.CodeOf(err) == connect.CodeNotFound:
+				t.tally.addError(fmt.Errorf("a file was removed during the download: %w", err))
+			case err != nil:
+				return err
+			case restartCount == maxRestarts:
+				t.tally.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
+			default:
+				t.addEntry(ctx, e.catalog.newExNode(ctx, entry))
+			}
+		}
+	}
+}
+
+// GetPortable is Get for the contents of a portable exNode. It ignores options.Follow.
+func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, localPath string, options Options) (Result, error) {
+	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *transfer) error {
+		t.countTotals(portable.ExNodes())
+		return t.addAll(ctx, portable.ExNodes())
+	})
+}
+
+// Export writes the portable exNode of the file or tree at header.Root.
+func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.PortableHeader) (Result, error) {
+	var result Result
+	err := exnode.WritePortable(output, header, func(yield func(exnode.ExNode, error) bool) {
+		e.catalog.listTree(ctx, header.Root, true)(func(node exnode.ExNode, err error) bool {
+			if node.Type == exnode.TypeFile {
+				result.Files++
+				result.Bytes += node.Size
+			}
+			return yield(node, err)
+		})
+	})
+	return result, err
+}

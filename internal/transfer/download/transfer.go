@@ -1,0 +1,191 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+)
+
+// plannerCount is how many files are compared with the destination, or split into pieces, at once.
+const plannerCount = 8
+
+// transfer is one download of a tree. It is a pipeline with backpressure: one
+// goroutine adds entries, planners split files into pieces, the batcher
+// fetches and writes them, and publishers sync and rename the complete files.
+type transfer struct {
+	remoteRoot, localPath string
+	filter                filter
+	tally                 *tally
+	batcher               *batcher
+	syncer                destination.Syncer
+	abort                 context.CancelCauseFunc
+
+	// tree is opened by the first entry, whose type decides what localPath means.
+	tree *destination.Tree
+	// rootName is the name of remoteRoot in tree.
+	rootName string
+
+	planners, publishers errgroup.Group // only limit concurrency
+	jobs                 sync.WaitGroup // counts unfinished files
+}
+
+// runTransfer calls addEntries, and waits for the files that it adds.
+func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, options Options,
+	addEntries func(context.Context, *transfer) error,
+) (Result, error) {
+	filter, err := newFilter(options.Include, options.Exclude)
+	if err != nil {
+		return Result{}, err
+	}
+	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
+	defer abort(nil)
+	t := &transfer{
+		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, syncer: destination.DiskSyncer{},
+		tally: newTally(options.OnProgress), batcher: startBatcher(ctx, e.fetcher),
+	}
+	if options.SkipSync {
+		t.syncer = destination.DeferredSyncer{}
+	}
+	t.planners.SetLimit(plannerCount)
+	t.publishers.SetLimit(destination.MaxConcurrentSyncs)
+
+	err = addEntries(ctx, t)
+	t.jobs.Wait()
+	t.batcher.stop()
+	if t.tree != nil {
+		t.tally.addError(t.tree.Finish())
+	}
+	if ctx.Err() != nil {
+		return t.tally.result, context.Cause(ctx)
+	}
+	return t.tally.result, errors.Join(err, t.tally.toError())
+}
+
+func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
+	for node, err := range nodes {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := t.openDestination(node.File); err != nil {
+			return err
+		}
+		t.addEntry(ctx, node)
+	}
+	return nil
+}
+
+// addEntry starts the download of one entry, if the filter selects it.
+func (t *transfer) addEntry(ctx context.Context, node exnode.ExNode) {
+	name := t.getLocalName(node.Path)
+	if node.Type == exnode.TypeDirectory {
+		// A directory that is not selected may still be the parent of a file that is.
+		t.recordError(node.Path, t.tree.DeclareDirectory(name, node.Attributes))
+	}
+	switch {
+	case !t.isSelected(node.File):
+	case node.Type == exnode.TypeDirectory:
+		t.recordError(node.Path, t.tree.MakeDirectory(name))
+	case node.Type == exnode.TypeSymlink:
+		t.recordError(node.Path, t.tree.MakeSymlink(name, node.Attributes))
+	default:
+		t.startFile(ctx, node, nil)
+	}
+}
+
+// startFile blocks while every planner is busy.
+func (t *transfer) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
+	job := t.newFileJob(node, avoidedSites, (*fileJob).publishFile)
+	job.startPlanner(func() error { return job.planFile(ctx) })
+	return job
+}
+
+// openDestination does nothing after its first call.
+func (t *transfer) openDestination(first exnode.File) (err error) {
+	if t.tree != nil {
+		return nil
+	}
+	directory := t.localPath
+	t.rootName = destination.RootName
+	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
+		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
+			return err
+		}
+	}
+	t.tree, err = destination.OpenTree(directory, t.syncer)
+	return err
+}
+
+// resolveFileDestination puts a file at localPath, or inside it if it is a directory or ends in a separator.
+func resolveFileDestination(localPath string, file exnode.File) (directory, name string, err error) {
+	stat := os.Stat
+	if file.Type == exnode.TypeSymlink {
+		stat = os.Lstat // a rerun must not follow the symlink that the first run made
+	}
+	switch info, err := stat(localPath); {
+	case strings.HasSuffix(localPath, "/") || err == nil && info.IsDir():
+		return localPath, path.Base(file.Path), nil
+	case err == nil && info.Mode().Type()&^os.ModeSymlink != 0:
+		return "", "", fmt.Errorf("destination %s is a device, pipe or socket; use cat to stream a file", localPath)
+	default:
+		// Split, unlike Dir, leaves a ".." after a symlink for the kernel to resolve.
+		directory, name = filepath.Split(localPath)
+		return directory + ".", name, nil
+	}
+}
+
+func (t *transfer) getLocalName(remotePath string) string {
+	if remotePath == t.remoteRoot {
+		return t.rootName
+	}
+	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
+}
+
+func (t *transfer) isSelected(file exnode.File) bool {
+	if file.Path == t.remoteRoot {
+		return file.Type == exnode.TypeDirectory || t.filter.isSelected(path.Base(file.Path))
+	}
+	return t.filter.isSelected(t.getLocalName(file.Path))
+}
+
+// countTotals leaves the totals unknown if nodes fails.
+func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
+	if t.tally.onProgress == nil {
+		return
+	}
+	var fileCount, byteCount int64
+	for node, err := range nodes {
+		if err != nil {
+			return
+		}
+		if node.Type == exnode.TypeFile && t.isSelected(node.File) {
+			fileCount++
+			byteCount += node.Size
+		}
+	}
+	t.tally.setTotals(fileCount, byteCount)
+}
+
+// recordError aborts the transfer only for an error that every other file would get too.
+func (t *transfer) recordError(remotePath string, err error) {
+	switch {
+	case errors.Is(err, fetch.ErrSuperseded):
+		t.tally.addSuperseded(remotePath)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EROFS):
+		t.abort(err)
+	default:
+		t.tally.addError(err)
+	}
+}

@@ -1,0 +1,205 @@
+// Package listing reads exNodes from the catalog's paged RPCs as sequences.
+package listing
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// Entry is a file and those of its extents that arrived with it.
+type Entry struct {
+	exnode.File
+	// FirstExtents is a prefix of a saved file's extents. It is empty unless extents were requested.
+	FirstExtents []exnode.Extent
+	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
+	RangeExtents []exnode.Extent
+}
+
+// Options selects what List returns.
+type Options struct {
+	Recursive bool
+	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
+	IncludeExtents bool
+	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
+	SkipLeaseWait bool
+	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
+	Brief bool
+	// IncludeRoot also yields a listed directory itself, first.
+	IncludeRoot bool
+	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
+	StartAfter string
+	// PageSize limits the entries per request. Zero selects the manager's maximum.
+	PageSize int
+	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
+	Prefetch bool
+	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
+	FailOnMove bool
+}
+
+const firstPrefetchPageSize = 1024
+
+// Reader reads exNodes. Its methods take canonical paths and return Connect errors.
+type Reader struct {
+	Files pbconnect.FileServiceClient
+	// SkipLeaseWait saves a round trip by letting the leases of a file that was just saved be unknown.
+	SkipLeaseWait bool
+}
+
+// Stat returns the entry at path.
+func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Entry, error) {
+	sentAt := time.Now()
+	response, err := r.Files.Stat(ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: includeExtents, SkipLeaseWait: r.SkipLeaseWait})
+	if err != nil {
+		return Entry{}, err
+	}
+	return DecodeEntry(response.GetFile(), pbconv.NewDepotTable(response.GetDepots()), sentAt)
+}
+
+// List yields the entries of the directory at path in sort key order, or the
+// entry at path if that is not a directory. An error ends the sequence.
+func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		request := &pb.ListRequest{
+			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
+			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
+		}
+		if options.Prefetch && options.PageSize == 0 {
+			request.Limit = firstPrefetchPageSize
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		readPage := r.prepareEntryPage(ctx, request, false)
+		var first, last *pb.ListResponse
+		for readPage != nil {
+			page, err := readPage()
+			if options.FailOnMove && first != nil && connect.CodeOf(err) == connect.CodeNotFound {
+				err = newMoveError(path)
+			}
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			first, last = cmp.Or(first, page.ListResponse), page.ListResponse
+			readPage = nil
+			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
+				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
+			}
+			if !page.yieldEntries(yield, last == first && (options.IncludeRoot || !isDirectoryPage(first))) {
+				return
+			}
+		}
+		if options.FailOnMove && hasMoveBetween(first, last) {
+			yield(Entry{}, newMoveError(path))
+		}
+	}
+}
+
+type entryPage struct {
+	*pb.ListResponse
+	sentAt time.Time
+}
+
+// prepareEntryPage returns a function that waits for a page. With isEager, the request is sent at once.
+func (r Reader) prepareEntryPage(ctx context.Context, request *pb.ListRequest, isEager bool) func() (entryPage, error) {
+	readPage := sync.OnceValues(func() (page entryPage, err error) {
+		page.sentAt = time.Now()
+		page.ListResponse, err = r.Files.List(ctx, request)
+		return page, err
+	})
+	if isEager {
+		go readPage() //nolint:errcheck // the caller gets the same result
+	}
+	return readPage
+}
+
+func (p entryPage) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {
+	files, depots := p.GetFiles(), pbconv.NewDepotTable(p.GetDepots())
+	if includeRoot {
+		files = append([]*pb.File{p.GetRoot()}, files...)
+	}
+	for _, file := range files {
+		if entry, err := DecodeEntry(file, depots, p.sentAt); !yield(entry, err) || err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Extents yields every extent of a saved file in offset order. An error ends
+// the sequence; it is NotFound if the file was replaced or removed meanwhile.
+func (r Reader) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Extent, error] {
+	return r.ExtentsFrom(ctx, entry, 0)
+}
+
+// ExtentsFrom is Extents, starting at the extent that contains startOffset.
+func (r Reader) ExtentsFrom(ctx context.Context, entry Entry, startOffset int64) iter.Seq2[exnode.Extent, error] {
+	if startOffset > 0 {
+		entry.FirstExtents = nil
+	}
+	return func(yield func(exnode.Extent, error) bool) {
+		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, max(0, startOffset)
+		for {
+			for _, extent := range page.Extents {
+				if !yield(extent, nil) {
+					return
+				}
+				offset = extent.End()
+			}
+			if !page.More || offset >= entry.Size {
+				return
+			}
+			var err error
+			if page, err = r.ReadExtentPage(ctx, entry.Content, offset, 0); err != nil {
+				yield(exnode.Extent{}, err)
+				return
+			}
+		}
+	}
+}
+
+// ExtentPage is consecutive extents of one content.
+type ExtentPage struct {
+	Extents []exnode.Extent
+	More    bool
+}
+
+// ReadExtentPage returns up to limit extents, starting at the first that ends
+// after offset. A limit of zero selects the manager's maximum.
+func (r Reader) ReadExtentPage(ctx context.Context, content exnode.ContentID, offset int64, limit int) (ExtentPage, error) {
+	sentAt := time.Now()
+	response, err := r.Files.ListExtents(ctx, &pb.ListExtentsRequest{ContentId: uint64(content), Offset: offset, Limit: uint32(limit), SkipLeaseWait: r.SkipLeaseWait})
+	if err != nil {
+		return ExtentPage{}, err
+	}
+	extents, err := decodeExtents(response.GetExtents(), pbconv.NewDepotTable(response.GetDepots()), sentAt)
+	return ExtentPage{Extents: extents, More: response.GetMore()}, err
+}
+
+// DecodeEntry converts a file from the response to a request that was sent at sentAt.
+func DecodeEntry(file *pb.File, depots pbconv.DepotTable, sentAt time.Time) (Entry, error) {
+	extents, err := decodeExtents(file.GetExtents(), depots, sentAt)
+	return Entry{File: pbconv.DecodeFile(file), FirstExtents: extents}, err
+}
+
+// decodeExtents ages each lease from sentAt, so that none is overstated.
+func decodeExtents(messages []*pb.Extent, depots pbconv.DepotTable, sentAt time.Time) ([]exnode.Extent, error) {
+	extents, err := depots.DecodeExtents(messages)
+	age := time.Since(sentAt)
+	for _, extent := range extents {
+		for index := range extent.Replicas {
+			replica := &extent.Replicas[index]
+			replica.LeaseRemaining = max(0, replica.LeaseRemaining-age)
+		}
+	}
+	return extents, err
+}

@@ -1,0 +1,134 @@
+package listing
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+)
+
+// Each request costs a read index round at every manager, however few paths it has (journal/s3-gateway.md).
+const (
+	// Once maxPromptPaths are in flight, further calls form a batch that waits for their responses.
+	maxPromptPaths = 4
+	// maxStatBatchDelay bounds that wait, which would otherwise be a wide-area round trip or a manager's failover.
+	maxStatBatchDelay = 4 * time.Millisecond
+	maxStatBatchPaths = 256
+)
+
+// StatBatcher is [Reader.Stat] with SkipLeaseWait, for many concurrent callers, who share requests. A
+// call joins only a request that has not been sent, so it is as linearizable as a request of its own.
+type StatBatcher struct {
+	Files          pbconnect.FileServiceClient
+	IncludeExtents bool
+
+	mutex         sync.Mutex
+	sentPathCount int // in requests that have not ended
+	unsent        *statBatch
+}
+
+type statBatch struct {
+	paths       [][]byte
+	ranges      []*pb.StatBatchRequest_ByteRange // by index of path
+	waiterCount int
+	ctx         context.Context // ends once no call waits for the batch
+	cancel      context.CancelFunc
+
+	done   chan struct{} // closed once the fields below are set
+	files  []*pb.File    // for a prefix of paths
+	depots pbconv.DepotTable
+	sentAt time.Time
+	err    error
+}
+
+// Stat returns the entry at a canonical path.
+func (b *StatBatcher) Stat(ctx context.Context, path string) (Entry, error) {
+	return b.StatRange(ctx, path, 0, 0)
+}
+
+// StatRange is Stat, but requests RangeExtents instead of FirstExtents if length is positive.
+func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length int64) (Entry, error) {
+	batch, index := b.joinBatch(path, &pb.StatBatchRequest_ByteRange{Offset: offset, Length: length})
+	defer b.leaveBatch(batch)
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return Entry{}, ctx.Err()
+	}
+	switch {
+	case batch.err != nil:
+		return Entry{}, batch.err
+	case index >= len(batch.files):
+		return Reader{Files: b.Files, SkipLeaseWait: true}.Stat(ctx, path, b.IncludeExtents && offset == 0)
+	case len(batch.files[index].GetPath()) == 0:
+		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", path))
+	}
+	entry, err := DecodeEntry(batch.files[index], batch.depots, batch.sentAt)
+	if length > 0 {
+		entry.FirstExtents, entry.RangeExtents = nil, entry.FirstExtents
+	}
+	return entry, err
+}
+
+// joinBatch returns the batch that path has joined, and its index there.
+func (b *StatBatcher) joinBatch(path string, byteRange *pb.StatBatchRequest_ByteRange) (*statBatch, int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unsent == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		b.unsent = &statBatch{ctx: ctx, cancel: cancel, done: make(chan struct{})}
+	}
+	batch, index := b.unsent, len(b.unsent.paths)
+	batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
+	batch.waiterCount++
+	if b.sentPathCount < maxPromptPaths || len(batch.paths) == maxStatBatchPaths {
+		b.startRequestLocked()
+	} else if index == 0 {
+		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
+	}
+	return batch, index
+}
+
+// leaveBatch cancels a batch once no call waits for it.
+func (b *StatBatcher) leaveBatch(batch *statBatch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if batch.waiterCount--; batch.waiterCount > 0 {
+		return
+	}
+	if batch.cancel(); b.unsent == batch {
+		b.unsent = nil
+	}
+}
+
+func (b *StatBatcher) flushBatch(batch *statBatch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.unsent == batch {
+		b.startRequestLocked()
+	}
+}
+
+func (b *StatBatcher) startRequestLocked() {
+	b.sentPathCount += len(b.unsent.paths)
+	go b.sendBatch(b.unsent)
+	b.unsent = nil
+}
+
+func (b *StatBatcher) sendBatch(batch *statBatch) {
+	batch.sentAt = time.Now()
+	response, err := b.Files.StatBatch(batch.ctx, &pb.StatBatchRequest{Paths: batch.paths, IncludeExtents: b.IncludeExtents, ExtentRanges: batch.ranges})
+	batch.files, batch.depots, batch.err = response.GetFiles(), pbconv.NewDepotTable(response.GetDepots()), err
+	defer close(batch.done)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.sentPathCount -= len(batch.paths); b.unsent != nil && b.sentPathCount < maxPromptPaths {
+		b.startRequestLocked()
+	}
+}

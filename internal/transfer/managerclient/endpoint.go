@@ -1,0 +1,101 @@
+package managerclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+)
+
+const (
+	probeInterval = 400 * time.Millisecond
+	// probeTimeout covers a round trip to the manager and its own to a quorum.
+	probeTimeout = 600 * time.Millisecond
+	// statusCanceled is the Connect protocol's status for a handler whose context ended.
+	statusCanceled = 499
+)
+
+// endpoint is one manager.
+type endpoint struct {
+	address   string
+	transport http.RoundTripper
+
+	probeMutex sync.Mutex // held during a probe, so that concurrent calls share it
+	probedAt   time.Time
+	wasReady   bool
+}
+
+// replyError is a manager's answer that it cannot serve a request.
+type replyError struct{ error }
+
+func isReply(err error) bool { return errors.As(err, new(replyError)) }
+
+// sendRequest returns the manager's whole reply, or an error if another manager might do better.
+func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+e.address+original.URL.Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = original.Header.Clone()
+	// Without GetBody, net/http does not repeat a request at a manager that is shutting down. Another
+	// manager is the better choice, and in Go 1.26 that repeat has a data race with the end of ctx.
+	request.GetBody = nil
+	response, err := e.transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("manager %s: %w", e.address, err)
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("manager %s: %w", e.address, err)
+	}
+	switch response.StatusCode {
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout, statusCanceled:
+		failure := struct{ Message string }{Message: response.Status}
+		_ = json.Unmarshal(reply, &failure) // the status stands if there is no message
+		return nil, replyError{fmt.Errorf("manager %s: %s", e.address, failure.Message)}
+	}
+	response.Body = io.NopCloser(bytes.NewReader(reply))
+	return response, nil
+}
+
+// waitUntilNotReady returns when a readiness probe fails or ctx ends.
+func (e *endpoint) waitUntilNotReady(ctx context.Context) {
+	for wait.Sleep(ctx, probeInterval) == nil {
+		if !e.isReady() {
+			return
+		}
+	}
+}
+
+func (e *endpoint) isReady() bool {
+	e.probeMutex.Lock()
+	defer e.probeMutex.Unlock()
+	if time.Since(e.probedAt) >= probeInterval/2 {
+		e.wasReady = e.sendProbe(context.Background(), probeTimeout)
+		e.probedAt = time.Now()
+	}
+	return e.wasReady
+}
+
+// sendProbe reports whether the manager completes a linearizable read within timeout.
+func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	client := http.Client{Transport: e.transport, Timeout: timeout}
+	response, err := client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}

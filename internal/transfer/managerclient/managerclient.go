@@ -1,0 +1,110 @@
+// Package managerclient sends unary RPCs to whichever manager can answer.
+//
+// A call starts at the manager that answered last, or that [Client.SelectFastest]
+// has chosen since. It moves to another when that one fails, and is duplicated to
+// another when that one is slow and also fails a readiness probe. A merely slow
+// call is therefore neither abandoned nor repeated. Every manager RPC is safe to
+// repeat.
+package managerclient
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// ReadyPath answers 200 on a manager that can serve a linearizable read.
+const ReadyPath = "/readyz"
+
+// Manager says where to reach one manager.
+type Manager struct {
+	Address string      `json:"address"`
+	Site    exnode.Site `json:"site"`
+}
+
+// Client is a [connect.HTTPClient] for a group of managers. It is safe for concurrent use.
+type Client struct {
+	transport *http.Transport
+	timeout   time.Duration
+	endpoints []*endpoint
+	preferred atomic.Int64 // index of the endpoint at which calls start
+}
+
+// New returns a client that prefers a manager at site. A call that no manager
+// answers within timeout fails with [connect.CodeUnavailable].
+func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout time.Duration) *Client {
+	httpTransport := dialer.NewTransport(identity.RoleManager)
+	// Concurrent calls share one connection, which spares each its handshake.
+	// Pings retire a connection that a partition has left in TCP backoff.
+	httpTransport.ForceAttemptHTTP2 = true
+	httpTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second}
+
+	managers = slices.Clone(managers)
+	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
+	client := &Client{transport: httpTransport, timeout: timeout}
+	for index, manager := range managers {
+		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, transport: httpTransport})
+		if manager.Site == site {
+			client.preferred.Store(int64(index))
+		}
+	}
+	return client
+}
+
+// NewService returns a generated service client that calls through client:
+//
+//	files := managerclient.NewService(client, pbconnect.NewFileServiceClient)
+func NewService[S any](client *Client, newClient func(connect.HTTPClient, string, ...connect.ClientOption) S) S {
+	return newClient(client, "https://"+identity.RoleManager.ServerName(), transport.WithoutCompression())
+}
+
+// NewRequestID returns the random ID that makes a mutation take effect once.
+func NewRequestID() []byte {
+	id := make([]byte, 16)
+	rand.Read(id)
+	return id
+}
+
+type serverTimeKey struct{}
+
+// WithServerTime extends the timeout of calls in which the manager is expected
+// to work or wait for up to duration, such as a long poll.
+func WithServerTime(ctx context.Context, duration time.Duration) context.Context {
+	return context.WithValue(ctx, serverTimeKey{}, duration)
+}
+
+// Do implements [connect.HTTPClient].
+func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	if len(c.endpoints) == 0 {
+		return nil, errors.New("no manager address is configured")
+	}
+	call, err := newCall(c, request)
+	if err != nil {
+		return nil, err
+	}
+	serverTime, _ := request.Context().Value(serverTimeKey{}).(time.Duration)
+	return call.run(request.Context(), c.timeout, serverTime)
+}
+
+// ListAddresses returns the addresses of the managers that the client calls.
+func (c *Client) ListAddresses() []string {
+	addresses := make([]string, len(c.endpoints))
+	for index, endpoint := range c.endpoints {
+		addresses[index] = endpoint.address
+	}
+	return addresses
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }

@@ -1,0 +1,69 @@
+package upload
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// Copy saves the bytes of source, with source's attributes, as the file at remotePath. Depots copy
+// them into new allocations, so the two files share nothing.
+func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath string, options Options) (Result, error) {
+	if err := options.validate(); err != nil {
+		return Result{}, err
+	}
+	return e.runOperation(ctx, session.Options{Root: remotePath, ExpectedBytes: source.Size}, options, func(o *operation) error {
+		o.addProgress(Progress{TotalFiles: 1, TotalBytes: source.Size})
+		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
+			return err
+		}
+		o.saveFile(newCopiedFile(source, remotePath, nil))
+		return nil
+	})
+}
+
+// newCopiedFile returns the copy of node at remotePath, without the extents at the offsets in registered.
+func newCopiedFile(node exnode.ExNode, remotePath string, registered map[int64]exnode.Digest) sourceFile {
+	source := sourceFile{path: remotePath, attributes: node.Attributes}
+	// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
+	source.attributes.SourceFingerprint = nil
+	if node.Type != exnode.TypeFile {
+		return source
+	}
+	source.size = node.Size
+	source.extents = func(yield func(*replicate.Extent, error) bool) {
+		for extent, err := range node.CheckedExtents() {
+			if _, isRegistered := registered[extent.Offset]; isRegistered && err == nil {
+				continue
+			}
+			if !yield(&replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}, err) {
+				return
+			}
+		}
+	}
+	return source
+}
+
+// Concatenate atomically replaces the saved files parts by one file that has their bytes, in
+// order, and the policy of the first without its retention. No data moves. It fails
+// if a part's Content has changed. Of options it uses IfVersion and RequiredDirectory.
+func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, options Options) (exnode.Version, error) {
+	attributes.Type = exnode.TypeFile
+	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: options.newCommit(attributes, 0)}
+	for _, part := range parts {
+		request.Sources = append(request.Sources, &pb.ConcatenateRequest_Source{Path: []byte(part.Path), ContentId: uint64(part.Content)})
+		request.Commit.Size += part.Size
+	}
+	// The catalog refuses while a part is below k, which repair may correct.
+	var response *pb.ConcatenateResponse
+	err := e.cluster.RetryWhileRefused(ctx, nil, func() (err error) {
+		request.RequestId = managerclient.NewRequestID()
+		response, err = e.cluster.Uploads.Concatenate(ctx, request)
+		return err
+	})
+	return exnode.Version(response.GetVersion()), err
+}

@@ -1,0 +1,153 @@
+// Package upload saves local trees, streams and existing exNodes as files in a cluster.
+//
+// It decides what to send and cuts it into extents. Package session takes those through the
+// catalog's upload protocol, and package replicate gets them onto depots. Remote paths are
+// canonical, and errors that callers can act on carry a Connect code.
+package upload
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// Options apply to every file of an upload. The zero value selects the defaults.
+type Options struct {
+	// Replicas is k, the least number of sites that hold each extent.
+	Replicas int
+	// Sites each get one replica.
+	Sites []exnode.Site
+	// Retention, if set, removes the files that long after they are saved.
+	Retention time.Duration
+	// ExtentSize, if set, replaces the automatic choice. Copies keep the extents of their source.
+	ExtentSize int64
+	// IfVersion, if set, fails the upload of a single file if the destination's content or policy
+	// has changed after that version. Version zero requires that the destination does not exist.
+	IfVersion *exnode.Version
+	// RequiredDirectory, if set, is a canonical path. A file is saved only if a directory exists there at its commit.
+	RequiredDirectory string
+	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
+	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
+	VerifyAll bool
+	// OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
+	// A notice says why the upload is waiting, or that it left out a special file.
+	OnProgress func(Progress)
+	OnNotice   func(message string)
+}
+
+// Result counts the regular files that are saved, whether or not they had to be sent.
+type Result struct {
+	Files int64 `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// TransferredBytes is what this client sent to depots, repeats included.
+	TransferredBytes int64 `json:"transferred_bytes"`
+	// RepeatedBytes is the part of TransferredBytes that was sent again because a depot failed or was slow.
+	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
+	// Version and Content are set if the source is a single file.
+	Version exnode.Version   `json:"version,omitempty"`
+	Content exnode.ContentID `json:"-"`
+}
+
+// Destination is where an upload goes.
+type Destination struct {
+	Path string
+	// IsDirectory puts a single file into Path even if no directory exists there yet.
+	IsDirectory bool
+}
+
+// Engine runs the uploads of one client. It is safe for concurrent use.
+type Engine struct {
+	// RereadBytes is how much of what an upload skips is re-read on the depots even if they have just
+	// verified it. Without a limit, saving a run output by output would re-read all earlier outputs
+	// each time. It must not change while an upload runs.
+	RereadBytes int64
+
+	cluster      session.Cluster
+	reader       listing.Reader
+	cancel       context.CancelFunc
+	shared       *sessionPool
+	bufferBudget *semaphore.Weighted
+}
+
+// NewEngine returns an engine, which supplies cluster.Detector and cluster.Streams itself.
+// The caller must call Close.
+func NewEngine(cluster session.Cluster, streamOptions streams.Options) *Engine {
+	ctx, cancel := context.WithCancel(context.Background())
+	cluster.Detector = replicate.NewFailureDetector(ctx, cluster.Depots, min(cluster.Timeout/4, 10*time.Second))
+	cluster.Streams = replicate.NewStreamController(streamOptions, cluster.Site)
+	return &Engine{
+		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
+		shared: newSessionPool(ctx, cluster), bufferBudget: semaphore.NewWeighted(sharedBufferBytes),
+	}
+}
+
+// Close ends the shared uploads. No other method may be running.
+func (e *Engine) Close() {
+	e.shared.close()
+	e.cancel()
+}
+
+func (o Options) validate() error {
+	switch {
+	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxChainLength:
+		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxChainLength)
+	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):
+		return newInvalidArgumentError("extent size is %d bytes, expected %d to %d", o.ExtentSize, exnode.MinExtentSize, exnode.MaxExtentSize)
+	}
+	return nil
+}
+
+func (o Options) getPolicy() exnode.Policy {
+	return exnode.Policy{MinReplicas: o.Replicas, PinnedSites: o.Sites, Retention: o.Retention}
+}
+
+func (o Options) newCommit(attributes exnode.Attributes, size int64) *pb.FileCommit {
+	return &pb.FileCommit{
+		Attributes: pbconv.EncodeAttributes(attributes), Size: size,
+		IfVersion: (*uint64)(o.IfVersion), RequiredDirectory: []byte(o.RequiredDirectory),
+	}
+}
+
+func newInvalidArgumentError(format string, values ...any) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, values...))
+}
+
+// resolveRoot returns the remote path of a source's root, and whether an entry exists there. It
+// rejects what the commit certainly would, before any bytes are sent.
+func (e *Engine) resolveRoot(ctx context.Context, destination Destination, sourceName string, isTree bool, options Options) (root string, exists bool, err error) {
+	if err := options.validate(); err != nil {
+		return "", false, err
+	}
+	if isTree && options.IfVersion != nil {
+		return "", false, newInvalidArgumentError("a version condition requires a single file, but %q is a directory", sourceName)
+	}
+	root = destination.Path
+	if destination.IsDirectory && !isTree {
+		root = path.Join(root, sourceName)
+	}
+	existing, err := e.reader.Stat(ctx, root, false)
+	isDirectory := existing.Type == exnode.TypeDirectory
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return root, false, nil
+	case err != nil || isTree == isDirectory:
+		return root, true, err
+	case isDirectory && !destination.IsDirectory:
+		return e.resolveRoot(ctx, Destination{Path: root, IsDirectory: true}, sourceName, isTree, options)
+	default:
+		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the %s %q with %q", existing.Type, root, sourceName))
+	}
+}

@@ -1,0 +1,189 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+var errSourcesUnreachable = errors.New("no depot that holds the data is reachable")
+
+// The methods in this file require s.mutex.
+
+// startTransfer sends the first extents of group, or returns the reason why it cannot.
+func (s *Scheduler) startTransfer(group *group) error {
+	if !s.isSourceUsable(group.route) {
+		return errSourcesUnreachable
+	}
+	t, err := s.placeBatch(group)
+	if err != nil {
+		return err
+	}
+	group.resetBlockedTime()
+	s.runTransfer(t)
+	return nil
+}
+
+// runTransfer starts the request of a transfer that has its chain and extents.
+func (s *Scheduler) runTransfer(t *transfer) {
+	failureCount := 0
+	for _, extent := range t.extents {
+		failureCount = max(failureCount, extent.failureCount)
+	}
+	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
+	stallTimeout := wait.ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
+	t.stallTimeout = max(stallTimeout, s.stragglers.getQueueingTimeout())
+	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
+	t.fansOut = s.shouldFanOut(t.byteCount)
+	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
+	t.startedAt, t.finishRequest = time.Now(), s.config.Streams.StartRequest(t.chain.listDepots())
+	t.progressedAt, s.pacer.lastStartTime = t.startedAt, t.startedAt
+
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	t.cancel, s.transfers[t] = cancel, struct{}{}
+	s.goroutines.Go(func() {
+		defer cancel(nil)
+		outcomes := t.run(ctx, s.config.Depots, s.leases, s.config.Epoch)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.finishTransfer(t, outcomes)
+		s.dispatchTransfers()
+	})
+}
+
+// placeBatch takes the largest batch from group for which some chain has space.
+func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
+	for maxCount := MaxBatchExtents; ; {
+		extentCount, byteCount := group.measureBatch(maxCount)
+		chain, err := s.chains.acquire(group.route, group.extents[0].Sites, byteCount)
+		if err == nil {
+			return &transfer{route: group.route, chain: chain, extents: group.removeFirst(extentCount), byteCount: byteCount}, nil
+		}
+		if maxCount = extentCount / 2; maxCount == 0 {
+			return nil, err
+		}
+	}
+}
+
+func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
+	unusedBytes := s.recordDepotResults(t, outcomes)
+	s.chains.release(t.chain, unusedBytes)
+	t.outcomes, t.hasSucceeded = outcomes, slices.Max(unusedBytes) == 0
+	if t.hasSucceeded {
+		s.hedgeBudget += t.byteCount / hedgeBudgetDivisor
+		t.finishRequest(t.byteCount)
+		s.chains.recordRate(t.chain, statistics.ComputeRate(t.byteCount, time.Since(t.startedAt)))
+		s.stragglers.recordTransfer(t.byteCount, time.Since(t.startedAt))
+	} else {
+		t.finishRequest(0)
+	}
+	delete(s.transfers, t)
+
+	s.reportSentBytes(t)
+	if winner := s.chooseWinner(t); winner != nil {
+		for index, extent := range winner.extents {
+			s.applyOutcome(winner, extent, &winner.outcomes[index])
+			s.advanceExtent(extent)
+		}
+	}
+}
+
+func (s *Scheduler) reportSentBytes(t *transfer) {
+	var sentBytes, repeatedBytes int64
+	for index, extent := range t.extents {
+		readBytes := t.outcomes[index].readBytes
+		sentBytes += readBytes
+		repeatedBytes += min(readBytes, extent.SentLength)
+		extent.SentLength = max(readBytes, extent.SentLength)
+	}
+	s.config.OnSent(sentBytes, repeatedBytes)
+}
+
+// recordDepotResults informs the failure detector, and returns the bytes that each hop did not store.
+func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedBytes []int64) {
+	unusedBytes = make([]int64, len(t.chain.depots))
+	for hop, depot := range t.chain.depots {
+		var depotErr error
+		for index := range outcomes {
+			err := outcomes[index].hops[hop].Err
+			if err == nil {
+				continue
+			}
+			unusedBytes[hop] += t.extents[index].Length
+			if outcomes[index].dataErr == nil && !errors.Is(err, depotclient.ErrUnknown) {
+				depotErr = err
+			}
+		}
+		if depotErr != nil {
+			s.suspectDepot(depot.Depot, depotErr)
+		} else if unusedBytes[hop] == 0 {
+			s.config.Detector.recordSuccess(depot.ID)
+		}
+	}
+	if index := slices.IndexFunc(outcomes, func(o outcome) bool {
+		return errors.Is(o.sourceErr, depotclient.ErrUnreachable) || errors.Is(o.sourceErr, depotclient.ErrIO)
+	}); index >= 0 {
+		s.suspectDepot(t.route.source, outcomes[index].sourceErr)
+	}
+	return unusedBytes
+}
+
+// suspectDepot also has the other depots of an unreachable one's site probed. Sites fail as a
+// whole, and finding their depots dead one at a time would cost a stall timeout each.
+func (s *Scheduler) suspectDepot(depot exnode.Depot, cause error) {
+	if !s.config.Detector.recordFailure(depot, cause) || !errors.Is(cause, depotclient.ErrUnreachable) {
+		return
+	}
+	for _, candidate := range s.chains.candidates {
+		if candidate.Site == depot.Site {
+			s.config.Detector.requireProbe(candidate.Depot)
+		}
+	}
+}
+
+// applyOutcome gives extent the replicas that completed, and frees those that may exist but cannot count.
+func (s *Scheduler) applyOutcome(t *transfer, extent *Extent, outcome *outcome) {
+	if outcome.dataErr != nil {
+		s.failJob(extent.job, outcome.dataErr)
+	}
+	previousCount := len(extent.Replicas)
+	firstErr := outcome.sourceErr
+	for hop, replica := range outcome.replicas {
+		result := outcome.hops[hop]
+		firstErr = cmp.Or(firstErr, result.Err)
+		if result.Err != nil || extent.job.err != nil {
+			s.leases.discard([]Replica{replica})
+			continue
+		}
+		extent.Digest = outcome.digest
+		extent.Replicas, extent.Sites = append(extent.Replicas, replica), append(extent.Sites, replica.Depot.Site)
+	}
+	if len(extent.Sites) >= s.config.Policy.MinReplicas {
+		return
+	}
+
+	if isReplicaLost(outcome.sourceErr) {
+		index := t.findSource(extent)
+		extent.Sources = slices.Concat(extent.Sources[:index], extent.Sources[index+1:])
+	}
+	for _, replica := range extent.Replicas[previousCount:] {
+		extent.Sources = append(slices.Clip(extent.Sources), exnode.Replica{Depot: replica.Depot.Depot, ReadKey: replica.Key.ReadKey()})
+		extent.blockedTime = 0
+	}
+	if firstErr != nil {
+		extent.failureCount++
+		extent.lastErr = firstErr
+		extent.blockedTime += time.Since(t.progressedAt)
+	}
+}
+
+func isReplicaLost(err error) bool {
+	return errors.Is(err, depotclient.ErrAbsent) || errors.Is(err, depotclient.ErrIncomplete) || errors.Is(err, depotclient.ErrCorrupt)
+}

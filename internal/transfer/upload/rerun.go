@@ -1,0 +1,82 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"strings"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+func newEntryKey(entry *localsource.Entry) entryKey {
+	sum := sha256.Sum256(append(entry.Fingerprint(), entry.RelativePath...))
+	return entryKey(sum[:])
+}
+
+// resumedFile is a file of which an interrupted upload registered some extents.
+type resumedFile struct {
+	entry   *localsource.Entry // the version that those extents match
+	missing []byteRange
+}
+
+// prepareComparison is the preparePageFunc of a local tree. A new file can be read only some time
+// after its status, so the whole page is looked up first and waits once.
+func (u *treeUpload) prepareComparison(page []listing.Entry) compareFunc {
+	locals := make(map[string]*localsource.Entry, len(page))
+	for _, remote := range page {
+		locals[remote.Path], _ = u.lookupLocal(remote.Path) // the walk reports the error, unless the entry is only remote
+	}
+	return func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
+		local := locals[remote.Path]
+		if local == nil {
+			return entryKey{}, false, errMismatch
+		}
+		hasSameAttributes, err := u.compareEntry(ctx, local, remote)
+		return newEntryKey(local), hasSameAttributes, err
+	}
+}
+
+// compareEntry returns errMismatch if local must be sent.
+func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry, remote listing.Entry) (hasSameAttributes bool, err error) {
+	attributes, err := readAttributes(local)
+	isFile := remote.Type == exnode.TypeFile
+	if err != nil || attributes.Type != remote.Type || isFile && local.Size() != remote.Size {
+		return false, errMismatch
+	}
+	hasSameFingerprint := bytes.Equal(attributes.SourceFingerprint, remote.SourceFingerprint)
+	if isFile && (!hasSameFingerprint || !u.tree.IsFingerprintReliable(local)) {
+		_, err = findMissingRanges(ctx, local, local.Size(), u.reader.Extents(ctx, remote))
+	}
+	return hasSameFingerprint && attributes.Mode == remote.Mode && attributes.ModTime.Equal(remote.ModTime) && attributes.LinkTarget == remote.LinkTarget, err
+}
+
+// resumePendingFiles keeps the files of an interrupted upload whose registered extents all match
+// the local data, and returns the ranges that each still lacks. It discards the other files.
+func (u *treeUpload) resumePendingFiles() (map[string]resumedFile, error) {
+	resumed := map[string]resumedFile{}
+	return resumed, u.session.FilterPendingFiles(u.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
+		file, err := u.comparePendingFile(remotePath, content)
+		if errors.Is(err, errMismatch) {
+			return false, nil
+		}
+		resumed[file.entry.RelativePath] = file
+		return true, err
+	})
+}
+
+func (u *treeUpload) comparePendingFile(remotePath string, content exnode.ContentID) (resumedFile, error) {
+	local, err := u.lookupLocal(remotePath)
+	if err != nil || !local.Mode().IsRegular() {
+		return resumedFile{}, errMismatch
+	}
+	missing, err := findMissingRanges(u.ctx, local, local.Size(), u.listPendingExtents(content))
+	return resumedFile{entry: local, missing: missing}, err
+}
+
+func (u *treeUpload) lookupLocal(remotePath string) (*localsource.Entry, error) {
+	return u.tree.Lookup(strings.TrimPrefix(strings.TrimPrefix(remotePath, u.root), "/"))
+}

@@ -1,0 +1,187 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+)
+
+// The window bounds what is between Add and registration, and with it the session's memory: about
+// 8,000 small files, 32,000 tiny extents or 16 GiB.
+const (
+	windowWeight   = 1 << 15
+	batchWeight    = 3
+	bytesPerWeight = 512 << 10
+)
+
+// registrationPeriod is how often the stored batches of a large local file are registered. A
+// request costs nearly the same CPU for one extent as for many (journal/depot-data-path.md).
+const registrationPeriod = 50 * time.Millisecond
+
+// Batch is consecutive extents of one file, of at most one depot request's size.
+type Batch struct {
+	Extents []*replicate.Extent
+	// OnRegistered, if set, is called once the catalog lists the extents and their Data is no longer read.
+	OnRegistered func(byteCount int64)
+}
+
+// Saved identifies a committed file.
+type Saved struct {
+	Version exnode.Version
+	Content exnode.ContentID
+}
+
+// File is a file being written. One goroutine at a time calls Add any number of times, AddLast at
+// most once, and then Commit or Abort. A session has at most one File per path at a time.
+type File struct {
+	session *Session
+	path    string
+	data    io.ReaderAt
+
+	ctx           context.Context // ends with the file's first error
+	cancel        context.CancelCauseFunc
+	registrations sync.WaitGroup
+	last          *submittedBatch
+	committing    chan struct{} // closed once Commit waits only for the batches of Add
+
+	missingMutex sync.Mutex
+	missing      []exnode.MissingExtent
+}
+
+type submittedBatch struct {
+	Batch
+	job       replicate.Job
+	byteCount int64
+	weight    int64
+}
+
+// NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
+func (s *Session) NewFile(ctx context.Context, path string, data io.ReaderAt) *File {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &File{session: s, path: path, data: data, ctx: ctx, cancel: cancel, committing: make(chan struct{})}
+}
+
+// Context returns a context that ends, with the error as its cause, when the file fails.
+func (f *File) Context() context.Context { return f.ctx }
+
+// Add stores and registers a batch in the background. It blocks while the session's window is
+// full, and fails if an earlier batch has.
+func (f *File) Add(batch Batch) error {
+	submitted, err := f.submitBatch(batch)
+	if err != nil {
+		return err
+	}
+	f.registrations.Go(func() {
+		defer f.session.window.Release(submitted.weight)
+		err := f.waitUntilStored(submitted)
+		if err == nil {
+			f.waitForRegistrationPeriod()
+			_, err = f.registerBatch(submitted, nil)
+		}
+		f.recordError(err)
+	})
+	return nil
+}
+
+// waitForRegistrationPeriod lets the batches that are stored within one period share requests.
+// A file without data does not wait, because its batches hold buffers until they are registered.
+func (f *File) waitForRegistrationPeriod() {
+	if f.data == nil {
+		return
+	}
+	now := time.Now()
+	select {
+	case <-time.After(registrationPeriod - now.Sub(now.Truncate(registrationPeriod))):
+	case <-f.committing:
+	case <-f.ctx.Done():
+	}
+}
+
+// AddLast is like Add, but the batch is registered by the request that commits the file.
+func (f *File) AddLast(batch Batch) (err error) {
+	f.last, err = f.submitBatch(batch)
+	return err
+}
+
+// Abort stops the file's transfers. The extents that are registered stay until the session closes.
+func (f *File) Abort() {
+	f.cancel(nil)
+	_, _ = f.Commit(nil, nil) // it only cleans up
+}
+
+// Commit saves the file once all its batches are stored. checkSource, if set, is called just
+// before, and can veto the commit. Success means that the file passes the health rule now.
+func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
+	defer f.cancel(nil)
+	last := cmp.Or(f.last, &submittedBatch{})
+	defer f.session.window.Release(last.weight)
+	if f.last != nil {
+		if err := f.waitUntilStored(last); err != nil {
+			f.recordError(err)
+			return Saved{}, f.waitForRegistrations()
+		}
+	}
+	close(f.committing)
+	err := f.waitForRegistrations()
+	if err == nil && checkSource != nil {
+		err = checkSource()
+	}
+	if err != nil {
+		f.session.scheduler.Discard(&last.job)
+		return Saved{}, err
+	}
+	reply, err := f.registerBatch(last, commit)
+	if err != nil {
+		return Saved{}, err
+	}
+	saved := Saved{Version: exnode.Version(reply.GetVersion()), Content: exnode.ContentID(reply.GetContentId())}
+	if commit.GetSize() > 0 {
+		err = f.session.checkLateCommit(f.ctx, reply)
+	}
+	return saved, err
+}
+
+// recordError stops the file's other batches, unless err is nil or only names missing extents: the others may have more.
+func (f *File) recordError(err error) {
+	if noSource, isMissing := errors.AsType[*replicate.NoSourceError](err); isMissing {
+		f.missingMutex.Lock()
+		defer f.missingMutex.Unlock()
+		f.missing = append(f.missing, noSource.Extents...)
+	} else if err != nil {
+		f.cancel(err)
+	}
+}
+
+// waitForRegistrations returns the file's error once no batch of Add is in progress.
+func (f *File) waitForRegistrations() error {
+	f.registrations.Wait()
+	if len(f.missing) > 0 {
+		f.cancel(&replicate.NoSourceError{Extents: f.missing})
+	}
+	return context.Cause(f.ctx)
+}
+
+func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
+	submitted := &submittedBatch{Batch: batch, job: replicate.Job{Path: f.path, Extents: batch.Extents}}
+	for _, extent := range batch.Extents {
+		submitted.byteCount += extent.Length
+	}
+	submitted.weight = batchWeight + int64(len(batch.Extents)) + submitted.byteCount/bytesPerWeight
+	if f.session.window.Acquire(f.ctx, submitted.weight) != nil {
+		return nil, context.Cause(f.ctx)
+	}
+	f.session.scheduler.Submit(&submitted.job)
+	return submitted, nil
+}
+
+func (f *File) waitUntilStored(batch *submittedBatch) error {
+	defer f.session.reservation.placedBytes.Add(batch.byteCount)
+	return f.session.scheduler.Wait(f.ctx, &batch.job)
+}

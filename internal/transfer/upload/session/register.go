@@ -1,0 +1,102 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+)
+
+// registerBatch lists the replicas of a stored batch in the catalog, and commits the file if commit
+// is set. It replaces the replicas that the manager cannot confirm, until none is deficient.
+func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (saveReply, error) {
+	s, job := f.session, &batch.job
+	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
+	for attempt := 0; ; attempt++ {
+		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
+		reply, err := s.saveUpdate(f.ctx, update, attempt)
+		// Even after an error the replicas may be listed, so only a manager may free them.
+		s.scheduler.Release(job)
+		if err != nil {
+			if reply.GetContentId() == 0 { // not known to be registered
+				s.scheduler.Abandon(job)
+			}
+			return saveReply{}, err
+		}
+		deficient, err := reply.depots.DecodeExtents(reply.GetDeficientExtents())
+		if err != nil {
+			return saveReply{}, err
+		}
+		if len(deficient) == 0 {
+			if batch.OnRegistered != nil {
+				batch.OnRegistered(batch.byteCount)
+			}
+			return reply, nil
+		}
+
+		// The list may be truncated, so progress is either fewer extents or later ones.
+		if len(deficient) < leastDeficientCount || deficient[0].Offset > furthestOffset {
+			progressedAt = time.Now()
+			leastDeficientCount, furthestOffset = min(leastDeficientCount, len(deficient)), max(furthestOffset, deficient[0].Offset)
+		} else if time.Since(progressedAt) > s.cluster.Timeout {
+			return saveReply{}, s.newDeficiencyError(deficient[0])
+		}
+		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
+			// There is no other depot to use, so the only way on is for a silent one to answer.
+			job, err = &replicate.Job{}, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
+		}
+		if err != nil {
+			return saveReply{}, err
+		}
+	}
+}
+
+func (s *Session) newDeficiencyError(extent exnode.Extent) error {
+	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v: the extent at offset %d is confirmed at %d of %d sites",
+		s.cluster.Timeout, extent.Offset, len(exnode.AssessHealth(extent.Replicas, s.minLease).Sites), s.Policy.MinReplicas))
+}
+
+// replaceReplicas stores the missing replicas of deficient extents. Those in readable, which is in
+// order of offset, still have their Data.
+func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.Extent) (*replicate.Job, error) {
+	job := &replicate.Job{Path: f.path, FailFast: true}
+	for _, listed := range deficient {
+		extent := &replicate.Extent{
+			Offset: listed.Offset, Length: listed.Length, Digest: listed.Digest, Data: f.data, SentLength: listed.Length,
+			Sources: listed.Replicas, Sites: exnode.AssessHealth(listed.Replicas, f.session.minLease).Sites,
+		}
+		compareOffset := func(other *replicate.Extent, offset int64) int { return cmp.Compare(other.Offset, offset) }
+		if index, found := slices.BinarySearchFunc(readable, listed.Offset, compareOffset); found {
+			extent.Data = readable[index].Data
+		}
+		for _, replica := range listed.Replicas {
+			if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
+				f.session.cluster.Detector.RecordUnconfirmed(replica.Depot)
+			}
+		}
+		job.Extents = append(job.Extents, extent)
+	}
+	f.session.scheduler.Submit(job)
+	return job, f.session.scheduler.Wait(f.ctx, job)
+}
+
+func encodeExtents(extents []*replicate.Extent) []*pb.StoredExtent {
+	messages := make([]*pb.StoredExtent, len(extents))
+	for index, extent := range extents {
+		replicas := make([]*pb.StoredReplica, len(extent.Replicas))
+		for position := range extent.Replicas {
+			replica := &extent.Replicas[position]
+			replicas[position] = &pb.StoredReplica{DepotNumber: replica.Depot.Number, KeySeed: replica.Seed[:]}
+		}
+		messages[index] = &pb.StoredExtent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest[:], Replicas: replicas}
+	}
+	return messages
+}

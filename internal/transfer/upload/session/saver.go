@@ -1,0 +1,185 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+const (
+	maxSaveRequests = 4
+	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
+	maxSaveRequestBytes = 512 << 10
+	// saveRequestInterval spaces out concurrent requests. Each costs a round of consensus and a
+	// call to every depot involved, however few files it has (journal/s3-gateway.md).
+	saveRequestInterval = 4 * time.Millisecond
+	// maxUnpacedUpdates are too few to be worth that wait.
+	maxUnpacedUpdates = 4
+	maxConfirmTimeout = 16 * time.Second
+)
+
+// saver combines concurrent file updates into SaveFiles requests. A few updates are sent at once.
+// Otherwise a request takes whatever has queued while it waited for its turn.
+type saver struct {
+	mutex        sync.Mutex
+	queue        []*queuedUpdate
+	requestCount int
+	updateCount  int // queued or in a request
+	lastTurnTime time.Time
+}
+
+type queuedUpdate struct {
+	update      *pb.FileUpdate
+	encodedSize int
+	attempt     int // zero for the first
+	reply       chan saveReply
+}
+
+// saveReply is the catalog's answer for one file.
+type saveReply struct {
+	*pb.FileResult
+	depots pbconv.DepotTable
+	// The counted replicas of a committed file had at least leaseRemaining left at sentAt.
+	leaseRemaining time.Duration
+	sentAt         time.Time
+	// findUnsaved is [Session.FindUnsaved] for all files that the request committed. It runs once.
+	findUnsaved func() (map[exnode.ContentID]bool, error)
+}
+
+// saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
+func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
+	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
+	if s.saver.enqueue(queued) {
+		go s.sendQueuedUpdates()
+	}
+	select {
+	case reply := <-queued.reply:
+		if code := reply.GetErrorCode(); code != 0 {
+			return reply, connect.NewError(connect.Code(code), errors.New(reply.GetErrorMessage()))
+		}
+		return reply, nil
+	case <-ctx.Done():
+		return saveReply{}, context.Cause(ctx)
+	case <-s.ctx.Done():
+		return saveReply{}, s.Err()
+	}
+}
+
+// enqueue reports whether the caller must start a goroutine that sends requests.
+func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.queue = append(q.queue, update)
+	q.updateCount++
+	if q.requestCount == maxSaveRequests {
+		return false
+	}
+	q.requestCount++
+	return true
+}
+
+// reserveTurn returns how long the caller must wait before it starts a request.
+func (q *saver) reserveTurn() (delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.queue) == 0 {
+		return 0
+	}
+	if q.requestCount > 1 && q.updateCount > maxUnpacedUpdates {
+		delay = max(0, saveRequestInterval-time.Since(q.lastTurnTime))
+	}
+	q.lastTurnTime = time.Now().Add(delay)
+	return delay
+}
+
+// takeBatch returns the next request's updates. If there are none, the calling goroutine must end.
+func (q *saver) takeBatch() (batch []*queuedUpdate) {
+	time.Sleep(q.reserveTurn())
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for size := 0; count < len(q.queue) && size < maxSaveRequestBytes; count++ {
+		size += q.queue[count].encodedSize
+	}
+	if count == 0 {
+		q.requestCount--
+	}
+	batch, q.queue = q.queue[:count], q.queue[count:]
+	return batch
+}
+
+func (q *saver) finishBatch(batch []*queuedUpdate) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.updateCount -= len(batch)
+}
+
+// sendQueuedUpdates ends the session if a whole request fails: the manager client has already
+// retried it for the timeout, or the upload is no longer this client's.
+func (s *Session) sendQueuedUpdates() {
+	for batch := s.saver.takeBatch(); len(batch) > 0; batch = s.saver.takeBatch() {
+		if err := s.sendSaveRequest(batch); err != nil {
+			s.cancel(err)
+		}
+		s.saver.finishBatch(batch)
+	}
+}
+
+func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
+	request := &pb.SaveFilesRequest{Token: s.token}
+	attempt := 0
+	for _, queued := range batch {
+		request.Files, attempt = append(request.Files, queued.update), max(attempt, queued.attempt)
+	}
+	// A dead depot is replaced after the first attempt. From the third on, the timeout doubles and
+	// only the manager's view of a depot counts, so a slow one is waited for in the end.
+	confirmTimeout := wait.ComputeBackoff(s.scheduler.GetStallTimeout(), max(0, attempt-1), min(maxConfirmTimeout, s.cluster.Timeout/2))
+	if request.ConfirmTimeoutNanos = int64(confirmTimeout); attempt < 2 {
+		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
+	}
+	var sentAt time.Time
+	var response *pb.SaveFilesResponse
+	// A commit is refused while managers are live at fewer than k sites.
+	err := s.cluster.RetryWhileRefused(s.ctx, s.options.OnWait, func() (err error) {
+		request.RequestId, sentAt = managerclient.NewRequestID(), time.Now()
+		response, err = s.cluster.Uploads.SaveFiles(s.ctx, request)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if resultCount := len(response.GetResults()); resultCount != len(batch) {
+		return fmt.Errorf("manager returned %d results for %d files", resultCount, len(batch))
+	}
+	depots := pbconv.NewDepotTable(response.GetDepots())
+	findUnsaved := sync.OnceValues(func() (map[exnode.ContentID]bool, error) {
+		return s.FindUnsaved(s.ctx, listCommittedContents(response))
+	})
+	for index, queued := range batch {
+		queued.reply <- saveReply{
+			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved,
+			sentAt: sentAt, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
+		}
+	}
+	return nil
+}
+
+func listCommittedContents(response *pb.SaveFilesResponse) (contents []exnode.ContentID) {
+	for _, result := range response.GetResults() {
+		if result.GetVersion() != 0 && result.GetContentId() != 0 {
+			contents = append(contents, exnode.ContentID(result.GetContentId()))
+		}
+	}
+	return contents
+}

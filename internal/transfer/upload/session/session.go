@@ -1,0 +1,224 @@
+// Package session is the client's side of one open upload in the catalog. It reserves space, sends
+// heartbeats, has extents replicated, registers them, and commits files.
+package session
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+)
+
+// closeTimeout bounds CloseUpload. If that fails, the catalog ends the upload after its silence.
+const closeTimeout = 5 * time.Second
+
+// Cluster is what the sessions of one client share.
+type Cluster struct {
+	Uploads     pbconnect.UploadServiceClient
+	Files       pbconnect.FileServiceClient
+	Maintenance pbconnect.MaintenanceServiceClient
+	Depots      replicate.DepotClient
+	Detector    *replicate.FailureDetector
+	Streams     *streams.Controller
+	// Site is where the client runs.
+	Site exnode.Site
+	// Timeout limits every wait without progress.
+	Timeout time.Duration
+}
+
+// Options describe an upload.
+type Options struct {
+	// Root is the canonical path at or below which all its files lie.
+	Root string
+	// Source, if set, makes the upload resumable by a later one with the same Root and Source.
+	Source []byte
+	// Policy takes the cluster's defaults for its zero fields.
+	Policy exnode.Policy
+	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
+	ExpectedBytes int64
+	// IsLatencyBound is as in [replicate.Config].
+	IsLatencyBound bool
+	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
+	OnWait func(reason error)
+}
+
+// Session is an open upload. It is safe for concurrent use.
+type Session struct {
+	// Policy has the cluster's defaults filled in.
+	Policy exnode.Policy
+
+	cluster      Cluster
+	options      Options
+	token        *pb.UploadToken
+	isResumed    bool
+	minLease     time.Duration
+	repairWindow time.Duration
+
+	ctx        context.Context // ends with the session, or with the reason that it cannot go on
+	cancel     context.CancelCauseFunc
+	heartbeats sync.WaitGroup
+
+	scheduler      *replicate.Scheduler
+	window         *semaphore.Weighted
+	saver          saver
+	reservation    reservation
+	depotFreeBytes atomic.Int64
+	sentBytes      atomic.Int64
+	repeatedBytes  atomic.Int64
+	isAdmitted     atomic.Bool // a call of Reserve has succeeded
+}
+
+// Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
+// until ctx ends, and the caller must call Close.
+func Open(ctx context.Context, cluster Cluster, options Options) (*Session, error) {
+	if options.OnWait == nil {
+		options.OnWait = func(error) {}
+	}
+	s := &Session{cluster: cluster, options: options, window: semaphore.NewWeighted(windowWeight)}
+	s.reservation.updateLock = semaphore.NewWeighted(1)
+	var response *pb.OpenUploadResponse
+	err := s.requestSpace(ctx, options.ExpectedBytes, func(remainingBytes int64) (err error) {
+		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
+			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source,
+			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
+	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
+	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.scheduler = replicate.Start(s.ctx, replicate.Config{
+		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
+		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
+		IsLatencyBound: options.IsLatencyBound, GetRemainingBytes: s.reservation.getRemainingBytes,
+		OnSent: s.addSentBytes,
+	})
+	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })
+	return s, nil
+}
+
+// readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
+func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
+	candidates := placement.ListCandidates(directory, s.minLease)
+	largestBySite := map[exnode.Site]int64{}
+	for _, candidate := range candidates {
+		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
+	}
+	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
+		s.depotFreeBytes.Store(largest[len(largest)-s.Policy.MinReplicas])
+	}
+	return candidates
+}
+
+// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites.
+func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
+
+// Outcome says why a session is closed.
+type Outcome int
+
+const (
+	// Dropped discards the files that are not committed.
+	Dropped Outcome = iota
+	// Completed also tells followers not to wait for earlier attempts to save the same root.
+	Completed
+	// Incomplete keeps an upload that was admitted, so that followers do not take a part of the
+	// root for the whole. A resumable one also keeps its registered extents.
+	Incomplete
+)
+
+// Close ends the upload.
+func (s *Session) Close(outcome Outcome) {
+	s.cancel(nil)
+	s.heartbeats.Wait()
+	s.scheduler.Close()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
+	defer cancel()
+	keepResumable := outcome == Incomplete && (s.isResumed || s.isAdmitted.Load())
+	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
+		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: s.scheduler.ListOrphanDepots(),
+	})
+}
+
+// Err returns the reason why the session can save no more files, or nil.
+func (s *Session) Err() error { return context.Cause(s.ctx) }
+
+func (s *Session) addSentBytes(sentBytes, repeatedBytes int64) {
+	s.sentBytes.Add(sentBytes)
+	s.repeatedBytes.Add(repeatedBytes)
+}
+
+// GetSentBytes returns the bytes that the client has sent to depots, and how many of those were repeats.
+func (s *Session) GetSentBytes() (sentBytes, repeatedBytes int64) {
+	return s.sentBytes.Load(), s.repeatedBytes.Load()
+}
+
+func (s *Session) sendHeartbeats(interval time.Duration) {
+	wasBlocked := false
+	for wait.Sleep(s.ctx, interval) == nil {
+		blockedErr := s.scheduler.GetBlockedError()
+		if blockedErr != nil && !wasBlocked {
+			s.options.OnWait(blockedErr)
+		}
+		wasBlocked = blockedErr != nil
+		// An update that is already in flight serves as the heartbeat.
+		if s.reservation.updateLock.TryAcquire(1) {
+			_ = s.updateUpload(s.ctx, s.reservation.getRemainingBytes()) // the next heartbeat is the retry
+			s.reservation.updateLock.Release(1)
+		}
+	}
+}
+
+// updateUpload sets the reservation and refreshes the list of depots.
+func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
+	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
+	switch {
+	case err == nil:
+		s.scheduler.UpdateCandidates(s.readDirectory(response.GetDepots()))
+	case connect.CodeOf(err) == connect.CodeAborted:
+		s.cancel(err)
+	}
+	return err
+}
+
+// FilterPendingFiles discards the files that an earlier client of this upload left uncommitted,
+// except those for which shouldKeep returns true.
+func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path string, content exnode.ContentID) (bool, error)) error {
+	request := &pb.ListPendingRequest{Path: []byte(s.options.Root), UploadId: s.token.GetId()}
+	for hasMore := s.isResumed; hasMore; hasMore = len(request.Cursor) > 0 {
+		page, err := s.cluster.Files.ListPending(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, file := range page.GetFiles() {
+			isKept, err := shouldKeep(string(file.GetPath()), exnode.ContentID(file.GetContentId()))
+			if err == nil && !isKept {
+				_, err = s.saveUpdate(ctx, &pb.FileUpdate{Path: file.GetPath(), Restart: true}, 0)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		request.Cursor = page.GetNextCursor()
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// sessionIdleTimeout is how long a shared session waits for another stream. Readers that follow its
+// root wait as long before they finish.
+const sessionIdleTimeout = 500 * time.Millisecond
+
+// sessionPool lets the short streams with the same root and policy share a session.
+type sessionPool struct {
+	ctx     context.Context
+	cluster session.Cluster
+	open    sync.WaitGroup // counts the sessions that are not closed
+
+	mutex    sync.Mutex
+	sessions map[string][]*sharedSession // by root and policy
+}
+
+type sharedSession struct {
+	key        string
+	getSession func() (*session.Session, error) // opens it once
+	busyPaths  map[string]bool
+	hasFailed  bool // a failed file may have left extents and a reservation behind
+	idleTimer  *time.Timer
+}
+
+func newSessionPool(ctx context.Context, cluster session.Cluster) *sessionPool {
+	return &sessionPool{ctx: ctx, cluster: cluster, sessions: map[string][]*sharedSession{}}
+}
+
+// withSession calls writeFile with a session in which no other caller is writing path.
+func (p *sessionPool) withSession(options session.Options, path string, writeFile func(*session.Session) error) error {
+	shared := p.acquire(options, path)
+	s, err := shared.getSession()
+	if err == nil {
+		err = writeFile(s)
+	}
+	p.release(shared, path, err != nil)
+	return err
+}
+
+func (p *sessionPool) acquire(options session.Options, path string) *sharedSession {
+	key := fmt.Sprintf("%s\x00%v", options.Root, options.Policy)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, shared := range p.sessions[key] {
+		// A timer that cannot be stopped is already closing its session.
+		if !shared.hasFailed && !shared.busyPaths[path] && (len(shared.busyPaths) > 0 || shared.idleTimer.Stop()) {
+			shared.busyPaths[path] = true
+			return shared
+		}
+	}
+	shared := &sharedSession{
+		key: key, busyPaths: map[string]bool{path: true},
+		getSession: sync.OnceValues(func() (*session.Session, error) { return session.Open(p.ctx, p.cluster, options) }),
+	}
+	p.sessions[key] = append(p.sessions[key], shared)
+	p.open.Add(1)
+	return shared
+}
+
+func (p *sessionPool) release(shared *sharedSession, path string, hasFailed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	shared.hasFailed = shared.hasFailed || hasFailed
+	if delete(shared.busyPaths, path); len(shared.busyPaths) == 0 {
+		shared.idleTimer = time.AfterFunc(sessionIdleTimeout, func() { p.closeSession(shared) })
+	}
+}
+
+func (p *sessionPool) closeSession(shared *sharedSession) {
+	defer p.open.Done()
+	p.mutex.Lock()
+	others := slices.DeleteFunc(p.sessions[shared.key], func(other *sharedSession) bool { return other == shared })
+	if p.sessions[shared.key] = others; len(others) == 0 {
+		delete(p.sessions, shared.key)
+	}
+	p.mutex.Unlock()
+	if s, err := shared.getSession(); err == nil {
+		s.Close(session.Dropped)
+	}
+}
+
+// close closes the idle sessions at once, and waits for all.
+func (p *sessionPool) close() {
+	p.mutex.Lock()
+	for _, sessions := range p.sessions {
+		for _, shared := range sessions {
+			if len(shared.busyPaths) == 0 && shared.idleTimer.Stop() {
+				go p.closeSession(shared)
+			}
+		}
+	}
+	p.mutex.Unlock()
+	p.open.Wait()
+}

@@ -1,0 +1,157 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+const (
+	// A stream of up to maxSharedStreamBytes shares a session, and so its requests, with others.
+	maxSharedStreamBytes = 16 << 20
+	// maxHeadBytes are read before a session is chosen, which finds the length of a short stream.
+	maxHeadBytes = 1 << 20
+	// maxStreamExtentSize lets enough buffered extents be in flight to fill a fast link.
+	maxStreamExtentSize = 8 << 20
+)
+
+// StreamOptions are the options of PutStream.
+type StreamOptions struct {
+	Options
+	// SizeHint, if set, is the expected length. An upload that cannot fit is then refused early.
+	SizeHint int64
+	// FailsFollowers makes readers that follow the destination fail if this upload does, for the
+	// next T or until the file is saved. By default a failed stream leaves no trace.
+	FailsFollowers bool
+	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
+	// modification time and metadata, or an error that aborts the upload.
+	GetAttributes func() (exnode.Attributes, error)
+}
+
+// streamUpload is the state of one PutStream.
+type streamUpload struct {
+	reporter
+	StreamOptions
+	path  string
+	input io.Reader
+	quota *bufferQuota
+	size  int64 // read so far
+}
+
+// PutStream saves everything that input yields as the file at remotePath.
+func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath string, options StreamOptions) (Result, error) {
+	if err := options.validate(); err != nil {
+		return Result{}, err
+	}
+	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
+	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(e.bufferBudget)}
+	defer u.quota.close()
+	isShort := options.SizeHint <= maxSharedStreamBytes
+	if options.SizeHint < maxHeadBytes {
+		head, isWhole, err := readBuffer(input, 0, maxHeadBytes)
+		if err != nil {
+			return Result{}, err
+		}
+		defer head.release()
+		if u.input = io.NewSectionReader(head, 0, head.end); isWhole {
+			u.SizeHint = head.end
+		} else {
+			u.input = io.MultiReader(u.input, input)
+		}
+		isShort = isWhole
+	}
+	// A shared session cannot tell one caller why it waits, nor be interrupted for one.
+	if isShort && options.OnNotice == nil && !options.FailsFollowers {
+		return e.putInSharedSession(ctx, u)
+	}
+	return e.putInOwnSession(ctx, u)
+}
+
+func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, error) {
+	s, err := session.Open(ctx, e.cluster, session.Options{Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait})
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := u.saveStream(ctx, s)
+	switch {
+	case err == nil:
+		s.Close(session.Completed)
+	case u.FailsFollowers && !isWriteConflict(err):
+		s.Close(session.Incomplete)
+	default:
+		s.Close(session.Dropped)
+	}
+	result.TransferredBytes, result.RepeatedBytes = s.GetSentBytes()
+	return result, err
+}
+
+func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
+	options := session.Options{Root: path.Dir(u.path), Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
+	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
+		result, err = u.saveStream(ctx, s)
+		return err
+	})
+	return result, err
+}
+
+func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Result, error) {
+	u.addProgress(Progress{TotalFiles: 1, TotalBytes: u.SizeHint})
+	if err := s.Reserve(ctx, u.SizeHint); err != nil {
+		return Result{}, err
+	}
+	file := s.NewFile(ctx, u.path, nil)
+	var err error
+	for isLast := false; !isLast && err == nil; {
+		isLast, err = u.sendBuffer(s, file)
+	}
+	attributes := exnode.Attributes{Mode: 0o644, ModTime: time.Now()}
+	if err == nil && u.GetAttributes != nil {
+		attributes, err = u.GetAttributes()
+	}
+	if err != nil {
+		file.Abort()
+		return Result{}, err
+	}
+	attributes.Type = exnode.TypeFile
+	saved, err := file.Commit(u.newCommit(attributes, u.size), nil)
+	if err != nil {
+		return Result{}, err
+	}
+	u.addProgress(Progress{Files: 1})
+	return Result{Files: 1, Bytes: u.size, TransferredBytes: u.size, Version: saved.Version, Content: saved.Content}, nil
+}
+
+// sendBuffer reads the next batch of extents from the input and adds it to file.
+func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLast bool, err error) {
+	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.GetDepotFreeBytes()), maxStreamExtentSize))
+	bufferSize := extentSize * min(max(replicate.MaxBatchBytes/extentSize, 1), replicate.MaxBatchExtents)
+	releaseQuota, err := u.quota.acquire(file.Context(), bufferSize)
+	if err != nil {
+		return false, err
+	}
+	buffer, isLast, err := readBuffer(u.input, u.size, bufferSize)
+	if err != nil {
+		return false, err
+	}
+	if err := s.Reserve(file.Context(), max(0, buffer.end-max(u.size, u.SizeHint))); err != nil {
+		return false, err
+	}
+	u.size = buffer.end
+
+	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnRegistered: func(byteCount int64) {
+		buffer.release()
+		releaseQuota()
+		u.addBytes(byteCount)
+	}}
+	if isLast {
+		return true, file.AddLast(batch)
+	}
+	return false, file.Add(batch)
+}
