@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/node/access"
 )
 
@@ -23,7 +24,7 @@ func (a *app) newCatalogBackupCommand() *cobra.Command {
 		Example: "  depotfs catalog backup catalog.snapshot",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
-			backup, err := a.newGroupClient(connection).BackUpCatalog(ctx, arguments[0])
+			backup, err := a.newGroupClient(connection).BackUpCatalog(ctx, groupclient.DeriveClusterID(connection.Dialer.Credentials.Authority), arguments[0])
 			if err != nil {
 				return err
 			}
@@ -39,7 +40,8 @@ func (a *app) newCatalogRestoreCommand() *cobra.Command {
 		Long: `Load a backup into this stopped manager and make it the only voter.
 
 Every other manager replaces its catalog with this one when it next hears from it.
-Changes made after the backup are lost, revocations included.`,
+Changes made after the backup are lost, revocations included. Another cluster's
+backup is refused, even with --force.`,
 		Example: "  depotfs catalog restore --dir /var/lib/depotfs/manager catalog.snapshot",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -157,7 +157,7 @@ type rebuildReport struct {
 	Directory node.Directory `json:"dir"`
 }
 
-func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.Reader) error {
+func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
 	if err := flags.directory.WithStoppedManager(func(config manager.Config) error {
 		return manager.RebuildGroup(ctx, config, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
 	}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -15,7 +16,7 @@ import (
 // RebuildOptions control RebuildGroup.
 type RebuildOptions struct {
 	// Backup, if set, replaces the manager's own copy of the catalog.
-	Backup io.Reader
+	Backup io.ReadSeeker
 	// Force rebuilds the group even if a better copy of the catalog exists.
 	Force bool
 	// Timeout limits the wait for each other manager's status.
@@ -25,7 +26,7 @@ type RebuildOptions struct {
 // RebuildGroup makes a stopped manager the only voter, and its catalog the one
 // that replaces every other manager's.
 func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) error {
-	return withStoppedManager(config, func(node consensus.Config) error {
+	return withStoppedManager(config, func(node consensus.Config, store *catalog.Store) error {
 		own, err := consensus.ReadStatus(node)
 		if err != nil {
 			return err
@@ -39,10 +40,15 @@ func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) er
 			return err
 		}
 		highestPeerIndex := groupclient.FindMostAdvanced(replies).GetLast().GetIndex()
-		if options.Backup != nil {
-			return consensus.RestoreGroup(node, options.Backup, highestPeerIndex)
+		if options.Backup == nil {
+			return consensus.ForceNewGroup(node, highestPeerIndex)
 		}
-		return consensus.ForceNewGroup(node, highestPeerIndex)
+		replacesCatalog := max(highestPeerIndex, own.GetAppliedIndex()) > 0
+		snapshot, err := openOwnBackup(options.Backup, groupclient.DeriveClusterID(config.Dialer.Credentials.Authority), store, replacesCatalog)
+		if err != nil {
+			return err
+		}
+		return consensus.RestoreGroup(node, snapshot, highestPeerIndex)
 	})
 }
 

@@ -69,19 +69,19 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 }
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
-func withStoppedManager(config Config, operation func(consensus.Config) error) error {
+func withStoppedManager(config Config, operation func(consensus.Config, *catalog.Store) error) error {
 	store, err := catalog.OpenStore(catalog.StoreConfig{Directory: filepath.Join(config.DataDirectory, catalogDirectory), FileSystem: config.newFileSystem()})
 	if err != nil {
 		return err
 	}
-	return errors.Join(operation(config.buildConsensusConfig(store, nil)), store.Close())
+	return errors.Join(operation(config.buildConsensusConfig(store, nil), store), store.Close())
 }
 
 // Bootstrap creates the catalog of a new cluster, with this manager as its only
 // member and with the given admins. It does not leave the manager running.
 func Bootstrap(config Config, settings *pb.Settings, admins ...identity.Identity) error {
 	config.logger = slog.New(slog.DiscardHandler)
-	if err := withStoppedManager(config, consensus.Bootstrap); err != nil {
+	if err := withStoppedManager(config, func(node consensus.Config, _ *catalog.Store) error { return consensus.Bootstrap(node) }); err != nil {
 		return err
 	}
 	stored, err := openStorage(config, nil)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -107,4 +108,38 @@ func TestRestoreReplacesExistingCatalogOnlyWhenForcedAndIntact(t *testing.T) {
 	c.MustRun("catalog", "restore", directoryFlag, backupPath) // no catalog is left, so it needs no --force
 	c.Start(c.Managers()...)
 	requireMarkerFile(t, c, "/older")
+}
+
+func TestRestoreRefusesTheBackupOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	options := localcluster.Options{Sites: 1, Managers: 1, Replicas: 1}
+	c, other := harness.StartCluster(t, options), harness.StartCluster(t, options)
+	putMarkerFile(c, "/own")
+	// writeBackups returns the paths of one backup in the current version and in version 1.
+	writeBackups := func(source *harness.Cluster) []string {
+		path := filepath.Join(t.TempDir(), "backup")
+		source.MustRun("catalog", "backup", path)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path+".1", content[bytes.Index(content, []byte("depotfs catalog snapshot")):], 0o600))
+		return []string{path, path + ".1"}
+	}
+	ownPaths, manager := writeBackups(c), c.Managers()[0]
+	restoreBackup := func(path string) harness.Result {
+		return c.Run("catalog", "restore", "--force", "--dir", string(manager.Directory), path)
+	}
+
+	c.Stop(manager)
+	for _, path := range writeBackups(other) {
+		require.Contains(t, restoreBackup(path).RequireExitCode(1).Stderr, "another cluster")
+	}
+	c.Start(manager)
+	requireMarkerFile(t, c, "/own")
+
+	c.Stop(manager)
+	for _, path := range ownPaths {
+		restoreBackup(path).RequireExitCode(0)
+	}
+	c.Start(manager)
+	requireMarkerFile(t, c, "/own")
 }

@@ -1,12 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -17,10 +17,11 @@ const (
 	bloomBitsPerKey = 10
 )
 
-func newPebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+func newPebbleOptions(config StoreConfig) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          fileSystem,
-		Logger:                      pebbleLogger{logger},
+		FS:                          config.FileSystem,
+		ReadOnly:                    config.ReadOnly,
+		Logger:                      pebbleLogger{cmp.Or(config.Logger, slog.Default())},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
@@ -28,6 +29,9 @@ func newPebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+	}
+	if config.OnCorruption != nil {
+		options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { config.OnCorruption(info.Details) }}
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
 	options.EnsureDefaults()

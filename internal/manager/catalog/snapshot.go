@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // A snapshot is snapshotMagic followed by chunks. A chunk is a 4-byte length,
@@ -97,6 +100,23 @@ func (w *snapshotWriter) write(data []byte) {
 // VerifySnapshot fails if a snapshot is truncated or damaged.
 func VerifySnapshot(source io.Reader) error {
 	return readSnapshot(source, func(_, _ []byte) error { return nil })
+}
+
+// ListSnapshotDepots returns the IDs of the depots in a snapshot.
+func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
+	err = readSnapshot(source, func(rowKey, value []byte) error {
+		if !bytes.HasPrefix(rowKey, newKey(tableDepot)) {
+			return nil
+		}
+		record, err := decodeMessage[pb.DepotRecord](rowKey[1:], value)
+		if err != nil {
+			return err
+		}
+		depot, err := decodeDepotRecord(record)
+		ids = append(ids, depot.ID)
+		return err
+	})
+	return ids, err
 }
 
 // readSnapshot calls visit with each row of a snapshot. It fails if the

@@ -20,6 +20,12 @@ type StoreConfig struct {
 	FileSystem vfs.FS // nil selects the operating system's
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// ReadOnly opens an existing catalog without any write, so that a manager
+	// whose disk is full can renew leases from it.
+	ReadOnly bool
+	// OnCorruption is called by any goroutine that reads a damaged table. If it
+	// returns, the read fails. If it is nil, the read panics.
+	OnCorruption func(error)
 	// OnReplicasAdded is called from Apply for each depot on which a command
 	// listed new replicas, before any view shows them. It must not block.
 	OnReplicasAdded func(depot Depot, revision Revision)
@@ -52,7 +58,7 @@ var _ consensus.StateMachine = (*Store)(nil)
 // OpenStore opens the catalog in config.Directory, or creates an empty one.
 func OpenStore(config StoreConfig) (*Store, error) {
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
-	options := newPebbleOptions(config.FileSystem, cmp.Or(config.Logger, slog.Default()))
+	options := newPebbleOptions(config)
 	db, err := pebble.Open(config.Directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open catalog in %s: %w", config.Directory, err)

@@ -21,21 +21,26 @@ type Backup struct {
 	Bytes    int64  `json:"bytes"`
 }
 
-// BackUpCatalog writes a snapshot of the catalog to path, readable only by its
+// BackUpCatalog writes a snapshot of the cluster's catalog to path, readable only by its
 // owner. It replaces an existing file only with a complete, verified snapshot.
-func (c Client) BackUpCatalog(ctx context.Context, path string) (Backup, error) {
+func (c Client) BackUpCatalog(ctx context.Context, cluster ClusterID, path string) (Backup, error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return Backup{}, err
 	}
 	defer func() { _ = file.Cleanup() }() // the backup's own error matters more
+	headerLength, err := io.WriteString(file, formatBackupHeader(cluster))
+	if err != nil {
+		return Backup{}, err
+	}
 	backup, err := c.downloadSnapshot(ctx, file)
 	if err != nil {
 		return Backup{}, err
 	}
-	if err := catalog.VerifySnapshot(io.NewSectionReader(file, 0, backup.Bytes)); err != nil {
+	if err := catalog.VerifySnapshot(io.NewSectionReader(file, int64(headerLength), backup.Bytes)); err != nil {
 		return Backup{}, err
 	}
+	backup.Bytes += int64(headerLength)
 	return backup, file.CloseAtomicallyReplace()
 }
 
