@@ -3,6 +3,16 @@
 // Remote paths are absolute and use "/" as their separator. Errors can be
 // classified with [errors.Is] and the Err variables of this package, and with
 // [errors.As] and [MissingExtentsError].
+//
+// # Conditions
+//
+// A change is made conditional by fields of its options, which mean the same in every call. The
+// manager checks them atomically with the change.
+//
+//   - IfVersion, if not nil, causes [ErrConflict] if the content or policy at the path has changed after
+//     that version. Version zero requires that the path does not exist.
+//   - RequiredDirectory, if not empty, is a canonical path. It causes [ErrNotFound] unless a directory
+//     exists there. Without it, missing parents are created.
 package client
 
 import (
@@ -48,7 +58,7 @@ func New(config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
 	c := &Client{config: config, dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
-	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
+	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}

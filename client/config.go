@@ -10,7 +10,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
-	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 const (
@@ -21,7 +20,10 @@ const (
 )
 
 // Manager says where to reach one manager.
-type Manager = managerclient.Manager
+type Manager struct {
+	Address string      `json:"address"`
+	Site    exnode.Site `json:"site"`
+}
 
 // Config selects a cluster and an identity in it.
 type Config struct {

@@ -7,7 +7,9 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
 )
 
-// The kinds of error that a caller can act on. Test for them with [errors.Is].
+// The kinds of error that a caller can act on. Test for them with [errors.Is]. ErrInvalid, ErrNotFound and
+// ErrPermission also match [fs.ErrInvalid], [fs.ErrNotExist] and [fs.ErrPermission]. If a call fails in several
+// ways, its error has the most severe kind: ErrUnavailable, then ErrConflict, and ErrNotFound last.
 var (
 	// ErrInvalid means that an argument, such as a remote path, is malformed.
 	ErrInvalid = errorkind.ErrInvalid
@@ -23,6 +25,13 @@ var (
 	ErrConflict = errorkind.ErrConflict
 	// ErrUnavailable means that the catalog did not answer. A change may or may not have taken effect.
 	ErrUnavailable = errorkind.ErrUnavailable
+)
+
+type (
+	// MissingExtent is a byte range of a file that no replica could supply.
+	MissingExtent = exnode.MissingExtent
+	// MissingExtentsError names the extents that a download could not read. It is returned as a pointer.
+	MissingExtentsError = exnode.MissingExtentsError
 )
 
 // classifyError gives an RPC error its kind. Every exported method returns through it.

@@ -113,17 +113,21 @@ func (f *fileSystem) walkPath(name string, followsLast bool) (entry Entry, err e
 }
 
 func newPathError(operation, name string, err error) error {
-	if errors.Is(err, ErrNotFound) {
+	switch { // os.IsNotExist and os.IsPermission do not unwrap
+	case errors.Is(err, ErrNotFound):
 		err = fs.ErrNotExist
+	case errors.Is(err, ErrPermission):
+		err = fs.ErrPermission
 	}
 	return &fs.PathError{Op: operation, Path: name, Err: err}
 }
 
 // directoryFile implements [fs.ReadDirFile], listing one page at a time.
 type directoryFile struct {
-	entry Entry
-	next  func() (Entry, error, bool)
-	stop  func()
+	entry    Entry
+	next     func() (Entry, error, bool)
+	stop     func()
+	isClosed bool
 }
 
 func (d *directoryFile) Stat() (fs.FileInfo, error) { return fileInfo{d.entry}, nil }
@@ -133,6 +137,9 @@ func (d *directoryFile) Read([]byte) (int, error) {
 }
 
 func (d *directoryFile) ReadDir(limit int) (entries []fs.DirEntry, _ error) {
+	if d.isClosed {
+		return nil, newPathError("readdir", d.entry.Path, fs.ErrClosed)
+	}
 	for limit <= 0 || len(entries) < limit {
 		switch entry, err, ok := d.next(); {
 		case err != nil:
@@ -150,6 +157,7 @@ func (d *directoryFile) ReadDir(limit int) (entries []fs.DirEntry, _ error) {
 
 func (d *directoryFile) Close() error {
 	d.stop()
+	d.isClosed = true
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
@@ -15,18 +16,46 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
-type (
-	// GetOptions selects what [Client.Get] fetches.
-	GetOptions = download.Options
-	// GetProgress is the state of a download.
-	GetProgress = download.Progress
-	// GetResult counts the regular files that a download delivered.
-	GetResult = download.Result
-	// MissingExtent is a byte range of a file that no replica could supply.
-	MissingExtent = exnode.MissingExtent
-	// MissingExtentsError names the extents that a download could not read. It is returned as a pointer.
-	MissingExtentsError = exnode.MissingExtentsError
-)
+// GetOptions selects what [Client.Get] fetches.
+type GetOptions struct {
+	// Include and Exclude are glob patterns, in which "**" spans directories. A
+	// pattern with a "/" matches the path relative to the downloaded root; any
+	// other matches a name at any depth. A match on a directory covers its
+	// contents. Exclude wins, and an empty Include selects everything.
+	Include, Exclude []string
+	// Follow downloads files while they are being uploaded, and returns once
+	// everything is delivered and no upload has been open for Linger.
+	Follow bool
+	Linger time.Duration
+	// SkipSync returns without waiting for the disk, which mostly speeds up small files
+	// (journal/download-writes.md). It is off because a power cut can then leave wrong
+	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
+	SkipSync bool
+	// OnProgress, if set, is called often, never concurrently. It must not block.
+	OnProgress func(GetProgress)
+}
+
+func (o GetOptions) toInternal() download.Options {
+	options := download.Options{Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, SkipSync: o.SkipSync}
+	if o.OnProgress != nil {
+		options.OnProgress = func(progress download.Progress) { o.OnProgress(GetProgress(progress)) }
+	}
+	return options
+}
+
+// GetProgress is the state of a download. A total is zero while it is unknown.
+type GetProgress struct {
+	Files, TotalFiles int64
+	Bytes, TotalBytes int64
+}
+
+// GetResult counts the regular files that a download delivered.
+type GetResult struct {
+	Files int64 `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// TransferredBytes leaves out what the destination already had.
+	TransferredBytes int64 `json:"transferred_bytes"`
+}
 
 // Get downloads a file or tree. A directory's contents go into localPath. A
 // file goes to localPath, or into it if that is a directory or ends in "/".
@@ -40,8 +69,8 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 	if err != nil {
 		return GetResult{}, err
 	}
-	result, err := c.downloads.Get(ctx, remotePath, localPath, options)
-	return result, classifyError(err)
+	result, err := c.downloads.Get(ctx, remotePath, localPath, options.toInternal())
+	return GetResult(result), classifyError(err)
 }
 
 // Export writes the portable exNode of a file or tree. It contains read keys:
@@ -53,7 +82,7 @@ func (c *Client) Export(ctx context.Context, remotePath string, output io.Writer
 		return GetResult{}, err
 	}
 	result, err := c.downloads.Export(ctx, output, exnode.PortableHeader{Root: remotePath, Authority: c.dialer.Credentials.Authority.Raw})
-	return result, classifyError(err)
+	return GetResult(result), classifyError(err)
 }
 
 // GetExNode is [Client.Get] for the contents of a portable exNode. It needs no
@@ -72,6 +101,6 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 		Streams: streams.Options{MaxStreams: config.MaxStreams, MeasureRoundTrip: dialer.MeasureRoundTrip},
 	})
 	defer engine.Close()
-	result, err := engine.GetPortable(ctx, portable, localPath, options)
-	return result, classifyError(err)
+	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())
+	return GetResult(result), classifyError(err)
 }

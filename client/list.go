@@ -9,12 +9,35 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-type (
-	// Entry is an [exnode.File] and those of its extents that arrived with it.
-	Entry = listing.Entry
-	// ListOptions selects what [Client.List] returns.
-	ListOptions = listing.Options
-)
+// Entry is an [exnode.File] and those of its extents that arrived with it.
+type Entry struct {
+	exnode.File
+	// FirstExtents is a prefix of a saved file's extents. It is empty unless extents were requested.
+	FirstExtents []exnode.Extent
+	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
+	RangeExtents []exnode.Extent
+}
+
+// ListOptions selects what [Client.List] returns.
+type ListOptions struct {
+	Recursive bool
+	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
+	IncludeExtents bool
+	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
+	SkipLeaseWait bool
+	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
+	Brief bool
+	// IncludeRoot also yields a listed directory itself, first.
+	IncludeRoot bool
+	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
+	StartAfter string
+	// PageSize limits the entries per request. Zero selects the manager's maximum.
+	PageSize int
+	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
+	Prefetch bool
+	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
+	FailOnMove bool
+}
 
 // Stat returns the entry at remotePath, without extents.
 func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
@@ -23,7 +46,7 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 		return Entry{}, err
 	}
 	entry, err := c.entries.Stat(ctx, remotePath)
-	return entry, classifyError(err)
+	return Entry(entry), classifyError(err)
 }
 
 // StatRange is Stat, but includes the extents of length bytes at offset, or the first extents if length
@@ -34,18 +57,25 @@ func (c *Client) StatRange(ctx context.Context, remotePath string, offset, lengt
 		return Entry{}, err
 	}
 	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
-	return entry, classifyError(err)
+	return Entry(entry), classifyError(err)
 }
 
 // List yields the entries of a directory, or the entry at remotePath if that is
 // not a directory. Paths are in byte order, with a directory sorted as if it
 // ended in "/". An error ends the sequence.
 func (c *Client) List(ctx context.Context, remotePath string, options ListOptions) iter.Seq2[Entry, error] {
-	remotePath, err := cleanPath(remotePath)
-	if err != nil {
-		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
+	return func(yield func(Entry, error) bool) {
+		root, err := cleanPath(remotePath)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for entry, err := range (listing.Reader{Files: c.files}).List(ctx, root, listing.Options(options)) {
+			if !yield(Entry(entry), classifyError(err)) {
+				return
+			}
+		}
 	}
-	return classifyErrors(listing.Reader{Files: c.files}.List(ctx, remotePath, options))
 }
 
 // Extents yields every extent of a file in offset order. An error ends the
@@ -56,7 +86,7 @@ func (c *Client) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Exte
 
 // ExtentsFrom is [Client.Extents], starting at the extent that contains offset.
 func (c *Client) ExtentsFrom(ctx context.Context, entry Entry, offset int64) iter.Seq2[exnode.Extent, error] {
-	return classifyErrors(listing.Reader{Files: c.files}.ExtentsFrom(ctx, entry, offset))
+	return classifyErrors(listing.Reader{Files: c.files}.ExtentsFrom(ctx, listing.Entry(entry), offset))
 }
 
 func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -10,36 +11,21 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
-// ChangeOption adds a condition to [Client.Concatenate] or [Client.SetDirectoryMetadata].
-type ChangeOption func(*changeConditions)
-
-type changeConditions struct {
-	requiredDirectory string
-}
-
-// WithRequiredDirectory makes a change fail with [ErrNotFound] unless a directory exists at the
-// canonical path directory when the change commits. By default, missing parents are created.
-func WithRequiredDirectory(directory string) ChangeOption {
-	return func(conditions *changeConditions) { conditions.requiredDirectory = directory }
-}
-
-func applyChangeOptions(options []ChangeOption) (conditions changeConditions) {
-	for _, apply := range options {
-		apply(&conditions)
-	}
-	return conditions
-}
-
 // MakeDirectory creates a directory and any missing parents. It reports
 // whether the directory is new; an existing one is left unchanged.
 func (c *Client) MakeDirectory(ctx context.Context, remotePath string, metadata map[string]string) (created bool, err error) {
 	return c.makeDirectory(ctx, remotePath, metadata, &pb.MakeDirectoryRequest{})
 }
 
+// DirectoryOptions are the conditions of [Client.SetDirectoryMetadata]; see the package documentation.
+type DirectoryOptions struct {
+	RequiredDirectory string
+}
+
 // SetDirectoryMetadata is [Client.MakeDirectory], but it replaces the metadata
 // of an existing directory, which only its owner or an admin may do.
-func (c *Client) SetDirectoryMetadata(ctx context.Context, remotePath string, metadata map[string]string, options ...ChangeOption) error {
-	request := &pb.MakeDirectoryRequest{ReplaceMetadata: true, RequiredDirectory: []byte(applyChangeOptions(options).requiredDirectory)}
+func (c *Client) SetDirectoryMetadata(ctx context.Context, remotePath string, metadata map[string]string, options DirectoryOptions) error {
+	request := &pb.MakeDirectoryRequest{ReplaceMetadata: true, RequiredDirectory: []byte(options.RequiredDirectory)}
 	_, err := c.makeDirectory(ctx, remotePath, metadata, request)
 	return err
 }
@@ -76,8 +62,8 @@ type RemoveOptions struct {
 	Recursive bool
 	// ExpectedType, if set, treats an entry of any other type as not found.
 	ExpectedType exnode.FileType
-	// IfVersion, if set, causes ErrConflict if the entry at the path changed after that version.
-	IfVersion exnode.Version
+	// IfVersion is a condition; see the package documentation. It must not be version zero.
+	IfVersion *exnode.Version
 }
 
 // Remove deletes a file or tree, and returns the number of entries removed.
@@ -86,10 +72,16 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return 0, err
 	}
+	var ifVersion exnode.Version
+	if options.IfVersion != nil {
+		if ifVersion = *options.IfVersion; ifVersion == 0 {
+			return 0, fmt.Errorf("%w: IfVersion is 0, but a path that does not exist cannot be removed", ErrInvalid)
+		}
+	}
 	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
 		return c.files.Remove(ctx, &pb.RemoveRequest{
 			RequestId: requestID, Path: []byte(remotePath), Cursor: cursor,
-			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(options.IfVersion),
+			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion),
 		})
 	})
 }

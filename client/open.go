@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/suvela/depotfs/internal/transfer/download"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 // File reads one content of a remote file. It returns only verified bytes: an
@@ -14,12 +16,14 @@ import (
 // [ErrConflict] instead of returning the new content.
 //
 // Read, Seek and WriteTo share one offset, and must not be called
-// concurrently. The other methods are safe for concurrent use.
+// concurrently. The other methods are safe for concurrent use. After Close, every
+// method that returns an error fails with [fs.ErrClosed].
 type File struct {
-	ctx    context.Context
-	entry  Entry
-	reader *download.Reader
-	cursor *io.SectionReader
+	ctx      context.Context
+	entry    Entry
+	reader   *download.Reader
+	cursor   *io.SectionReader
+	isClosed atomic.Bool
 }
 
 // Open opens the regular file at remotePath. Its reads fail once ctx ends.
@@ -39,7 +43,7 @@ func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, lengt
 
 // OpenEntry is Open for exactly the content that Stat or List described. It sends no request.
 func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
-	reader, err := c.downloads.NewReader(ctx, entry)
+	reader, err := c.downloads.NewReader(ctx, listing.Entry(entry))
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -52,17 +56,35 @@ func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 func (f *File) Entry() Entry { return f.entry }
 
 // Stat implements [fs.File].
-func (f *File) Stat() (fs.FileInfo, error) { return fileInfo{f.entry}, nil }
+func (f *File) Stat() (fs.FileInfo, error) {
+	if err := f.checkOpen("stat"); err != nil {
+		return nil, err
+	}
+	return fileInfo{f.entry}, nil
+}
 
 // Read implements [io.Reader].
-func (f *File) Read(buffer []byte) (int, error) { return f.cursor.Read(buffer) }
+func (f *File) Read(buffer []byte) (int, error) {
+	if err := f.checkOpen("read"); err != nil {
+		return 0, err
+	}
+	return f.cursor.Read(buffer)
+}
 
 // Seek implements [io.Seeker].
-func (f *File) Seek(offset int64, whence int) (int64, error) { return f.cursor.Seek(offset, whence) }
+func (f *File) Seek(offset int64, whence int) (int64, error) {
+	if err := f.checkOpen("seek"); err != nil {
+		return 0, err
+	}
+	return f.cursor.Seek(offset, whence)
+}
 
 // ReadAt implements [io.ReaderAt]. It fetches only the 64 KiB blocks that
 // overlap the range, and reads ahead once consecutive calls are sequential.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.checkOpen("read"); err != nil {
+		return 0, err
+	}
 	length, err := f.reader.ReadAt(f.ctx, buffer, offset)
 	return length, classifyError(err)
 }
@@ -70,20 +92,33 @@ func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 // WriteRange writes length bytes from offset to output, or fewer if the file
 // ends first. It is the fastest way to stream a range that is known in advance.
 func (f *File) WriteRange(output io.Writer, offset, length int64) (int64, error) {
+	if err := f.checkOpen("read"); err != nil {
+		return 0, err
+	}
 	written, err := f.reader.WriteRange(f.ctx, output, offset, length)
 	return written, classifyError(err)
 }
 
 // WriteTo implements [io.WriterTo].
 func (f *File) WriteTo(output io.Writer) (int64, error) {
-	offset, _ := f.Seek(0, io.SeekCurrent) // seeking forward cannot fail
+	offset, _ := f.cursor.Seek(0, io.SeekCurrent) // seeking forward cannot fail
 	written, err := f.WriteRange(output, offset, f.entry.Size)
-	_, _ = f.Seek(written, io.SeekCurrent)
+	_, _ = f.cursor.Seek(written, io.SeekCurrent)
 	return written, err
 }
 
 // Close stops read-ahead and releases its memory.
 func (f *File) Close() error {
+	if f.isClosed.Swap(true) {
+		return newPathError("close", f.entry.Path, fs.ErrClosed)
+	}
 	f.reader.Close()
+	return nil
+}
+
+func (f *File) checkOpen(operation string) error {
+	if f.isClosed.Load() {
+		return newPathError(operation, f.entry.Path, fs.ErrClosed)
+	}
 	return nil
 }

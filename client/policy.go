@@ -22,7 +22,7 @@ type PolicyOptions struct {
 	Replicas int
 	// Sites must hold a replica after Augment, and none after Trim.
 	Sites []exnode.Site
-	// IfVersion, if set, causes ErrConflict if content or policy changed after that version.
+	// IfVersion is a condition; see the package documentation.
 	IfVersion *exnode.Version
 	// OnProgress, if set, is called after each step.
 	OnProgress func(PolicyProgress)

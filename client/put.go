@@ -10,17 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
-type (
-	// PutOptions selects how files are saved. The zero value selects the cluster's defaults.
-	PutOptions = upload.Options
-	// PutStreamOptions are the options of [Client.PutStream].
-	PutStreamOptions = upload.StreamOptions
-	// PutProgress is the state of an upload.
-	PutProgress = upload.Progress
-	// PutResult counts the regular files that an upload saved.
-	PutResult = upload.Result
-)
-
 // Put saves a local file or tree. A directory's contents go into remotePath. A
 // file goes to remotePath, or into it if that is a directory or ends in "/".
 //
@@ -29,8 +18,8 @@ type (
 // and resumes incomplete files. A file that cannot be read, or that changes
 // while it is sent, fails without stopping the others.
 func (c *Client) Put(ctx context.Context, localPath, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (PutResult, error) {
-		return c.uploads.Put(ctx, localPath, destination, options)
+	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+		return c.uploads.Put(ctx, localPath, destination, options.toInternal())
 	})
 }
 
@@ -38,47 +27,52 @@ func (c *Client) Put(ctx context.Context, localPath, remotePath string, options 
 // remotePath. Any other error of input aborts the upload. Memory is bounded for
 // any length, and concurrent calls with short inputs share their requests.
 func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath string, options PutStreamOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (PutResult, error) {
-		return c.uploads.PutStream(ctx, input, destination.Path, options)
+	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+		return c.uploads.PutStream(ctx, input, destination.Path, options.toInternal())
 	})
 }
 
 // Copy saves the content and attributes of source, a file from [Client.Stat] or
 // [Client.List], at exactly remotePath. The bytes go from depot to depot.
 func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (PutResult, error) {
-		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, source))
-		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options)
+	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, listing.Entry(source)))
+		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
 	})
 }
 
 // Import is [Client.Put] for the contents of a portable exNode of this cluster.
 // The bytes go from depot to depot, into new allocations.
 func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (PutResult, error) {
-		return c.uploads.Import(ctx, portable, destination, options)
+	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+		return c.uploads.Import(ctx, portable, destination, options.toInternal())
 	})
+}
+
+// ConcatenateOptions are the conditions of [Client.Concatenate]; see the package documentation.
+type ConcatenateOptions struct {
+	IfVersion         *exnode.Version
+	RequiredDirectory string
 }
 
 // Concatenate atomically replaces saved files by one file at remotePath that has
 // their bytes in order, and moves no data. The file has the policy of the first
-// part, but no retention. Of each part it uses Path, Content and Size. ifVersion
-// is as in [PutOptions].
-func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, ifVersion *exnode.Version, options ...ChangeOption) (exnode.Version, error) {
+// part, but no retention. Of each part it uses Path, Content and Size.
+func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, options ConcatenateOptions) (exnode.Version, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return 0, err
 	}
-	conditions := PutOptions{IfVersion: ifVersion, RequiredDirectory: applyChangeOptions(options).requiredDirectory}
+	conditions := upload.Options{IfVersion: options.IfVersion, RequiredDirectory: options.RequiredDirectory}
 	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, conditions)
 	return version, classifyError(err)
 }
 
-func runUpload(remotePath string, run func(upload.Destination) (PutResult, error)) (PutResult, error) {
+func runUpload(remotePath string, run func(upload.Destination) (upload.Result, error)) (PutResult, error) {
 	cleaned, err := cleanPath(remotePath)
 	if err != nil {
 		return PutResult{}, err
 	}
 	result, err := run(upload.Destination{Path: cleaned, IsDirectory: strings.HasSuffix(remotePath, "/")})
-	return result, classifyError(err)
+	return PutResult(result), classifyError(err)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -59,22 +60,21 @@ type resultPrintedError struct{ error }
 
 func (e resultPrintedError) Unwrap() error { return e.error }
 
+var exitCodesByKind = map[error]int{
+	client.ErrInvalid: exitUsage, client.ErrNotFound: exitNotFound, client.ErrRefused: exitRefused, client.ErrConflict: exitConflict,
+}
+
+// getExitCode returns the code of the most severe failure that err holds.
 func getExitCode(err error) int {
-	switch {
+	switch kind := errorkind.GetKind(err); {
+	case errors.Is(kind, client.ErrUnavailable):
+		return exitUnavailable
 	case errors.As(err, new(*client.MissingExtentsError)):
 		return exitMissingExtents
-	case errors.As(err, &usageError{}), errors.Is(err, client.ErrInvalid):
+	case errors.As(err, &usageError{}):
 		return exitUsage
-	case errors.Is(err, client.ErrNotFound):
-		return exitNotFound
-	case errors.Is(err, client.ErrRefused):
-		return exitRefused
-	case errors.Is(err, client.ErrConflict):
-		return exitConflict
-	case errors.Is(err, client.ErrUnavailable):
-		return exitUnavailable
 	default:
-		return exitFailure
+		return cmp.Or(exitCodesByKind[kind], exitFailure)
 	}
 }
 

@@ -203,7 +203,7 @@ func testCopyAndConcatenate(t *testing.T, user harness.User, c *client.Client) {
 	require.Zero(t, copied.TransferredBytes)
 
 	parts := []exnode.File{first.File, {Path: "/parts/2", Content: copied.Content, Size: copied.Bytes}}
-	_, err = c.Concatenate(t.Context(), parts, "/joined", exnode.Attributes{Mode: 0o644}, nil)
+	_, err = c.Concatenate(t.Context(), parts, "/joined", exnode.Attributes{Mode: 0o644}, client.ConcatenateOptions{})
 	require.NoError(t, err)
 	requireRemoteContent(t, user, "/joined", slices.Concat(data, data))
 }

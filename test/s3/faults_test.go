@@ -164,7 +164,7 @@ func saveUnreplicatedFile(t *testing.T, c *client.Client, remotePath, content st
 	for index, site := range sites {
 		parts = append(parts, savePart(content[index*partSize:][:partSize], site))
 	}
-	_, err := c.Concatenate(t.Context(), parts, remotePath, exnode.Attributes{}, nil)
+	_, err := c.Concatenate(t.Context(), parts, remotePath, exnode.Attributes{}, client.ConcatenateOptions{})
 	require.NoError(t, err)
 }
 

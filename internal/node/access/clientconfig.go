@@ -29,7 +29,7 @@ func (m Membership) SaveClientConfig(path string) error {
 	if err := renameio.WriteFile(credentialsPath, m.Bundle, 0o600); err != nil {
 		return err
 	}
-	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
+	return client.Config{Managers: managerclient.ConvertManagers[client.Manager](m.Managers), CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
 }
 
 // RenewClientConfig replaces the credentials and the manager list of a client configuration.
@@ -52,7 +52,7 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 	if err := jsonfile.Read(path, &stored); err != nil {
 		return nil, err
 	}
-	stored.Managers = membership.Managers
+	stored.Managers = managerclient.ConvertManagers[client.Manager](membership.Managers)
 	return membership.Credentials, errors.Join(renameio.WriteFile(config.CredentialsFile, membership.Bundle, 0o600), stored.Save(path))
 }
 
@@ -84,7 +84,7 @@ func Connect(config client.Config) (*Connection, error) {
 		return nil, err
 	}
 	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
-	c.Managers = managerclient.New(c.Dialer, config.Managers, config.Site, config.Timeout)
+	c.Managers = managerclient.New(c.Dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)
 	return c, nil
 }

@@ -4,6 +4,9 @@ package errorkind
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"iter"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -11,16 +14,31 @@ import (
 
 // The kinds. Package client documents them.
 var (
-	ErrInvalid      = errors.New("invalid argument")
-	ErrNotFound     = errors.New("not found")
-	ErrPermission   = errors.New("permission denied")
-	ErrPrecondition = errors.New("failed precondition")
-	ErrRefused      = errors.New("refused")
-	ErrConflict     = errors.New("conflict")
-	ErrUnavailable  = errors.New("catalog unavailable")
+	ErrInvalid      error = &kind{"invalid argument", fs.ErrInvalid}
+	ErrNotFound     error = &kind{"not found", fs.ErrNotExist}
+	ErrPermission   error = &kind{"permission denied", fs.ErrPermission}
+	ErrPrecondition error = &kind{message: "failed precondition"}
+	ErrRefused      error = &kind{message: "refused"}
+	ErrConflict     error = &kind{message: "conflict"}
+	ErrUnavailable  error = &kind{message: "catalog unavailable"}
 )
 
-var errorKinds = map[connect.Code]error{
+// kind is a sentinel error that also matches its equivalent in package fs, if there is one.
+type kind struct {
+	message    string
+	equivalent error
+}
+
+func (k *kind) Error() string { return k.message }
+func (k *kind) Unwrap() error { return k.equivalent }
+
+// kindsBySeverity starts with the least severe kind. A caller may treat a missing path as harmless, so that kind
+// must never hide another. An unknown outcome is the most severe, because the caller has to look before it retries.
+var kindsBySeverity = []error{
+	ErrNotFound, ErrInvalid, ErrPrecondition, ErrPermission, ErrRefused, ErrConflict, context.Canceled, ErrUnavailable,
+}
+
+var kindsByCode = map[connect.Code]error{
 	connect.CodeInvalidArgument:    ErrInvalid,
 	connect.CodeNotFound:           ErrNotFound,
 	connect.CodePermissionDenied:   ErrPermission,
@@ -39,30 +57,48 @@ type classifiedError struct {
 }
 
 func (e *classifiedError) Error() string        { return e.message }
-func (e *classifiedError) Is(target error) bool { return target == e.kind }
+func (e *classifiedError) Is(target error) bool { return errors.Is(e.kind, target) }
 func (e *classifiedError) Unwrap() error        { return e.cause }
 
-// Classify gives an error that wraps a Connect error its kind,
-// and drops the code from its text.
+// Classify gives an error that wraps Connect errors the most severe of their kinds, and drops the codes from its text.
 func Classify(err error) error {
-	rpcErr, ok := errors.AsType[*connect.Error](err)
-	if !ok {
+	if !errors.As(err, new(*connect.Error)) {
 		return err
 	}
-	return &classifiedError{message: removeCodes(err.Error(), err), kind: errorKinds[rpcErr.Code()], cause: err}
-}
-
-// removeCodes deletes from message the code of every Connect error that err wraps.
-func removeCodes(message string, err error) string {
-	switch wrapper := err.(type) { //nolint:errorlint // this walks the tree itself
-	case *connect.Error:
-		return strings.Replace(message, wrapper.Error(), wrapper.Message(), 1)
-	case interface{ Unwrap() error }:
-		return removeCodes(message, wrapper.Unwrap())
-	case interface{ Unwrap() []error }:
-		for _, joined := range wrapper.Unwrap() {
-			message = removeCodes(message, joined)
+	classified := &classifiedError{message: err.Error(), cause: err}
+	for rpcErr := range findRPCErrors(err) {
+		classified.message = strings.Replace(classified.message, rpcErr.Error(), rpcErr.Message(), 1)
+		if kind := kindsByCode[rpcErr.Code()]; slices.Index(kindsBySeverity, kind) > slices.Index(kindsBySeverity, classified.kind) {
+			classified.kind = kind
 		}
 	}
-	return message
+	return classified
+}
+
+// GetKind returns the most severe kind that err matches, or nil if it matches none.
+func GetKind(err error) error {
+	for _, kind := range slices.Backward(kindsBySeverity) {
+		if errors.Is(err, kind) {
+			return kind
+		}
+	}
+	return nil
+}
+
+// findRPCErrors yields the outermost Connect error of each branch of err's tree.
+func findRPCErrors(err error) iter.Seq[*connect.Error] {
+	return func(yield func(*connect.Error) bool) {
+		for pending := []error{err}; len(pending) > 0; pending = pending[1:] {
+			switch wrapper := pending[0].(type) { //nolint:errorlint // this walks the tree itself
+			case *connect.Error:
+				if !yield(wrapper) {
+					return
+				}
+			case interface{ Unwrap() error }:
+				pending = append(pending, wrapper.Unwrap())
+			case interface{ Unwrap() []error }:
+				pending = append(pending, wrapper.Unwrap()...)
+			}
+		}
+	}
 }

@@ -59,20 +59,20 @@ func (s Store) deleteObject(ctx context.Context, target Destination) error {
 			if *ifVersion == 0 { // the key was absent
 				return nil
 			}
-			return s.removeFile(ctx, target.getPath(), *ifVersion)
+			return s.removeFile(ctx, target.getPath(), ifVersion)
 		})
 	case target.isDirectoryMarker():
 		entry, err := s.Client.Stat(ctx, target.getPath())
 		if err != nil || entry.Type != exnode.TypeDirectory || !isObject(entry.File) {
 			return ignoreNotFound(err)
 		}
-		return ignoreNotFound(s.Client.SetDirectoryMetadata(ctx, entry.Path, nil, client.WithRequiredDirectory(entry.Path)))
+		return ignoreNotFound(s.Client.SetDirectoryMetadata(ctx, entry.Path, nil, client.DirectoryOptions{RequiredDirectory: entry.Path}))
 	default:
-		return s.removeFile(ctx, target.getPath(), 0)
+		return s.removeFile(ctx, target.getPath(), nil)
 	}
 }
 
-func (s Store) removeFile(ctx context.Context, remotePath string, ifVersion exnode.Version) error {
+func (s Store) removeFile(ctx context.Context, remotePath string, ifVersion *exnode.Version) error {
 	_, err := s.Client.Remove(ctx, remotePath, client.RemoveOptions{ExpectedType: exnode.TypeFile, IfVersion: ifVersion})
 	return ignoreNotFound(err)
 }
@@ -104,7 +104,7 @@ func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 
 // removeDirectory removes a directory if it is empty and has not become a marker since it was listed.
 func (s Store) removeDirectory(ctx context.Context, directory exnode.File) error {
-	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: directory.Version})
+	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: &directory.Version})
 	return ignoreNotFound(err)
 }
 

@@ -103,7 +103,7 @@ func (s Store) saveDirectoryMarker(ctx context.Context, name Name, content *payl
 		return Properties{}, newMarkerContentError(name)
 	}
 	saved := describeContent(content, headers)
-	return saved, s.Client.SetDirectoryMetadata(ctx, name.getPath(), saved.encodeAttributes().Metadata, client.WithRequiredDirectory(name.getBucketPath()))
+	return saved, s.Client.SetDirectoryMetadata(ctx, name.getPath(), saved.encodeAttributes().Metadata, client.DirectoryOptions{RequiredDirectory: name.getBucketPath()})
 }
 
 func newMarkerContentError(name Name) error {
@@ -124,7 +124,7 @@ func (s Store) CopyObject(ctx context.Context, destination Destination, source O
 	entry.Mode = source.entry.Mode
 	return saved, s.writeObject(ctx, destination, source.Size, func(ifVersion *exnode.Version) (err error) {
 		if entry.Path == destination.getPath() { // only the headers change, so the replicas are kept
-			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, ifVersion)
+			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, client.ConcatenateOptions{IfVersion: ifVersion})
 		} else {
 			_, err = s.Client.Copy(ctx, entry, destination.getPath(), s.newObjectOptions(destination.Name, ifVersion))
 		}

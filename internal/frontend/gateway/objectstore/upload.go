@@ -186,14 +186,14 @@ func (s Store) AbortUpload(ctx context.Context, upload Upload) error {
 	if err := s.removeParts(ctx, parts); err != nil {
 		return err
 	}
-	return s.removeFile(ctx, upload.record.Path, 0)
+	return s.removeFile(ctx, upload.record.Path, nil)
 }
 
 func (s Store) removeParts(ctx context.Context, parts []Part) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRemovals)
 	for _, part := range parts {
-		group.Go(func() error { return s.removeFile(ctx, part.entry.Path, 0) })
+		group.Go(func() error { return s.removeFile(ctx, part.entry.Path, nil) })
 	}
 	return group.Wait()
 }
