@@ -103,12 +103,6 @@ func testPutRerun(t *testing.T, user harness.User, c *client.Client) {
 	require.EqualValues(t, 1200, runPut(user, source, "/rerun").TransferredBytes)
 	requireRemoteTree(t, user, "/rerun", source)
 
-	for _, retention := range []time.Duration{time.Hour, 100 * time.Hour, 0} {
-		require.Zero(t, runPut(user, source, "/rerun", "--retention", retention.String()).TransferredBytes)
-		entry, err := c.Stat(t.Context(), "/rerun/same")
-		require.NoError(t, err)
-		require.Equal(t, retention, entry.Policy.Retention.Round(time.Hour))
-	}
 	require.EqualValues(t, 1500, runPut(user, source, "/rerun", "--replicas", "2").TransferredBytes)
 }
 

@@ -81,18 +81,37 @@ func (t *transaction) commitAttributes(path string, commit *pb.FileCommit, reten
 		return err
 	}
 	content.Version, existing.Attributes = t.revision, entry.Attributes
-	t.setRetention(&content, retention)
+	t.setRetention(&content, retention, content)
 	t.writeContent(&content)
 	t.writeEntry(*existing)
 	return nil
 }
 
-// commitContent saves a pending content if all its extents pass the health
-// check. Otherwise it writes nothing, and health lists the deficient extents.
+// getReplacedContent returns the content of existing, or the zero value unless it is a regular file.
+func (t *transaction) getReplacedContent(existing *Entry) (Content, error) {
+	if existing == nil || !existing.IsFile() {
+		return Content{}, nil
+	}
+	return t.RequireContent(existing.Content)
+}
+
+// commitContent saves a pending content if all its extents pass the health check. Otherwise it
+// writes nothing, and health lists the deficient extents. Either way, content has inherited the
+// policy of the file at its path. It stays pending if that has raised its k, which the command
+// has then not been confirmed for.
 func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, extents Scan[Extent], health *healthCheck) error {
 	entry, existing, err := t.prepareCommit(content.Path, commit)
 	if err != nil {
 		return err
+	}
+	replaced, err := t.getReplacedContent(existing)
+	if err != nil {
+		return err
+	}
+	confirmedReplicas := content.Policy.MinReplicas
+	if replaced.ID != 0 {
+		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
+		health.minReplicas = content.Policy.MinReplicas
 	}
 	var end int64
 	var unsettled []Extent
@@ -109,10 +128,13 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if size := commit.GetSize(); content.Size != size || end != size {
 		return reject(connect.CodeFailedPrecondition, "%q has size %d, but its extents hold %d bytes and end at offset %d", content.Path, size, content.Size, end)
 	}
-	if len(health.deficient) > 0 {
+	if len(health.deficient) > 0 || content.Policy.MinReplicas > confirmedReplicas {
 		return nil
 	}
-	if err := t.publishContent(content, entry, existing); err != nil {
+	if !commit.GetIsSameContent() {
+		replaced = Content{}
+	}
+	if err := t.publishContent(content, entry, existing, replaced); err != nil {
 		return err
 	}
 	for _, extent := range unsettled {
@@ -136,28 +158,33 @@ func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
 }
 
 // publishContent makes content the saved file at the path of entry. If it is rejected, it has written nothing.
-func (t *transaction) publishContent(content *Content, entry Entry, existing *Entry) error {
+// unchanged is as in setRetention.
+func (t *transaction) publishContent(content *Content, entry Entry, existing *Entry, unchanged Content) error {
 	entry.Content, entry.Size = content.ID, content.Size
 	if err := t.replaceEntry(existing, entry); err != nil {
 		return err
 	}
 	content.Upload, content.Version, content.PolicyVersion = 0, t.revision, t.revision
-	t.setRetention(content, content.Policy.Retention)
+	t.setRetention(content, content.Policy.Retention, unchanged)
 	t.writeContent(content)
 	t.counters.Files++
 	t.counters.Bytes += content.Size
 	return nil
 }
 
-// setRetention starts a saved content's retention anew. The caller must call writeContent afterwards.
-func (t *transaction) setRetention(content *Content, retention time.Duration) {
+// setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with
+// the same bytes, whose life is never shortened. The caller must call writeContent afterwards.
+func (t *transaction) setRetention(content *Content, retention time.Duration, unchanged Content) {
 	if content.ExpiresAt != 0 {
 		t.deleteRow(encodeExpiryKey(*content))
+	}
+	if unchanged.ID != 0 && unchanged.ExpiresAt == 0 {
+		retention = 0
 	}
 	content.Policy.Retention, content.ExpiresAt = retention, 0
 	if retention > 0 {
 		// Catalog time lags by up to one tick, which must not shorten the retention.
-		content.ExpiresAt = t.time.Add(t.settings.GetTickInterval()).Add(retention)
+		content.ExpiresAt = max(t.time.Add(t.settings.GetTickInterval()).Add(retention), unchanged.ExpiresAt)
 		t.setRow(encodeExpiryKey(*content), nil)
 	}
 }

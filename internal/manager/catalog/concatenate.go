@@ -29,6 +29,10 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err != nil {
 		return nil, err
 	}
+	replaced, err := t.getReplacedContent(existing)
+	if err != nil {
+		return nil, err
+	}
 	content := Content{ID: t.allocateContentID(), Path: path, Owner: entry.Owner}
 	for index, message := range request.GetSources() {
 		source, err := t.unlinkSource(message)
@@ -38,6 +42,9 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 		if index == 0 {
 			content.Policy = source.Policy
 			content.Policy.Retention = 0 // that of a source only collects abandoned parts
+			// The parts have too few replicas to inherit a higher k, but repair reaches that many.
+			content.Policy = content.Policy.Inherit(replaced.Policy, true)
+			content.Policy.TargetReplicas = max(content.Policy.TargetReplicas, source.Policy.TargetReplicas, replaced.Policy.TargetReplicas)
 		}
 		if source.Path == path {
 			existing = nil
@@ -52,7 +59,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if size := request.GetCommit().GetSize(); size != content.Size {
 		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
 	}
-	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.publishContent(&content, entry, existing)
+	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.publishContent(&content, entry, existing, Content{})
 }
 
 // unlinkSource deletes the entry and the content record of a source, but not its extents.

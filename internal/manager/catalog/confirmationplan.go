@@ -97,7 +97,7 @@ func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*Conf
 		return nil, err
 	}
 	plan := r.NewConfirmationPlan()
-	plan.Policy = upload.Policy
+	plan.Policy = upload.getStrictestPolicy(request.GetFiles())
 	for _, update := range request.GetFiles() {
 		if err := r.planFileUpdate(plan, upload, update); err != nil {
 			return nil, err

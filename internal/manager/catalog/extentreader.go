@@ -28,11 +28,12 @@ func (r *ExtentReader) GetLiveExtent(id ExtentID) (content Content, extent Exten
 	return r.content, extent, found, err
 }
 
-// ScanSavedExtents is like [View.ScanExtents] for a content that is not pending.
+// ScanSavedExtents is like [View.ScanExtents] for a content. It saves a seek past the last extent,
+// unless the content is pending: that may have gaps, so its size is not its end.
 func (r *ExtentReader) ScanSavedExtents(content Content, offset int64) Scan[Extent] {
 	return func(yield func(Extent, error) bool) {
 		prefix := newKey(tableExtent).withContent(content.ID)
-		for next := offset; next < content.Size; {
+		for next := offset; next < content.Size || content.IsPending(); {
 			extent, found, err := r.extents.seekRow(newKey(tableExtent).withExtent(ExtentID{content.ID, next}), prefix)
 			if err != nil {
 				yield(extent, err)

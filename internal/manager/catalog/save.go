@@ -10,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 // fileSaver executes a SaveFiles command. Files succeed or fail independently
@@ -26,13 +27,29 @@ func HasCommit(updates []*pb.FileUpdate) bool {
 	return slices.ContainsFunc(updates, func(update *pb.FileUpdate) bool { return update.GetCommit() != nil })
 }
 
+// getFilePolicy returns the policy of the file of an update, before it inherits from the one that it replaces.
+func (u Upload) getFilePolicy(update *pb.FileUpdate) exnode.Policy {
+	policy := u.Policy
+	policy.MinReplicas = max(policy.MinReplicas, int(min(update.GetMinReplicas(), maxReplicas)))
+	policy.TargetReplicas = max(policy.TargetReplicas, policy.MinReplicas)
+	return policy
+}
+
+// getStrictestPolicy returns the policy with the highest k among those of the files of updates.
+func (u Upload) getStrictestPolicy(updates []*pb.FileUpdate) exnode.Policy {
+	if len(updates) == 0 {
+		return u.Policy
+	}
+	return u.getFilePolicy(slices.MaxFunc(updates, func(a, b *pb.FileUpdate) int { return cmp.Compare(a.GetMinReplicas(), b.GetMinReplicas()) }))
+}
+
 func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResponse, error) {
 	upload, err := t.RequireUpload(command.GetToken(), t.caller.GetName())
 	if err != nil {
 		return nil, err
 	}
 	if HasCommit(command.GetFiles()) {
-		if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), upload.Policy); err != nil {
+		if err := checkManagerSites(command.GetConfirmation().GetManagerSites(), upload.getStrictestPolicy(command.GetFiles())); err != nil {
 			return nil, err
 		}
 	}
@@ -99,6 +116,9 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 		}
 	}
 	result.DeficientExtents = health.deficient
+	if err == nil && content.Policy.MinReplicas > s.upload.getFilePolicy(update).MinReplicas {
+		result.InheritedPolicy = pbconv.EncodePolicy(content.Policy)
+	}
 
 	switch {
 	case !content.IsPending():
@@ -130,7 +150,7 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 	if isNew {
 		content = Content{ID: s.allocateContentID(), Path: path, Owner: s.upload.Owner, Upload: s.upload.ID}
 	}
-	content.Policy = s.upload.Policy
+	content.Policy = s.upload.getFilePolicy(update)
 	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
 	if err != nil {
 		return Content{}, false, err

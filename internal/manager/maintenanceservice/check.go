@@ -1,7 +1,9 @@
 package maintenanceservice
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
@@ -59,6 +62,7 @@ type checkPage struct {
 	minLease         time.Duration
 	maxBytesPerDepot int64
 	bytesByDepot     map[catalog.DepotNumber]int64
+	remainingBytes   int64
 	isFull           bool
 
 	extents  []catalog.Extent
@@ -75,6 +79,7 @@ func (s *Service) readCheckPage(ctx context.Context, request *pb.CheckFilesReque
 	page := &checkPage{
 		depots: view.Depots(), minLease: view.Settings().MinLease, maxBytesPerDepot: maxBytesPerDepot,
 		bytesByDepot: map[catalog.DepotNumber]int64{}, response: &pb.CheckFilesResponse{},
+		remainingBytes: cmp.Or(request.GetMaxBytes(), math.MaxInt64),
 	}
 	files := page.scanContents(view, request)
 	if len(request.GetPath()) > 0 {
@@ -95,7 +100,7 @@ func (p *checkPage) scanContents(view *catalog.View, request *pb.CheckFilesReque
 		firstIndex, _ := slices.BinarySearch(ids, request.GetCursor().GetContentId())
 		for _, id := range ids[firstIndex:] {
 			content, found, err := view.GetContent(exnode.ContentID(id))
-			if err == nil && (!found || content.IsPending()) {
+			if err == nil && (!found || content.IsPending() && !request.GetIncludePending()) {
 				p.response.UnsavedContentIds = append(p.response.UnsavedContentIds, id)
 			} else if !yield(catalog.File{Content: content}, err) {
 				return
@@ -116,6 +121,8 @@ func (p *checkPage) visitExtent(file *catalog.File, extent catalog.Extent) bool 
 		return false
 	}
 	p.extents, p.files = append(p.extents, extent), append(p.files, file)
+	p.remainingBytes -= extent.Length
+	p.isFull = p.remainingBytes <= 0
 	for _, replica := range extent.Replicas {
 		p.bytesByDepot[replica.Depot] += extent.Length
 		p.isFull = p.isFull || p.bytesByDepot[replica.Depot] >= p.maxBytesPerDepot
@@ -128,8 +135,12 @@ func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesRespon
 	response := p.response
 	for index, extent := range observed {
 		file, health := p.files[index], exnode.AssessHealth(extent.Replicas, 0)
-		if !exnode.AssessHealth(extent.Replicas, p.minLease).Satisfies(file.Policy.MinReplicas) {
+		if counted := exnode.AssessHealth(extent.Replicas, p.minLease); !counted.Satisfies(file.Policy.MinReplicas) {
 			response.UnsavedContentIds = append(response.UnsavedContentIds, uint64(file.ID))
+			if file.IsPending() {
+				deficient := &pb.DeficientExtent{Offset: p.extents[index].Offset, Sites: pbconv.ConvertStrings[string](counted.Sites)}
+				response.DeficientExtents = append(response.DeficientExtents, deficient)
+			}
 		}
 		if extent.Length == 0 {
 			continue // its file was removed during the check

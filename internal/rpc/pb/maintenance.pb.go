@@ -432,13 +432,15 @@ func (x *ExtentCursor) GetOffset() int64 {
 
 // CheckFilesRequest selects the files at or below path or, if path is empty, those with content_ids.
 type CheckFilesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	ContentIds    []uint64               `protobuf:"varint,2,rep,packed,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
-	Cursor        *ExtentCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	MaxAgeNanos   int64                  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"` // for VerifyFiles; as in the depot's VerifyRequest
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	ContentIds     []uint64               `protobuf:"varint,2,rep,packed,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
+	Cursor         *ExtentCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	MaxAgeNanos    int64                  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`        // for VerifyFiles; as in the depot's VerifyRequest
+	MaxBytes       int64                  `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`                   // if set, the page ends once its extents have this total length
+	IncludePending bool                   `protobuf:"varint,6,opt,name=include_pending,json=includePending,proto3" json:"include_pending,omitempty"` // content_ids may name the files of an open upload
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckFilesRequest) Reset() {
@@ -499,6 +501,20 @@ func (x *CheckFilesRequest) GetMaxAgeNanos() int64 {
 	return 0
 }
 
+func (x *CheckFilesRequest) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *CheckFilesRequest) GetIncludePending() bool {
+	if x != nil {
+		return x.IncludePending
+	}
+	return false
+}
+
 // CheckFilesResponse has the totals of one page, from the depots' own answers.
 type CheckFilesResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -512,8 +528,10 @@ type CheckFilesResponse struct {
 	// replicas at distinct sites with T left.
 	UnsavedContentIds []uint64      `protobuf:"varint,7,rep,packed,name=unsaved_content_ids,json=unsavedContentIds,proto3" json:"unsaved_content_ids,omitempty"`
 	NextCursor        *ExtentCursor `protobuf:"bytes,8,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // unset on the last page
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The extents of pending files that fail the health rule.
+	DeficientExtents []*DeficientExtent `protobuf:"bytes,9,rep,name=deficient_extents,json=deficientExtents,proto3" json:"deficient_extents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckFilesResponse) Reset() {
@@ -602,6 +620,65 @@ func (x *CheckFilesResponse) GetNextCursor() *ExtentCursor {
 	return nil
 }
 
+func (x *CheckFilesResponse) GetDeficientExtents() []*DeficientExtent {
+	if x != nil {
+		return x.DeficientExtents
+	}
+	return nil
+}
+
+type DeficientExtent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"` // those with a replica that counts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeficientExtent) Reset() {
+	*x = DeficientExtent{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeficientExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeficientExtent) ProtoMessage() {}
+
+func (x *DeficientExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeficientExtent.ProtoReflect.Descriptor instead.
+func (*DeficientExtent) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeficientExtent) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *DeficientExtent) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 type LostExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -613,7 +690,7 @@ type LostExtent struct {
 
 func (x *LostExtent) Reset() {
 	*x = LostExtent{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +702,7 @@ func (x *LostExtent) String() string {
 func (*LostExtent) ProtoMessage() {}
 
 func (x *LostExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +715,7 @@ func (x *LostExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostExtent.ProtoReflect.Descriptor instead.
 func (*LostExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostExtent) GetPath() []byte {
@@ -671,7 +748,7 @@ type ReportReplicasRequest struct {
 
 func (x *ReportReplicasRequest) Reset() {
 	*x = ReportReplicasRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +760,7 @@ func (x *ReportReplicasRequest) String() string {
 func (*ReportReplicasRequest) ProtoMessage() {}
 
 func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +773,7 @@ func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReportReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportReplicasRequest) GetReplicas() []*SuspectReplica {
@@ -717,7 +794,7 @@ type SuspectReplica struct {
 
 func (x *SuspectReplica) Reset() {
 	*x = SuspectReplica{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +806,7 @@ func (x *SuspectReplica) String() string {
 func (*SuspectReplica) ProtoMessage() {}
 
 func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +819,7 @@ func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectReplica.ProtoReflect.Descriptor instead.
 func (*SuspectReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SuspectReplica) GetContentId() uint64 {
@@ -774,7 +851,7 @@ type ReportReplicasResponse struct {
 
 func (x *ReportReplicasResponse) Reset() {
 	*x = ReportReplicasResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +863,7 @@ func (x *ReportReplicasResponse) String() string {
 func (*ReportReplicasResponse) ProtoMessage() {}
 
 func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +876,7 @@ func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReportReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 // PolicyChange is an augment or a trim.
@@ -817,7 +894,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +906,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +919,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PolicyChange) GetTrim() bool {
@@ -887,7 +964,7 @@ type ChangePolicyRequest struct {
 
 func (x *ChangePolicyRequest) Reset() {
 	*x = ChangePolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +976,7 @@ func (x *ChangePolicyRequest) String() string {
 func (*ChangePolicyRequest) ProtoMessage() {}
 
 func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +989,7 @@ func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyRequest.ProtoReflect.Descriptor instead.
 func (*ChangePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangePolicyRequest) GetRequestId() []byte {
@@ -970,7 +1047,7 @@ type ChangePolicyResponse struct {
 
 func (x *ChangePolicyResponse) Reset() {
 	*x = ChangePolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1059,7 @@ func (x *ChangePolicyResponse) String() string {
 func (*ChangePolicyResponse) ProtoMessage() {}
 
 func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1072,7 @@ func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyResponse.ProtoReflect.Descriptor instead.
 func (*ChangePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangePolicyResponse) GetFiles() int64 {
@@ -1045,7 +1122,7 @@ type WaitForPolicyRequest struct {
 
 func (x *WaitForPolicyRequest) Reset() {
 	*x = WaitForPolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1134,7 @@ func (x *WaitForPolicyRequest) String() string {
 func (*WaitForPolicyRequest) ProtoMessage() {}
 
 func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1147,7 @@ func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyRequest.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitForPolicyRequest) GetPath() []byte {
@@ -1114,7 +1191,7 @@ type WaitForPolicyResponse struct {
 
 func (x *WaitForPolicyResponse) Reset() {
 	*x = WaitForPolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1203,7 @@ func (x *WaitForPolicyResponse) String() string {
 func (*WaitForPolicyResponse) ProtoMessage() {}
 
 func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1216,7 @@ func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyResponse.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitForPolicyResponse) GetBytes() int64 {
@@ -1188,7 +1265,7 @@ type DepotSelection struct {
 
 func (x *DepotSelection) Reset() {
 	*x = DepotSelection{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1277,7 @@ func (x *DepotSelection) String() string {
 func (*DepotSelection) ProtoMessage() {}
 
 func (x *DepotSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1290,7 @@ func (x *DepotSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSelection.ProtoReflect.Descriptor instead.
 func (*DepotSelection) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DepotSelection) GetSite() string {
@@ -1241,7 +1318,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1330,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1343,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetDrainingRequest) GetRequestId() []byte {
@@ -1298,7 +1375,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1387,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1400,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 type GetDrainProgressRequest struct {
@@ -1335,7 +1412,7 @@ type GetDrainProgressRequest struct {
 
 func (x *GetDrainProgressRequest) Reset() {
 	*x = GetDrainProgressRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1424,7 @@ func (x *GetDrainProgressRequest) String() string {
 func (*GetDrainProgressRequest) ProtoMessage() {}
 
 func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1437,7 @@ func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetDrainProgressRequest) GetDepots() *DepotSelection {
@@ -1379,7 +1456,7 @@ type GetDrainProgressResponse struct {
 
 func (x *GetDrainProgressResponse) Reset() {
 	*x = GetDrainProgressResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1468,7 @@ func (x *GetDrainProgressResponse) String() string {
 func (*GetDrainProgressResponse) ProtoMessage() {}
 
 func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1481,7 @@ func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetDrainProgressResponse) GetReplicas() int64 {
@@ -1454,13 +1531,15 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x9e\x01\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xe4\x01\n" +
 	"\x11CheckFilesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1f\n" +
 	"\vcontent_ids\x18\x02 \x03(\x04R\n" +
 	"contentIds\x120\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\x98\x03\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12'\n" +
+	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePending\"\xe2\x03\n" +
 	"\x12CheckFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +
@@ -1470,8 +1549,12 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\x06 \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12.\n" +
 	"\x13unsaved_content_ids\x18\a \x03(\x04R\x11unsavedContentIds\x129\n" +
 	"\vnext_cursor\x18\b \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
-	"nextCursorB\x1c\n" +
-	"\x1a_min_lease_remaining_nanos\"P\n" +
+	"nextCursor\x12H\n" +
+	"\x11deficient_extents\x18\t \x03(\v2\x1b.depotfs.v1.DeficientExtentR\x10deficientExtentsB\x1c\n" +
+	"\x1a_min_lease_remaining_nanos\"?\n" +
+	"\x0fDeficientExtent\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"P\n" +
 	"\n" +
 	"LostExtent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
@@ -1558,7 +1641,7 @@ func file_depotfs_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_maintenance_proto_rawDescData
 }
 
-var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: depotfs.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: depotfs.v1.GetStatusResponse
@@ -1568,64 +1651,66 @@ var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*ExtentCursor)(nil),             // 5: depotfs.v1.ExtentCursor
 	(*CheckFilesRequest)(nil),        // 6: depotfs.v1.CheckFilesRequest
 	(*CheckFilesResponse)(nil),       // 7: depotfs.v1.CheckFilesResponse
-	(*LostExtent)(nil),               // 8: depotfs.v1.LostExtent
-	(*ReportReplicasRequest)(nil),    // 9: depotfs.v1.ReportReplicasRequest
-	(*SuspectReplica)(nil),           // 10: depotfs.v1.SuspectReplica
-	(*ReportReplicasResponse)(nil),   // 11: depotfs.v1.ReportReplicasResponse
-	(*PolicyChange)(nil),             // 12: depotfs.v1.PolicyChange
-	(*ChangePolicyRequest)(nil),      // 13: depotfs.v1.ChangePolicyRequest
-	(*ChangePolicyResponse)(nil),     // 14: depotfs.v1.ChangePolicyResponse
-	(*WaitForPolicyRequest)(nil),     // 15: depotfs.v1.WaitForPolicyRequest
-	(*WaitForPolicyResponse)(nil),    // 16: depotfs.v1.WaitForPolicyResponse
-	(*DepotSelection)(nil),           // 17: depotfs.v1.DepotSelection
-	(*SetDrainingRequest)(nil),       // 18: depotfs.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 19: depotfs.v1.SetDrainingResponse
-	(*GetDrainProgressRequest)(nil),  // 20: depotfs.v1.GetDrainProgressRequest
-	(*GetDrainProgressResponse)(nil), // 21: depotfs.v1.GetDrainProgressResponse
-	(*Settings)(nil),                 // 22: depotfs.v1.Settings
-	(*DepotInfo)(nil),                // 23: depotfs.v1.DepotInfo
+	(*DeficientExtent)(nil),          // 8: depotfs.v1.DeficientExtent
+	(*LostExtent)(nil),               // 9: depotfs.v1.LostExtent
+	(*ReportReplicasRequest)(nil),    // 10: depotfs.v1.ReportReplicasRequest
+	(*SuspectReplica)(nil),           // 11: depotfs.v1.SuspectReplica
+	(*ReportReplicasResponse)(nil),   // 12: depotfs.v1.ReportReplicasResponse
+	(*PolicyChange)(nil),             // 13: depotfs.v1.PolicyChange
+	(*ChangePolicyRequest)(nil),      // 14: depotfs.v1.ChangePolicyRequest
+	(*ChangePolicyResponse)(nil),     // 15: depotfs.v1.ChangePolicyResponse
+	(*WaitForPolicyRequest)(nil),     // 16: depotfs.v1.WaitForPolicyRequest
+	(*WaitForPolicyResponse)(nil),    // 17: depotfs.v1.WaitForPolicyResponse
+	(*DepotSelection)(nil),           // 18: depotfs.v1.DepotSelection
+	(*SetDrainingRequest)(nil),       // 19: depotfs.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 20: depotfs.v1.SetDrainingResponse
+	(*GetDrainProgressRequest)(nil),  // 21: depotfs.v1.GetDrainProgressRequest
+	(*GetDrainProgressResponse)(nil), // 22: depotfs.v1.GetDrainProgressResponse
+	(*Settings)(nil),                 // 23: depotfs.v1.Settings
+	(*DepotInfo)(nil),                // 24: depotfs.v1.DepotInfo
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
-	22, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
+	23, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	23, // 2: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	22, // 3: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	24, // 2: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	23, // 3: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
 	5,  // 4: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	8,  // 5: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	9,  // 5: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
 	5,  // 6: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 7: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	12, // 8: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 9: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 10: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	12, // 11: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 12: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 13: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	8,  // 14: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	17, // 15: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	17, // 16: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 17: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 18: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	6,  // 19: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	6,  // 20: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	9,  // 21: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	13, // 22: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	15, // 23: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	18, // 24: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	20, // 25: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 26: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 27: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	7,  // 28: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	7,  // 29: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	11, // 30: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	14, // 31: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	16, // 32: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	19, // 33: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	21, // 34: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 7: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
+	11, // 8: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	13, // 9: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 10: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	5,  // 11: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	13, // 12: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 13: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	5,  // 14: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	9,  // 15: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	18, // 16: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	18, // 17: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 18: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 19: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	6,  // 20: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	6,  // 21: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	10, // 22: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	14, // 23: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	16, // 24: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	19, // 25: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	21, // 26: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 27: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 28: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	7,  // 29: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	7,  // 30: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	12, // 31: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	15, // 32: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	17, // 33: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	20, // 34: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	22, // 35: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -1636,14 +1721,14 @@ func file_depotfs_v1_maintenance_proto_init() {
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_maintenance_proto_msgTypes[1].OneofWrappers = []any{}
 	file_depotfs_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_maintenance_proto_msgTypes[12].OneofWrappers = []any{}
+	file_depotfs_v1_maintenance_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_maintenance_proto_rawDesc), len(file_depotfs_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -424,8 +424,10 @@ type FileUpdate struct {
 	Path    []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Restart bool                   `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"` // first discard the pending file; by itself, this abandons the file
 	// An extent with the offset, length and digest of a registered one adds replicas to it.
-	Extents       []*StoredExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
-	Commit        *FileCommit     `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"` // if set, save the file, creating missing parents
+	Extents []*StoredExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	Commit  *FileCommit     `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"` // if set, save the file, creating missing parents
+	// The file's k, if it is above the upload's because the file inherits it from the one that it replaces.
+	MinReplicas   uint32 `protobuf:"varint,5,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *FileUpdate) GetCommit() *FileCommit {
 		return x.Commit
 	}
 	return nil
+}
+
+func (x *FileUpdate) GetMinReplicas() uint32 {
+	if x != nil {
+		return x.MinReplicas
+	}
+	return 0
 }
 
 type StoredExtent struct {
@@ -619,8 +628,13 @@ type FileCommit struct {
 	KeepContentId uint64 `protobuf:"varint,4,opt,name=keep_content_id,json=keepContentId,proto3" json:"keep_content_id,omitempty"`
 	// If set, fail with not_found unless this directory exists. Other missing parents are created.
 	RequiredDirectory []byte `protobuf:"bytes,5,opt,name=required_directory,json=requiredDirectory,proto3" json:"required_directory,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A file inherits the policy of the one that it replaces. If this is set, k is the upload's instead.
+	SetsMinReplicas bool `protobuf:"varint,6,opt,name=sets_min_replicas,json=setsMinReplicas,proto3" json:"sets_min_replicas,omitempty"`
+	// The content equals that of the replaced file, whose life the upload's retention may therefore
+	// only extend. keep_content_id implies it.
+	IsSameContent bool `protobuf:"varint,7,opt,name=is_same_content,json=isSameContent,proto3" json:"is_same_content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -686,6 +700,20 @@ func (x *FileCommit) GetRequiredDirectory() []byte {
 		return x.RequiredDirectory
 	}
 	return nil
+}
+
+func (x *FileCommit) GetSetsMinReplicas() bool {
+	if x != nil {
+		return x.SetsMinReplicas
+	}
+	return false
+}
+
+func (x *FileCommit) GetIsSameContent() bool {
+	if x != nil {
+		return x.IsSameContent
+	}
+	return false
 }
 
 type SaveFilesResponse struct {
@@ -759,8 +787,11 @@ type FileResult struct {
 	DeficientExtents []*Extent `protobuf:"bytes,3,rep,name=deficient_extents,json=deficientExtents,proto3" json:"deficient_extents,omitempty"`
 	ErrorCode        uint32    `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a Connect code; zero if there is no error
 	ErrorMessage     string    `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the file stays pending because it inherits this policy, whose k is above the update's.
+	// The client adds replicas to deficient_extents, and commits again with that min_replicas.
+	InheritedPolicy *Policy `protobuf:"bytes,6,opt,name=inherited_policy,json=inheritedPolicy,proto3" json:"inherited_policy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileResult) Reset() {
@@ -826,6 +857,13 @@ func (x *FileResult) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *FileResult) GetInheritedPolicy() *Policy {
+	if x != nil {
+		return x.InheritedPolicy
+	}
+	return nil
 }
 
 type CloseUploadRequest struct {
@@ -1133,13 +1171,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x03 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x122\n" +
 	"\x15confirm_timeout_nanos\x18\x04 \x01(\x03R\x13confirmTimeoutNanos\x120\n" +
-	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\x9e\x01\n" +
+	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\xc1\x01\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x122\n" +
 	"\aextents\x18\x03 \x03(\v2\x18.depotfs.v1.StoredExtentR\aextents\x12.\n" +
-	"\x06commit\x18\x04 \x01(\v2\x16.depotfs.v1.FileCommitR\x06commit\"\x8d\x01\n" +
+	"\x06commit\x18\x04 \x01(\v2\x16.depotfs.v1.FileCommitR\x06commit\x12!\n" +
+	"\fmin_replicas\x18\x05 \x01(\rR\vminReplicas\"\x8d\x01\n" +
 	"\fStoredExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
@@ -1147,7 +1186,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xe2\x01\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xb6\x02\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1157,12 +1196,14 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12&\n" +
 	"\x0fkeep_content_id\x18\x04 \x01(\x04R\rkeepContentId\x12-\n" +
-	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectoryB\r\n" +
+	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectory\x12*\n" +
+	"\x11sets_min_replicas\x18\x06 \x01(\bR\x0fsetsMinReplicas\x12&\n" +
+	"\x0fis_same_content\x18\a \x01(\bR\risSameContentB\r\n" +
 	"\v_if_version\"\xab\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +
-	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\"\xca\x01\n" +
+	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\"\x89\x02\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1171,7 +1212,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x11deficient_extents\x18\x03 \x03(\v2\x12.depotfs.v1.ExtentR\x10deficientExtents\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\"\xba\x01\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12=\n" +
+	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
@@ -1253,24 +1295,25 @@ var file_depotfs_v1_upload_proto_depIdxs = []int32{
 	11, // 13: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
 	21, // 14: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
 	22, // 15: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	0,  // 16: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	16, // 17: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	9,  // 18: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	1,  // 19: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	3,  // 20: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	5,  // 21: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	12, // 22: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	14, // 23: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	2,  // 24: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	4,  // 25: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	10, // 26: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	13, // 27: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	15, // 28: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 16: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	0,  // 17: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	16, // 18: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	9,  // 19: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	1,  // 20: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	3,  // 21: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	5,  // 22: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	12, // 23: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	14, // 24: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	2,  // 25: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	4,  // 26: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	10, // 27: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	13, // 28: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	15, // 29: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }

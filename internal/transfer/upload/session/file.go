@@ -45,6 +45,9 @@ type File struct {
 	path    string
 	data    io.ReaderAt
 
+	minReplicas int
+	scheduler   *replicate.Scheduler
+
 	ctx           context.Context // ends with the file's first error
 	cancel        context.CancelCauseFunc
 	registrations sync.WaitGroup
@@ -65,7 +68,16 @@ type submittedBatch struct {
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
 func (s *Session) NewFile(ctx context.Context, path string, data io.ReaderAt) *File {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &File{session: s, path: path, data: data, ctx: ctx, cancel: cancel, committing: make(chan struct{})}
+	return &File{
+		session: s, path: path, data: data, minReplicas: s.Policy.MinReplicas, scheduler: s.scheduler,
+		ctx: ctx, cancel: cancel, committing: make(chan struct{}),
+	}
+}
+
+// SetPolicy makes the file place its replicas by a policy that it inherits. No batch may be in progress.
+// Without the call, the commit finds out about a higher k, and repair moves replicas to the pinned sites.
+func (f *File) SetPolicy(policy exnode.Policy) {
+	f.minReplicas, f.scheduler = policy.MinReplicas, f.session.schedulers.getScheduler(policy)
 }
 
 // Context returns a context that ends, with the error as its cause, when the file fails.
@@ -134,9 +146,10 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 		err = checkSource()
 	}
 	if err != nil {
-		f.session.scheduler.Discard(&last.job)
+		f.scheduler.Discard(&last.job)
 		return Saved{}, err
 	}
+	commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
 	reply, err := f.registerBatch(last, commit)
 	if err != nil {
 		return Saved{}, err
@@ -177,11 +190,11 @@ func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
 	if f.session.window.Acquire(f.ctx, submitted.weight) != nil {
 		return nil, context.Cause(f.ctx)
 	}
-	f.session.scheduler.Submit(&submitted.job)
+	f.scheduler.Submit(&submitted.job)
 	return submitted, nil
 }
 
 func (f *File) waitUntilStored(batch *submittedBatch) error {
 	defer f.session.reservation.placedBytes.Add(batch.byteCount)
-	return f.session.scheduler.Wait(f.ctx, &batch.job)
+	return f.scheduler.Wait(f.ctx, &batch.job)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
@@ -21,19 +22,25 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	s, job := f.session, &batch.job
 	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
 	for attempt := 0; ; attempt++ {
-		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit}
+		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit, MinReplicas: uint32(f.minReplicas)}
 		reply, err := s.saveUpdate(f.ctx, update, attempt)
 		// Even after an error the replicas may be listed, so only a manager may free them.
-		s.scheduler.Release(job)
+		f.scheduler.Release(job)
 		if err != nil {
 			if reply.GetContentId() == 0 { // not known to be registered
-				s.scheduler.Abandon(job)
+				f.scheduler.Abandon(job)
 			}
 			return saveReply{}, err
 		}
 		deficient, err := reply.depots.DecodeExtents(reply.GetDeficientExtents())
 		if err != nil {
 			return saveReply{}, err
+		}
+		if inherited := reply.GetInheritedPolicy(); inherited != nil {
+			if f.SetPolicy(pbconv.DecodePolicy(inherited)); len(deficient) == 0 {
+				job = &replicate.Job{}
+				continue
+			}
 		}
 		if len(deficient) == 0 {
 			if batch.OnRegistered != nil {
@@ -47,7 +54,7 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 			progressedAt = time.Now()
 			leastDeficientCount, furthestOffset = min(leastDeficientCount, len(deficient)), max(furthestOffset, deficient[0].Offset)
 		} else if time.Since(progressedAt) > s.cluster.Timeout {
-			return saveReply{}, s.newDeficiencyError(deficient[0])
+			return saveReply{}, f.newDeficiencyError(deficient[0])
 		}
 		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
@@ -59,9 +66,10 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	}
 }
 
-func (s *Session) newDeficiencyError(extent exnode.Extent) error {
+func (f *File) newDeficiencyError(extent exnode.Extent) error {
+	s := f.session
 	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v: the extent at offset %d is confirmed at %d of %d sites",
-		s.cluster.Timeout, extent.Offset, len(exnode.AssessHealth(extent.Replicas, s.minLease).Sites), s.Policy.MinReplicas))
+		s.cluster.Timeout, extent.Offset, len(exnode.AssessHealth(extent.Replicas, s.minLease).Sites), f.minReplicas))
 }
 
 // replaceReplicas stores the missing replicas of deficient extents. Those in readable, which is in
@@ -84,8 +92,8 @@ func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.
 		}
 		job.Extents = append(job.Extents, extent)
 	}
-	f.session.scheduler.Submit(job)
-	return job, f.session.scheduler.Wait(f.ctx, job)
+	f.scheduler.Submit(job)
+	return job, f.scheduler.Wait(f.ctx, job)
 }
 
 func encodeExtents(extents []*replicate.Extent) []*pb.StoredExtent {

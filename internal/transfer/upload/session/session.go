@@ -73,7 +73,8 @@ type Session struct {
 	cancel     context.CancelCauseFunc
 	heartbeats sync.WaitGroup
 
-	scheduler      *replicate.Scheduler
+	schedulers     schedulerSet
+	scheduler      *replicate.Scheduler // for Policy
 	window         *semaphore.Weighted
 	saver          saver
 	reservation    reservation
@@ -107,12 +108,13 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.scheduler = replicate.Start(s.ctx, replicate.Config{
-		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()), Policy: s.Policy,
+	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
+		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()),
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
 		IsLatencyBound: options.IsLatencyBound, GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent: s.addSentBytes,
-	})
+	}}
+	s.scheduler = s.schedulers.getScheduler(s.Policy)
 	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })
 	return s, nil
 }
@@ -133,6 +135,11 @@ func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate
 // GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites.
 func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
 
+// GetInheritedPolicy returns the policy that the catalog gives a file that replaces one with policy replaced.
+func (s *Session) GetInheritedPolicy(replaced exnode.Policy) exnode.Policy {
+	return s.Policy.Inherit(replaced, s.options.Policy.MinReplicas != 0)
+}
+
 // Outcome says why a session is closed.
 type Outcome int
 
@@ -150,12 +157,12 @@ const (
 func (s *Session) Close(outcome Outcome) {
 	s.cancel(nil)
 	s.heartbeats.Wait()
-	s.scheduler.Close()
+	orphanDepots := s.schedulers.close()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
 	defer cancel()
 	keepResumable := outcome == Incomplete && (s.isResumed || s.isAdmitted.Load())
 	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
-		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: s.scheduler.ListOrphanDepots(),
+		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: orphanDepots,
 	})
 }
 
@@ -175,7 +182,7 @@ func (s *Session) GetSentBytes() (sentBytes, repeatedBytes int64) {
 func (s *Session) sendHeartbeats(interval time.Duration) {
 	wasBlocked := false
 	for wait.Sleep(s.ctx, interval) == nil {
-		blockedErr := s.scheduler.GetBlockedError()
+		blockedErr := s.schedulers.getBlockedError()
 		if blockedErr != nil && !wasBlocked {
 			s.options.OnWait(blockedErr)
 		}
@@ -193,7 +200,7 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
 	switch {
 	case err == nil:
-		s.scheduler.UpdateCandidates(s.readDirectory(response.GetDepots()))
+		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
 	case connect.CodeOf(err) == connect.CodeAborted:
 		s.cancel(err)
 	}

@@ -1,0 +1,19 @@
+package exnode
+
+import "slices"
+
+// Inherit returns the policy of a file that is saved with policy p over one with policy replaced.
+// It keeps the added replicas and the pinned and excluded sites, which only a trim or an augment
+// takes back. It also keeps MinReplicas, unless setsMinReplicas. Retention is always that of p.
+func (p Policy) Inherit(replaced Policy, setsMinReplicas bool) Policy {
+	if !setsMinReplicas {
+		p.MinReplicas = replaced.MinReplicas
+	}
+	p.PinnedSites = slices.Concat(replaced.PinnedSites, SubtractSites(p.PinnedSites, replaced.PinnedSites))
+	p.ExcludedSites = SubtractSites(slices.Concat(replaced.ExcludedSites, SubtractSites(p.ExcludedSites, replaced.ExcludedSites)), p.PinnedSites)
+	p.TargetReplicas = max(p.MinReplicas, len(p.PinnedSites))
+	if replaced.TargetReplicas > replaced.MinReplicas {
+		p.TargetReplicas = max(p.TargetReplicas, replaced.TargetReplicas)
+	}
+	return p
+}
