@@ -39,6 +39,7 @@ type Client struct {
 	managers         *managerclient.Client
 	files            pbconnect.FileServiceClient
 	maintenance      pbconnect.MaintenanceServiceClient
+	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
 	depots           *depotclient.Client
 	downloads        *download.Engine
@@ -61,6 +62,7 @@ func New(config Config) (*Client, error) {
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.depots = depotclient.New(c.dialer)

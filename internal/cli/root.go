@@ -119,7 +119,9 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newTokenCommand(),
 		a.newNodeCommand(),
 		a.newUserCommand(),
+		a.newGroupCommand(),
 		a.newLoginCommand(),
+		a.newWhoamiCommand(),
 	)
 	root.AddCommand(a.newVersionCommand())
 	hideZeroDefaults(root)

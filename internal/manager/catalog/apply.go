@@ -80,6 +80,8 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
 	case *pb.Command_SetQuota:
 		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
+	case *pb.Command_ChangeUserGroup:
+		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
 	case *pb.Command_ReleaseHold:
 		t.releaseHold(operation.ReleaseHold)
 		return &pb.CommandResult{}, nil

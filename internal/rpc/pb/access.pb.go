@@ -503,6 +503,7 @@ type Principal struct {
 	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Enrolled      bool                   `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`                       // false for a user who has not logged in
 	QuotaBytes    int64                  `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // before replication; zero means unlimited
+	Groups        []string               `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`                           // sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *Principal) GetQuotaBytes() int64 {
 		return x.QuotaBytes
 	}
 	return 0
+}
+
+func (x *Principal) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 type ListPrincipalsRequest struct {
@@ -843,6 +851,227 @@ func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
 }
 
+// ChangeUserGroupRequest adds all the users to a group, or removes them all. A group exists while it has a member.
+type ChangeUserGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Users         []string               `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
+	Remove        bool                   `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeUserGroupRequest) Reset() {
+	*x = ChangeUserGroupRequest{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeUserGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeUserGroupRequest) ProtoMessage() {}
+
+func (x *ChangeUserGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeUserGroupRequest.ProtoReflect.Descriptor instead.
+func (*ChangeUserGroupRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ChangeUserGroupRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ChangeUserGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ChangeUserGroupRequest) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *ChangeUserGroupRequest) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+type ChangeUserGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeUserGroupResponse) Reset() {
+	*x = ChangeUserGroupResponse{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeUserGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeUserGroupResponse) ProtoMessage() {}
+
+func (x *ChangeUserGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeUserGroupResponse.ProtoReflect.Descriptor instead.
+func (*ChangeUserGroupResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
+}
+
+type ListUserGroupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUserGroupsRequest) Reset() {
+	*x = ListUserGroupsRequest{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUserGroupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUserGroupsRequest) ProtoMessage() {}
+
+func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUserGroupsRequest.ProtoReflect.Descriptor instead.
+func (*ListUserGroupsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
+}
+
+type ListUserGroupsResponse struct {
+	state         protoimpl.MessageState          `protogen:"open.v1"`
+	Groups        []*ListUserGroupsResponse_Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"` // in name order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUserGroupsResponse) Reset() {
+	*x = ListUserGroupsResponse{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUserGroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUserGroupsResponse) ProtoMessage() {}
+
+func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUserGroupsResponse.ProtoReflect.Descriptor instead.
+func (*ListUserGroupsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListUserGroupsResponse) GetGroups() []*ListUserGroupsResponse_Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GetCallerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCallerRequest) Reset() {
+	*x = GetCallerRequest{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCallerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCallerRequest) ProtoMessage() {}
+
+func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCallerRequest.ProtoReflect.Descriptor instead.
+func (*GetCallerRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
+}
+
 // TokenRecord is the catalog's record of a token.
 type TokenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +1084,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1096,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1109,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TokenRecord) GetGrant() *Grant {
@@ -916,7 +1145,7 @@ type EnrollCommand struct {
 
 func (x *EnrollCommand) Reset() {
 	*x = EnrollCommand{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1157,7 @@ func (x *EnrollCommand) String() string {
 func (*EnrollCommand) ProtoMessage() {}
 
 func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1170,7 @@ func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCommand.ProtoReflect.Descriptor instead.
 func (*EnrollCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnrollCommand) GetSecretHash() []byte {
@@ -975,7 +1204,7 @@ type ListPrincipalsResponse_Entry struct {
 
 func (x *ListPrincipalsResponse_Entry) Reset() {
 	*x = ListPrincipalsResponse_Entry{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1216,7 @@ func (x *ListPrincipalsResponse_Entry) String() string {
 func (*ListPrincipalsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,6 +1244,58 @@ func (x *ListPrincipalsResponse_Entry) GetUsedBytes() int64 {
 		return x.UsedBytes
 	}
 	return 0
+}
+
+type ListUserGroupsResponse_Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"` // sorted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUserGroupsResponse_Group) Reset() {
+	*x = ListUserGroupsResponse_Group{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUserGroupsResponse_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUserGroupsResponse_Group) ProtoMessage() {}
+
+func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUserGroupsResponse_Group.ProtoReflect.Descriptor instead.
+func (*ListUserGroupsResponse_Group) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *ListUserGroupsResponse_Group) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListUserGroupsResponse_Group) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 var File_depotfs_v1_access_proto protoreflect.FileDescriptor
@@ -1056,7 +1337,7 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12%\n" +
 	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"N\n" +
 	"\x13CreateTokenResponse\x127\n" +
-	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"\x9e\x01\n" +
+	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"\xb6\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1064,7 +1345,8 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1a\n" +
 	"\benrolled\x18\x05 \x01(\bR\benrolled\x12\x1f\n" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
-	"quotaBytes\"\x17\n" +
+	"quotaBytes\x12\x16\n" +
+	"\x06groups\x18\x14 \x03(\tR\x06groups\"\x17\n" +
 	"\x15ListPrincipalsRequest\"\xb9\x01\n" +
 	"\x16ListPrincipalsResponse\x12B\n" +
 	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a[\n" +
@@ -1082,7 +1364,21 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vquota_bytes\x18\x03 \x01(\x03R\n" +
 	"quotaBytes\"\x12\n" +
-	"\x10SetQuotaResponse\"s\n" +
+	"\x10SetQuotaResponse\"{\n" +
+	"\x16ChangeUserGroupRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x14\n" +
+	"\x05users\x18\x03 \x03(\tR\x05users\x12\x16\n" +
+	"\x06remove\x18\x04 \x01(\bR\x06remove\"\x19\n" +
+	"\x17ChangeUserGroupResponse\"\x17\n" +
+	"\x15ListUserGroupsRequest\"\x91\x01\n" +
+	"\x16ListUserGroupsResponse\x12@\n" +
+	"\x06groups\x18\x01 \x03(\v2(.depotfs.v1.ListUserGroupsResponse.GroupR\x06groups\x1a5\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\"\x12\n" +
+	"\x10GetCallerRequest\"s\n" +
 	"\vTokenRecord\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12!\n" +
 	"\fexpiry_nanos\x18\x02 \x01(\x03R\vexpiryNanos\x12\x18\n" +
@@ -1093,13 +1389,16 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name2W\n" +
 	"\x11EnrollmentService\x12B\n" +
-	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xae\x03\n" +
+	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xb8\x05\n" +
 	"\rAccessService\x12Q\n" +
 	"\x10RenewCertificate\x12\x1e.depotfs.v1.CertificateRequest\x1a\x1d.depotfs.v1.IssuedCertificate\x12N\n" +
 	"\vCreateToken\x12\x1e.depotfs.v1.CreateTokenRequest\x1a\x1f.depotfs.v1.CreateTokenResponse\x12W\n" +
 	"\x0eListPrincipals\x12!.depotfs.v1.ListPrincipalsRequest\x1a\".depotfs.v1.ListPrincipalsResponse\x12Z\n" +
 	"\x0fRevokePrincipal\x12\".depotfs.v1.RevokePrincipalRequest\x1a#.depotfs.v1.RevokePrincipalResponse\x12E\n" +
-	"\bSetQuota\x12\x1b.depotfs.v1.SetQuotaRequest\x1a\x1c.depotfs.v1.SetQuotaResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\bSetQuota\x12\x1b.depotfs.v1.SetQuotaRequest\x1a\x1c.depotfs.v1.SetQuotaResponse\x12Z\n" +
+	"\x0fChangeUserGroup\x12\".depotfs.v1.ChangeUserGroupRequest\x1a#.depotfs.v1.ChangeUserGroupResponse\x12W\n" +
+	"\x0eListUserGroups\x12!.depotfs.v1.ListUserGroupsRequest\x1a\".depotfs.v1.ListUserGroupsResponse\x12S\n" +
+	"\tGetCaller\x12\x1c.depotfs.v1.GetCallerRequest\x1a(.depotfs.v1.ListPrincipalsResponse.EntryB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_access_proto_rawDescOnce sync.Once
@@ -1113,7 +1412,7 @@ func file_depotfs_v1_access_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_access_proto_rawDescData
 }
 
-var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_depotfs_v1_access_proto_goTypes = []any{
 	(*ManagerEndpoint)(nil),              // 0: depotfs.v1.ManagerEndpoint
 	(*JoinToken)(nil),                    // 1: depotfs.v1.JoinToken
@@ -1130,9 +1429,15 @@ var file_depotfs_v1_access_proto_goTypes = []any{
 	(*RevokePrincipalResponse)(nil),      // 12: depotfs.v1.RevokePrincipalResponse
 	(*SetQuotaRequest)(nil),              // 13: depotfs.v1.SetQuotaRequest
 	(*SetQuotaResponse)(nil),             // 14: depotfs.v1.SetQuotaResponse
-	(*TokenRecord)(nil),                  // 15: depotfs.v1.TokenRecord
-	(*EnrollCommand)(nil),                // 16: depotfs.v1.EnrollCommand
-	(*ListPrincipalsResponse_Entry)(nil), // 17: depotfs.v1.ListPrincipalsResponse.Entry
+	(*ChangeUserGroupRequest)(nil),       // 15: depotfs.v1.ChangeUserGroupRequest
+	(*ChangeUserGroupResponse)(nil),      // 16: depotfs.v1.ChangeUserGroupResponse
+	(*ListUserGroupsRequest)(nil),        // 17: depotfs.v1.ListUserGroupsRequest
+	(*ListUserGroupsResponse)(nil),       // 18: depotfs.v1.ListUserGroupsResponse
+	(*GetCallerRequest)(nil),             // 19: depotfs.v1.GetCallerRequest
+	(*TokenRecord)(nil),                  // 20: depotfs.v1.TokenRecord
+	(*EnrollCommand)(nil),                // 21: depotfs.v1.EnrollCommand
+	(*ListPrincipalsResponse_Entry)(nil), // 22: depotfs.v1.ListPrincipalsResponse.Entry
+	(*ListUserGroupsResponse_Group)(nil), // 23: depotfs.v1.ListUserGroupsResponse.Group
 }
 var file_depotfs_v1_access_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
@@ -1140,26 +1445,33 @@ var file_depotfs_v1_access_proto_depIdxs = []int32{
 	3,  // 2: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
 	2,  // 3: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
 	0,  // 4: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
-	17, // 5: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
-	2,  // 6: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
-	8,  // 7: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
-	5,  // 8: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
-	3,  // 9: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
-	6,  // 10: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
-	9,  // 11: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
-	11, // 12: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
-	13, // 13: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
-	4,  // 14: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
-	4,  // 15: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
-	7,  // 16: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
-	10, // 17: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
-	12, // 18: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
-	14, // 19: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	22, // 5: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
+	23, // 6: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
+	2,  // 7: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
+	8,  // 8: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
+	5,  // 9: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
+	3,  // 10: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
+	6,  // 11: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
+	9,  // 12: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
+	11, // 13: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
+	13, // 14: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
+	15, // 15: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
+	17, // 16: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
+	19, // 17: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
+	4,  // 18: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
+	4,  // 19: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
+	7,  // 20: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
+	10, // 21: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
+	12, // 22: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
+	14, // 23: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
+	16, // 24: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
+	18, // 25: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
+	22, // 26: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
+	18, // [18:27] is the sub-list for method output_type
+	9,  // [9:18] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_access_proto_init() }
@@ -1173,7 +1485,7 @@ func file_depotfs_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_access_proto_rawDesc), len(file_depotfs_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

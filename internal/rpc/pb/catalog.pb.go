@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_Enroll
 	//	*Command_RevokePrincipal
 	//	*Command_SetQuota
+	//	*Command_ChangeUserGroup
 	//	*Command_ReleaseHold
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -336,6 +337,15 @@ func (x *Command) GetSetQuota() *SetQuotaRequest {
 	return nil
 }
 
+func (x *Command) GetChangeUserGroup() *ChangeUserGroupRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeUserGroup); ok {
+			return x.ChangeUserGroup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReleaseHold() *ReleaseHoldRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ReleaseHold); ok {
@@ -449,6 +459,10 @@ type Command_SetQuota struct {
 	SetQuota *SetQuotaRequest `protobuf:"bytes,64,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type Command_ChangeUserGroup struct {
+	ChangeUserGroup *ChangeUserGroupRequest `protobuf:"bytes,65,opt,name=change_user_group,json=changeUserGroup,proto3,oneof"`
+}
+
 type Command_ReleaseHold struct {
 	ReleaseHold *ReleaseHoldRequest `protobuf:"bytes,80,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
@@ -502,6 +516,8 @@ func (*Command_Enroll) isCommand_Operation() {}
 func (*Command_RevokePrincipal) isCommand_Operation() {}
 
 func (*Command_SetQuota) isCommand_Operation() {}
+
+func (*Command_ChangeUserGroup) isCommand_Operation() {}
 
 func (*Command_ReleaseHold) isCommand_Operation() {}
 
@@ -2079,7 +2095,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xc9\x0e\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x9b\x0f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -2111,7 +2127,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
 	"\x10revoke_principal\x18? \x01(\v2\".depotfs.v1.RevokePrincipalRequestH\x00R\x0frevokePrincipal\x12:\n" +
-	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12C\n" +
+	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12P\n" +
+	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12C\n" +
 	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHoldB\v\n" +
 	"\toperation\"\xd5\x05\n" +
 	"\rCommandResult\x12\x1a\n" +
@@ -2294,22 +2311,23 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*EnrollCommand)(nil),             // 36: depotfs.v1.EnrollCommand
 	(*RevokePrincipalRequest)(nil),    // 37: depotfs.v1.RevokePrincipalRequest
 	(*SetQuotaRequest)(nil),           // 38: depotfs.v1.SetQuotaRequest
-	(*ReleaseHoldRequest)(nil),        // 39: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 40: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 41: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 42: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 43: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 44: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 45: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 46: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 47: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 48: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 49: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 50: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 51: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 52: depotfs.v1.Depot
-	(*Attributes)(nil),                // 53: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 54: depotfs.v1.Policy
+	(*ChangeUserGroupRequest)(nil),    // 39: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 40: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 41: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 42: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 43: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 44: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 45: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 46: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 47: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 48: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 49: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 50: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 51: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 52: depotfs.v1.ConcatenateRequest
+	(*Depot)(nil),                     // 53: depotfs.v1.Depot
+	(*Attributes)(nil),                // 54: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 55: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -2338,41 +2356,42 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	36, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
 	37, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
 	38, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	39, // 26: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	6,  // 27: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	40, // 28: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	41, // 29: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	42, // 30: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	43, // 31: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	44, // 32: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	45, // 33: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	46, // 34: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	34, // 35: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	16, // 36: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	20, // 37: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	20, // 38: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	21, // 39: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	47, // 40: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 41: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	48, // 42: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 43: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	22, // 44: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	49, // 45: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	50, // 46: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 47: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	51, // 48: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 49: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	23, // 50: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	52, // 51: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	53, // 52: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	54, // 53: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	49, // 54: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	54, // 55: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	39, // 26: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	40, // 27: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	6,  // 28: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	41, // 29: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	42, // 30: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	43, // 31: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	44, // 32: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	45, // 33: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	46, // 34: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	47, // 35: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	34, // 36: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	16, // 37: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	20, // 38: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	20, // 39: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	21, // 40: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	48, // 41: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	9,  // 42: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	49, // 43: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	9,  // 44: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
+	22, // 45: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	50, // 46: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	51, // 47: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 48: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	52, // 49: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 50: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	23, // 51: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	53, // 52: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	54, // 53: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	55, // 54: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	50, // 55: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	55, // 56: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2413,6 +2432,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_Enroll)(nil),
 		(*Command_RevokePrincipal)(nil),
 		(*Command_SetQuota)(nil),
+		(*Command_ChangeUserGroup)(nil),
 		(*Command_ReleaseHold)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{

@@ -52,6 +52,14 @@ const (
 	AccessServiceRevokePrincipalProcedure = "/depotfs.v1.AccessService/RevokePrincipal"
 	// AccessServiceSetQuotaProcedure is the fully-qualified name of the AccessService's SetQuota RPC.
 	AccessServiceSetQuotaProcedure = "/depotfs.v1.AccessService/SetQuota"
+	// AccessServiceChangeUserGroupProcedure is the fully-qualified name of the AccessService's
+	// ChangeUserGroup RPC.
+	AccessServiceChangeUserGroupProcedure = "/depotfs.v1.AccessService/ChangeUserGroup"
+	// AccessServiceListUserGroupsProcedure is the fully-qualified name of the AccessService's
+	// ListUserGroups RPC.
+	AccessServiceListUserGroupsProcedure = "/depotfs.v1.AccessService/ListUserGroups"
+	// AccessServiceGetCallerProcedure is the fully-qualified name of the AccessService's GetCaller RPC.
+	AccessServiceGetCallerProcedure = "/depotfs.v1.AccessService/GetCaller"
 )
 
 // EnrollmentServiceClient is a client for the depotfs.v1.EnrollmentService service.
@@ -137,6 +145,9 @@ type AccessServiceClient interface {
 	ListPrincipals(context.Context, *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error)
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
+	ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error)
+	ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error)
+	GetCaller(context.Context, *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error)
 }
 
 // NewAccessServiceClient constructs a client for the depotfs.v1.AccessService service. By default,
@@ -180,6 +191,24 @@ func NewAccessServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(accessServiceMethods.ByName("SetQuota")),
 			connect.WithClientOptions(opts...),
 		),
+		changeUserGroup: connect.NewClient[pb.ChangeUserGroupRequest, pb.ChangeUserGroupResponse](
+			httpClient,
+			baseURL+AccessServiceChangeUserGroupProcedure,
+			connect.WithSchema(accessServiceMethods.ByName("ChangeUserGroup")),
+			connect.WithClientOptions(opts...),
+		),
+		listUserGroups: connect.NewClient[pb.ListUserGroupsRequest, pb.ListUserGroupsResponse](
+			httpClient,
+			baseURL+AccessServiceListUserGroupsProcedure,
+			connect.WithSchema(accessServiceMethods.ByName("ListUserGroups")),
+			connect.WithClientOptions(opts...),
+		),
+		getCaller: connect.NewClient[pb.GetCallerRequest, pb.ListPrincipalsResponse_Entry](
+			httpClient,
+			baseURL+AccessServiceGetCallerProcedure,
+			connect.WithSchema(accessServiceMethods.ByName("GetCaller")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -190,6 +219,9 @@ type accessServiceClient struct {
 	listPrincipals   *connect.Client[pb.ListPrincipalsRequest, pb.ListPrincipalsResponse]
 	revokePrincipal  *connect.Client[pb.RevokePrincipalRequest, pb.RevokePrincipalResponse]
 	setQuota         *connect.Client[pb.SetQuotaRequest, pb.SetQuotaResponse]
+	changeUserGroup  *connect.Client[pb.ChangeUserGroupRequest, pb.ChangeUserGroupResponse]
+	listUserGroups   *connect.Client[pb.ListUserGroupsRequest, pb.ListUserGroupsResponse]
+	getCaller        *connect.Client[pb.GetCallerRequest, pb.ListPrincipalsResponse_Entry]
 }
 
 // RenewCertificate calls depotfs.v1.AccessService.RenewCertificate.
@@ -237,6 +269,33 @@ func (c *accessServiceClient) SetQuota(ctx context.Context, req *pb.SetQuotaRequ
 	return nil, err
 }
 
+// ChangeUserGroup calls depotfs.v1.AccessService.ChangeUserGroup.
+func (c *accessServiceClient) ChangeUserGroup(ctx context.Context, req *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error) {
+	response, err := c.changeUserGroup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUserGroups calls depotfs.v1.AccessService.ListUserGroups.
+func (c *accessServiceClient) ListUserGroups(ctx context.Context, req *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error) {
+	response, err := c.listUserGroups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCaller calls depotfs.v1.AccessService.GetCaller.
+func (c *accessServiceClient) GetCaller(ctx context.Context, req *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error) {
+	response, err := c.getCaller.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AccessServiceHandler is an implementation of the depotfs.v1.AccessService service.
 type AccessServiceHandler interface {
 	RenewCertificate(context.Context, *pb.CertificateRequest) (*pb.IssuedCertificate, error)
@@ -244,6 +303,9 @@ type AccessServiceHandler interface {
 	ListPrincipals(context.Context, *pb.ListPrincipalsRequest) (*pb.ListPrincipalsResponse, error)
 	RevokePrincipal(context.Context, *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error)
 	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error)
+	ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error)
+	ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error)
+	GetCaller(context.Context, *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error)
 }
 
 // NewAccessServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -283,6 +345,24 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(accessServiceMethods.ByName("SetQuota")),
 		connect.WithHandlerOptions(opts...),
 	)
+	accessServiceChangeUserGroupHandler := connect.NewUnaryHandlerSimple(
+		AccessServiceChangeUserGroupProcedure,
+		svc.ChangeUserGroup,
+		connect.WithSchema(accessServiceMethods.ByName("ChangeUserGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	accessServiceListUserGroupsHandler := connect.NewUnaryHandlerSimple(
+		AccessServiceListUserGroupsProcedure,
+		svc.ListUserGroups,
+		connect.WithSchema(accessServiceMethods.ByName("ListUserGroups")),
+		connect.WithHandlerOptions(opts...),
+	)
+	accessServiceGetCallerHandler := connect.NewUnaryHandlerSimple(
+		AccessServiceGetCallerProcedure,
+		svc.GetCaller,
+		connect.WithSchema(accessServiceMethods.ByName("GetCaller")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.AccessService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AccessServiceRenewCertificateProcedure:
@@ -295,6 +375,12 @@ func NewAccessServiceHandler(svc AccessServiceHandler, opts ...connect.HandlerOp
 			accessServiceRevokePrincipalHandler.ServeHTTP(w, r)
 		case AccessServiceSetQuotaProcedure:
 			accessServiceSetQuotaHandler.ServeHTTP(w, r)
+		case AccessServiceChangeUserGroupProcedure:
+			accessServiceChangeUserGroupHandler.ServeHTTP(w, r)
+		case AccessServiceListUserGroupsProcedure:
+			accessServiceListUserGroupsHandler.ServeHTTP(w, r)
+		case AccessServiceGetCallerProcedure:
+			accessServiceGetCallerHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -322,4 +408,16 @@ func (UnimplementedAccessServiceHandler) RevokePrincipal(context.Context, *pb.Re
 
 func (UnimplementedAccessServiceHandler) SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.SetQuota is not implemented"))
+}
+
+func (UnimplementedAccessServiceHandler) ChangeUserGroup(context.Context, *pb.ChangeUserGroupRequest) (*pb.ChangeUserGroupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.ChangeUserGroup is not implemented"))
+}
+
+func (UnimplementedAccessServiceHandler) ListUserGroups(context.Context, *pb.ListUserGroupsRequest) (*pb.ListUserGroupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.ListUserGroups is not implemented"))
+}
+
+func (UnimplementedAccessServiceHandler) GetCaller(context.Context, *pb.GetCallerRequest) (*pb.ListPrincipalsResponse_Entry, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.AccessService.GetCaller is not implemented"))
 }
