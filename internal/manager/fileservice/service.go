@@ -12,6 +12,7 @@ import (
 
 // Service implements FileService. The caller must restrict it to users and admins.
 type Service struct {
+	pbconnect.UnimplementedFileServiceHandler
 	Catalog  *catalog.Catalog
 	Resolver *renewal.Resolver
 	// Stopping is closed when the manager stops, which ends the waiting ListChanges calls.

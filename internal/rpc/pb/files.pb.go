@@ -201,6 +201,7 @@ func (x *StatBatchRequest) GetExtentRanges() []*StatBatchRequest_ByteRange {
 type StatBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of the first paths, until the page is full. It is empty if the path does not exist.
+	// If the caller may not search one of its ancestors, it has only path and unreadable.
 	Files         []*File  `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	Depots        []*Depot `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -261,9 +262,18 @@ type ListRequest struct {
 	StartAfter     []byte                 `protobuf:"bytes,4,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`             // a sort key, which need not exist
 	Limit          uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                                        // zero selects the manager's maximum
 	SkipLeaseWait  bool                   `protobuf:"varint,6,opt,name=skip_lease_wait,json=skipLeaseWait,proto3" json:"skip_lease_wait,omitempty"` // as in StatRequest
-	Brief          bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                                        // omits the owner, version, policy, extent count and extents of regular files
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Brief          bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                                        // omits the version, policy, checksums, extent count and extents of regular files
+	// The arguments of pattern.NewFilter, with path as the root. The listing omits what they do not select,
+	// except directories that may hold something selected, and does not read pruned subtrees.
+	Include []string `protobuf:"bytes,8,rep,name=include,proto3" json:"include,omitempty"`
+	Exclude []string `protobuf:"bytes,9,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// If set, omit the children of every directory, including path, whose Tree.version is at most this.
+	ChangedAfter uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
+	// The revision of the first page of the listing that this request continues. If set, the request
+	// fails with aborted if a move or the removal of a tree may have hidden entries from that listing.
+	ContinuesRevision uint64 `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -345,14 +355,42 @@ func (x *ListRequest) GetBrief() bool {
 	return false
 }
 
+func (x *ListRequest) GetInclude() []string {
+	if x != nil {
+		return x.Include
+	}
+	return nil
+}
+
+func (x *ListRequest) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *ListRequest) GetChangedAfter() uint64 {
+	if x != nil {
+		return x.ChangedAfter
+	}
+	return 0
+}
+
+func (x *ListRequest) GetContinuesRevision() uint64 {
+	if x != nil {
+		return x.ContinuesRevision
+	}
+	return 0
+}
+
 type ListResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Root             *File                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"` // the entry at path, which has no children unless it is a directory
 	Files            []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	Depots           []*Depot               `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
-	NextStartAfter   []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page
+	NextStartAfter   []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page; a filtered page can have it and no files
 	Revision         uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	LastMoveRevision uint64                 `protobuf:"varint,6,opt,name=last_move_revision,json=lastMoveRevision,proto3" json:"last_move_revision,omitempty"` // of any entry from below path
+	LastMoveRevision uint64                 `protobuf:"varint,6,opt,name=last_move_revision,json=lastMoveRevision,proto3" json:"last_move_revision,omitempty"` // the last move, or removal of a tree, at, above or below path
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -744,18 +782,24 @@ func (x *ListChangesRequest) GetWaitNanos() int64 {
 type ListChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the next after_revision
-	// The changes are no longer known. List and ListPending give the state to continue from.
+	// The changes are no longer known, or a whole tree has appeared. List and ListPending give the state to continue from.
 	ResyncRequired bool `protobuf:"varint,2,opt,name=resync_required,json=resyncRequired,proto3" json:"resync_required,omitempty"`
 	// In order of change. A saved file has its first extents, as in List. A
 	// pending file has only the extents that were just registered.
 	Files  []*File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	Depots []*Depot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
-	// Uploads whose root is at, above or below path, as of revision.
-	ActiveUploads      uint32   `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
-	InterruptedUploads uint32   `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"`
-	WriterSites        []string `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"` // of the active uploads; followers spare their uplinks
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The uploads that may still add to path, as of revision. An upload of
+	// a tree above path counts only if path is missing or has its mark.
+	ActiveUploads      uint32            `protobuf:"varint,5,opt,name=active_uploads,json=activeUploads,proto3" json:"active_uploads,omitempty"`
+	InterruptedUploads uint32            `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"` // those that left path unfinished and are not active
+	WriterSites        []string          `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"`                       // of the active uploads; followers spare their uplinks
+	Unfinished         []*UnfinishedMark `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`                                            // the uploads that the two counts above include
+	// The files and trees at or below path that were removed, moved away or expired after
+	// after_revision. It has path itself if that happened to an ancestor, or if something was removed
+	// and the changes are no longer known. Files that were saved there may never have been reported.
+	RemovedPaths  [][]byte `protobuf:"bytes,9,rep,name=removed_paths,json=removedPaths,proto3" json:"removed_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesResponse) Reset() {
@@ -833,6 +877,20 @@ func (x *ListChangesResponse) GetInterruptedUploads() uint32 {
 func (x *ListChangesResponse) GetWriterSites() []string {
 	if x != nil {
 		return x.WriterSites
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetUnfinished() []*UnfinishedMark {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *ListChangesResponse) GetRemovedPaths() [][]byte {
+	if x != nil {
+		return x.RemovedPaths
 	}
 	return nil
 }
@@ -1080,7 +1138,8 @@ func (x *MakeDirectoryResponse) GetCreated() bool {
 }
 
 // MoveRequest renames source to exactly destination, creating missing parents.
-// A large tree moves in batches, each file atomically.
+// Any tree moves atomically. A file replaces a file, which goes to the trash, and a
+// directory replaces an empty directory. Anything else at destination is failed_precondition.
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1209,6 +1268,7 @@ func (x *MoveResponse) GetNextCursor() []byte {
 	return nil
 }
 
+// RemoveRequest moves a file or a whole tree to the trash, atomically.
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1217,6 +1277,8 @@ type RemoveRequest struct {
 	ExpectedType  FileType               `protobuf:"varint,4,opt,name=expected_type,json=expectedType,proto3,enum=depotfs.v1.FileType" json:"expected_type,omitempty"` // if set, an entry of another type is not_found
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	IfVersion     uint64                 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"` // if set, the request is aborted if the entry at path changed after this version
+	Purge         bool                   `protobuf:"varint,7,opt,name=purge,proto3" json:"purge,omitempty"`                          // bypass the trash
+	DryRun        bool                   `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`          // check and count, but remove nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,9 +1355,24 @@ func (x *RemoveRequest) GetIfVersion() uint64 {
 	return 0
 }
 
+func (x *RemoveRequest) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
+}
+
+func (x *RemoveRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type RemoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id and next_cursor
 	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1339,6 +1416,13 @@ func (x *RemoveResponse) GetEntries() int64 {
 	return 0
 }
 
+func (x *RemoveResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 func (x *RemoveResponse) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -1347,6 +1431,763 @@ func (x *RemoveResponse) GetMore() bool {
 }
 
 func (x *RemoveResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+// ChangeAccessRequest is chmod and chown. Only an admin changes an owner. An entry's
+// owner changes its mode, and its group to one of which that owner is a member.
+// A recursive change is made in batches, and skips the entries that the caller may not change.
+type ChangeAccessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Recursive     bool                   `protobuf:"varint,3,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	ModeChanges   []*ModeChange          `protobuf:"bytes,4,rep,name=mode_changes,json=modeChanges,proto3" json:"mode_changes,omitempty"` // applied in order; symlinks keep their mode
+	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`                                // empty keeps the owner
+	Group         *string                `protobuf:"bytes,6,opt,name=group,proto3,oneof" json:"group,omitempty"`                          // an empty group removes it
+	Cursor        []byte                 `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeAccessRequest) Reset() {
+	*x = ChangeAccessRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeAccessRequest) ProtoMessage() {}
+
+func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeAccessRequest.ProtoReflect.Descriptor instead.
+func (*ChangeAccessRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ChangeAccessRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ChangeAccessRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ChangeAccessRequest) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+func (x *ChangeAccessRequest) GetModeChanges() []*ModeChange {
+	if x != nil {
+		return x.ModeChanges
+	}
+	return nil
+}
+
+func (x *ChangeAccessRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ChangeAccessRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+func (x *ChangeAccessRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// ModeChange is one clause of chmod: the new mode is mode &^ clear_bits | set_bits.
+type ModeChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClearBits     uint32                 `protobuf:"varint,1,opt,name=clear_bits,json=clearBits,proto3" json:"clear_bits,omitempty"`
+	SetBits       uint32                 `protobuf:"varint,2,opt,name=set_bits,json=setBits,proto3" json:"set_bits,omitempty"`
+	SearchBits    uint32                 `protobuf:"varint,3,opt,name=search_bits,json=searchBits,proto3" json:"search_bits,omitempty"` // X: also set, for a directory or a file that had an execute bit
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModeChange) Reset() {
+	*x = ModeChange{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModeChange) ProtoMessage() {}
+
+func (x *ModeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
+func (*ModeChange) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ModeChange) GetClearBits() uint32 {
+	if x != nil {
+		return x.ClearBits
+	}
+	return 0
+}
+
+func (x *ModeChange) GetSetBits() uint32 {
+	if x != nil {
+		return x.SetBits
+	}
+	return 0
+}
+
+func (x *ModeChange) GetSearchBits() uint32 {
+	if x != nil {
+		return x.SearchBits
+	}
+	return 0
+}
+
+type ChangeAccessResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Entries          int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`                        // that the caller may change, whether or not they differed
+	NextCursor       []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // if set, repeat the request with it and a new request_id
+	RefusedEntries   int64                  `protobuf:"varint,3,opt,name=refused_entries,json=refusedEntries,proto3" json:"refused_entries,omitempty"`
+	FirstRefusedPath []byte                 `protobuf:"bytes,4,opt,name=first_refused_path,json=firstRefusedPath,proto3" json:"first_refused_path,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ChangeAccessResponse) Reset() {
+	*x = ChangeAccessResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeAccessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeAccessResponse) ProtoMessage() {}
+
+func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeAccessResponse.ProtoReflect.Descriptor instead.
+func (*ChangeAccessResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ChangeAccessResponse) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *ChangeAccessResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *ChangeAccessResponse) GetRefusedEntries() int64 {
+	if x != nil {
+		return x.RefusedEntries
+	}
+	return 0
+}
+
+func (x *ChangeAccessResponse) GetFirstRefusedPath() []byte {
+	if x != nil {
+		return x.FirstRefusedPath
+	}
+	return nil
+}
+
+// SetChecksumsRequest stores whole-file digests. Managers cannot verify them, so only a caller who
+// may write a file is believed. Other items, and contents that have been replaced, are skipped.
+type SetChecksumsRequest struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	RequestId     []byte                      `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Items         []*SetChecksumsRequest_Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"` // at most 1,024
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChecksumsRequest) Reset() {
+	*x = SetChecksumsRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChecksumsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChecksumsRequest) ProtoMessage() {}
+
+func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChecksumsRequest.ProtoReflect.Descriptor instead.
+func (*SetChecksumsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetChecksumsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *SetChecksumsRequest) GetItems() []*SetChecksumsRequest_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type SetChecksumsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoredItems   int64                  `protobuf:"varint,1,opt,name=stored_items,json=storedItems,proto3" json:"stored_items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChecksumsResponse) Reset() {
+	*x = SetChecksumsResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChecksumsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChecksumsResponse) ProtoMessage() {}
+
+func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChecksumsResponse.ProtoReflect.Descriptor instead.
+func (*SetChecksumsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetChecksumsResponse) GetStoredItems() int64 {
+	if x != nil {
+		return x.StoredItems
+	}
+	return 0
+}
+
+// TrashItem is a file or tree that was removed or overwritten. It is
+// visible to its owner, to the user who removed it, and to admins.
+type TrashItem struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	File           *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // brief, with the path that it had
+	RemovedBy      string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	Overwritten    bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	AgeNanos       int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	RemainingNanos int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TrashItem) Reset() {
+	*x = TrashItem{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashItem) ProtoMessage() {}
+
+func (x *TrashItem) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
+func (*TrashItem) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *TrashItem) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrashItem) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *TrashItem) GetRemovedBy() string {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return ""
+}
+
+func (x *TrashItem) GetOverwritten() bool {
+	if x != nil {
+		return x.Overwritten
+	}
+	return false
+}
+
+func (x *TrashItem) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *TrashItem) GetRemainingNanos() int64 {
+	if x != nil {
+		return x.RemainingNanos
+	}
+	return 0
+}
+
+// ListTrashRequest lists the items that were at or below path, in order of path and then of age,
+// oldest first. Before them come the entries that were at path inside a removed tree.
+type ListTrashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTrashRequest) Reset() {
+	*x = ListTrashRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTrashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTrashRequest) ProtoMessage() {}
+
+func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
+func (*ListTrashRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListTrashRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ListTrashRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ListTrashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*TrashItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	NextCursor    []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTrashResponse) Reset() {
+	*x = ListTrashResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTrashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTrashResponse) ProtoMessage() {}
+
+func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTrashResponse.ProtoReflect.Descriptor instead.
+func (*ListTrashResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListTrashResponse) GetItems() []*TrashItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ListTrashResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+// RestoreTrashRequest brings back the latest entry that was at path, also from inside a removed
+// tree. It creates missing parents, and fails with already_exists instead of overwriting.
+type RestoreTrashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Destination   []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"` // empty selects path
+	Id            uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`                  // if set, restore from this item instead of the latest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreTrashRequest) Reset() {
+	*x = RestoreTrashRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreTrashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreTrashRequest) ProtoMessage() {}
+
+func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreTrashRequest.ProtoReflect.Descriptor instead.
+func (*RestoreTrashRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RestoreTrashRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *RestoreTrashRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RestoreTrashRequest) GetDestination() []byte {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *RestoreTrashRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type RestoreTrashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreTrashResponse) Reset() {
+	*x = RestoreTrashResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreTrashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreTrashResponse) ProtoMessage() {}
+
+func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
+func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RestoreTrashResponse) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *RestoreTrashResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// EmptyTrashRequest purges one batch of the caller's items that were at or below path. An admin purges everyone's.
+type EmptyTrashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptyTrashRequest) Reset() {
+	*x = EmptyTrashRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptyTrashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptyTrashRequest) ProtoMessage() {}
+
+func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
+func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *EmptyTrashRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *EmptyTrashRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *EmptyTrashRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type EmptyTrashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // if set, repeat the request with it and a new request_id
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptyTrashResponse) Reset() {
+	*x = EmptyTrashResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptyTrashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptyTrashResponse) ProtoMessage() {}
+
+func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
+func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *EmptyTrashResponse) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *EmptyTrashResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *EmptyTrashResponse) GetNextCursor() []byte {
 	if x != nil {
 		return x.NextCursor
 	}
@@ -1363,7 +2204,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +2216,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,6 +2246,58 @@ func (x *StatBatchRequest_ByteRange) GetLength() int64 {
 	return 0
 }
 
+type SetChecksumsRequest_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ContentId     uint64                 `protobuf:"varint,1,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Checksums     *Checksums             `protobuf:"bytes,2,opt,name=checksums,proto3" json:"checksums,omitempty"` // an empty digest keeps the stored one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChecksumsRequest_Item) Reset() {
+	*x = SetChecksumsRequest_Item{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChecksumsRequest_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChecksumsRequest_Item) ProtoMessage() {}
+
+func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChecksumsRequest_Item.ProtoReflect.Descriptor instead.
+func (*SetChecksumsRequest_Item) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23, 0}
+}
+
+func (x *SetChecksumsRequest_Item) GetContentId() uint64 {
+	if x != nil {
+		return x.ContentId
+	}
+	return 0
+}
+
+func (x *SetChecksumsRequest_Item) GetChecksums() *Checksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 var File_depotfs_v1_files_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_files_proto_rawDesc = "" +
@@ -1427,7 +2320,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xdd\x01\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xe5\x02\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -1436,7 +2329,12 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12&\n" +
 	"\x0fskip_lease_wait\x18\x06 \x01(\bR\rskipLeaseWait\x12\x14\n" +
-	"\x05brief\x18\a \x01(\bR\x05brief\"\xfb\x01\n" +
+	"\x05brief\x18\a \x01(\bR\x05brief\x12\x18\n" +
+	"\ainclude\x18\b \x03(\tR\ainclude\x12\x18\n" +
+	"\aexclude\x18\t \x03(\tR\aexclude\x12#\n" +
+	"\rchanged_after\x18\n" +
+	" \x01(\x04R\fchangedAfter\x12-\n" +
+	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\"\xfb\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
@@ -1467,7 +2365,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\xa8\x02\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\x89\x03\n" +
 	"\x13ListChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fresync_required\x18\x02 \x01(\bR\x0eresyncRequired\x12&\n" +
@@ -1475,7 +2373,11 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06depots\x18\x04 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12%\n" +
 	"\x0eactive_uploads\x18\x05 \x01(\rR\ractiveUploads\x12/\n" +
 	"\x13interrupted_uploads\x18\x06 \x01(\rR\x12interruptedUploads\x12!\n" +
-	"\fwriter_sites\x18\a \x03(\tR\vwriterSites\"=\n" +
+	"\fwriter_sites\x18\a \x03(\tR\vwriterSites\x12:\n" +
+	"\n" +
+	"unfinished\x18\b \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
+	"unfinished\x12#\n" +
+	"\rremoved_paths\x18\t \x03(\fR\fremovedPaths\"=\n" +
 	"\x0fGetUsageRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x81\x01\n" +
@@ -1506,7 +2408,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\xd2\x01\n" +
+	"nextCursor\"\x81\x02\n" +
 	"\rRemoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1515,23 +2417,101 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\rexpected_type\x18\x04 \x01(\x0e2\x14.depotfs.v1.FileTypeR\fexpectedType\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x1d\n" +
 	"\n" +
-	"if_version\x18\x06 \x01(\x04R\tifVersion\"_\n" +
+	"if_version\x18\x06 \x01(\x04R\tifVersion\x12\x14\n" +
+	"\x05purge\x18\a \x01(\bR\x05purge\x12\x17\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\"u\n" +
 	"\x0eRemoveResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
+	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor2\xd6\x05\n" +
+	"nextCursor\"\xf4\x01\n" +
+	"\x13ChangeAccessRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
+	"\trecursive\x18\x03 \x01(\bR\trecursive\x129\n" +
+	"\fmode_changes\x18\x04 \x03(\v2\x16.depotfs.v1.ModeChangeR\vmodeChanges\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
+	"\x05group\x18\x06 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\a \x01(\fR\x06cursorB\b\n" +
+	"\x06_group\"g\n" +
+	"\n" +
+	"ModeChange\x12\x1d\n" +
+	"\n" +
+	"clear_bits\x18\x01 \x01(\rR\tclearBits\x12\x19\n" +
+	"\bset_bits\x18\x02 \x01(\rR\asetBits\x12\x1f\n" +
+	"\vsearch_bits\x18\x03 \x01(\rR\n" +
+	"searchBits\"\xa8\x01\n" +
+	"\x14ChangeAccessResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\x12'\n" +
+	"\x0frefused_entries\x18\x03 \x01(\x03R\x0erefusedEntries\x12,\n" +
+	"\x12first_refused_path\x18\x04 \x01(\fR\x10firstRefusedPath\"\xcc\x01\n" +
+	"\x13SetChecksumsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12:\n" +
+	"\x05items\x18\x02 \x03(\v2$.depotfs.v1.SetChecksumsRequest.ItemR\x05items\x1aZ\n" +
+	"\x04Item\x12\x1d\n" +
+	"\n" +
+	"content_id\x18\x01 \x01(\x04R\tcontentId\x123\n" +
+	"\tchecksums\x18\x02 \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"9\n" +
+	"\x14SetChecksumsResponse\x12!\n" +
+	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\xc8\x01\n" +
+	"\tTrashItem\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
+	"\x04file\x18\x02 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12\x1d\n" +
+	"\n" +
+	"removed_by\x18\x03 \x01(\tR\tremovedBy\x12 \n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\x12\x1b\n" +
+	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\x12'\n" +
+	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\">\n" +
+	"\x10ListTrashRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
+	"\x11ListTrashResponse\x12+\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.depotfs.v1.TrashItemR\x05items\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\"z\n" +
+	"\x13RestoreTrashRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12 \n" +
+	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\"F\n" +
+	"\x14RestoreTrashResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"^\n" +
+	"\x11EmptyTrashRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"e\n" +
+	"\x12EmptyTrashResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
+	"\vnext_cursor\x18\x03 \x01(\fR\n" +
+	"nextCursor2\xa9\t\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
-	"\x04List\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse\x12N\n" +
+	"\x04List\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse\x12A\n" +
+	"\n" +
+	"StreamList\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse0\x01\x12N\n" +
 	"\vListExtents\x12\x1e.depotfs.v1.ListExtentsRequest\x1a\x1f.depotfs.v1.ListExtentsResponse\x12N\n" +
 	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
 	"\vListChanges\x12\x1e.depotfs.v1.ListChangesRequest\x1a\x1f.depotfs.v1.ListChangesResponse\x12E\n" +
 	"\bGetUsage\x12\x1b.depotfs.v1.GetUsageRequest\x1a\x1c.depotfs.v1.GetUsageResponse\x12T\n" +
 	"\rMakeDirectory\x12 .depotfs.v1.MakeDirectoryRequest\x1a!.depotfs.v1.MakeDirectoryResponse\x129\n" +
 	"\x04Move\x12\x17.depotfs.v1.MoveRequest\x1a\x18.depotfs.v1.MoveResponse\x12?\n" +
-	"\x06Remove\x12\x19.depotfs.v1.RemoveRequest\x1a\x1a.depotfs.v1.RemoveResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x06Remove\x12\x19.depotfs.v1.RemoveRequest\x1a\x1a.depotfs.v1.RemoveResponse\x12Q\n" +
+	"\fChangeAccess\x12\x1f.depotfs.v1.ChangeAccessRequest\x1a .depotfs.v1.ChangeAccessResponse\x12Q\n" +
+	"\fSetChecksums\x12\x1f.depotfs.v1.SetChecksumsRequest\x1a .depotfs.v1.SetChecksumsResponse\x12H\n" +
+	"\tListTrash\x12\x1c.depotfs.v1.ListTrashRequest\x1a\x1d.depotfs.v1.ListTrashResponse\x12Q\n" +
+	"\fRestoreTrash\x12\x1f.depotfs.v1.RestoreTrashRequest\x1a .depotfs.v1.RestoreTrashResponse\x12K\n" +
+	"\n" +
+	"EmptyTrash\x12\x1d.depotfs.v1.EmptyTrashRequest\x1a\x1e.depotfs.v1.EmptyTrashResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_files_proto_rawDescOnce sync.Once
@@ -1545,7 +2525,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -1567,55 +2547,88 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*MoveResponse)(nil),               // 17: depotfs.v1.MoveResponse
 	(*RemoveRequest)(nil),              // 18: depotfs.v1.RemoveRequest
 	(*RemoveResponse)(nil),             // 19: depotfs.v1.RemoveResponse
-	(*StatBatchRequest_ByteRange)(nil), // 20: depotfs.v1.StatBatchRequest.ByteRange
-	(*File)(nil),                       // 21: depotfs.v1.File
-	(*Depot)(nil),                      // 22: depotfs.v1.Depot
-	(*Extent)(nil),                     // 23: depotfs.v1.Extent
-	(*Attributes)(nil),                 // 24: depotfs.v1.Attributes
-	(FileType)(0),                      // 25: depotfs.v1.FileType
+	(*ChangeAccessRequest)(nil),        // 20: depotfs.v1.ChangeAccessRequest
+	(*ModeChange)(nil),                 // 21: depotfs.v1.ModeChange
+	(*ChangeAccessResponse)(nil),       // 22: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsRequest)(nil),        // 23: depotfs.v1.SetChecksumsRequest
+	(*SetChecksumsResponse)(nil),       // 24: depotfs.v1.SetChecksumsResponse
+	(*TrashItem)(nil),                  // 25: depotfs.v1.TrashItem
+	(*ListTrashRequest)(nil),           // 26: depotfs.v1.ListTrashRequest
+	(*ListTrashResponse)(nil),          // 27: depotfs.v1.ListTrashResponse
+	(*RestoreTrashRequest)(nil),        // 28: depotfs.v1.RestoreTrashRequest
+	(*RestoreTrashResponse)(nil),       // 29: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 30: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 31: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 32: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 33: depotfs.v1.SetChecksumsRequest.Item
+	(*File)(nil),                       // 34: depotfs.v1.File
+	(*Depot)(nil),                      // 35: depotfs.v1.Depot
+	(*Extent)(nil),                     // 36: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 37: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 38: depotfs.v1.Attributes
+	(FileType)(0),                      // 39: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 40: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	21, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	22, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	20, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	21, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	22, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	21, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	21, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	22, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	23, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	22, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	21, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	22, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	21, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	22, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	24, // 14: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	25, // 15: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	0,  // 16: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 17: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 18: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	6,  // 19: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 20: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 21: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	12, // 22: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
-	14, // 23: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	16, // 24: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	18, // 25: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	1,  // 26: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 27: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 28: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	7,  // 29: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 30: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 31: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	13, // 32: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
-	15, // 33: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	17, // 34: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	19, // 35: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	34, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	35, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	32, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	34, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	35, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	34, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	34, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	35, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	36, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	35, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	34, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	35, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	34, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
+	35, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	38, // 15: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	39, // 16: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	21, // 17: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	33, // 18: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	34, // 19: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	25, // 20: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	40, // 21: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 22: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 23: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 24: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 25: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 26: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 27: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 28: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
+	12, // 29: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
+	14, // 30: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	16, // 31: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	18, // 32: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	20, // 33: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	23, // 34: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	26, // 35: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	28, // 36: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	30, // 37: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 38: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 39: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 40: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 41: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 42: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 43: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 44: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
+	13, // 45: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
+	15, // 46: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	17, // 47: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	19, // 48: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	22, // 49: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	24, // 50: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	27, // 51: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	29, // 52: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	31, // 53: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -1624,13 +2637,14 @@ func file_depotfs_v1_files_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
+	file_depotfs_v1_files_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -128,6 +128,58 @@ func (ReplicaState) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
+type UploadState int32
+
+const (
+	UploadState_UPLOAD_STATE_UNSPECIFIED UploadState = 0
+	UploadState_UPLOAD_STATE_ACTIVE      UploadState = 1
+	UploadState_UPLOAD_STATE_INTERRUPTED UploadState = 2 // its client is silent, and it can be resumed
+	UploadState_UPLOAD_STATE_ENDED       UploadState = 3 // it expired or its tree was moved, and only its marks remain
+)
+
+// Enum value maps for UploadState.
+var (
+	UploadState_name = map[int32]string{
+		0: "UPLOAD_STATE_UNSPECIFIED",
+		1: "UPLOAD_STATE_ACTIVE",
+		2: "UPLOAD_STATE_INTERRUPTED",
+		3: "UPLOAD_STATE_ENDED",
+	}
+	UploadState_value = map[string]int32{
+		"UPLOAD_STATE_UNSPECIFIED": 0,
+		"UPLOAD_STATE_ACTIVE":      1,
+		"UPLOAD_STATE_INTERRUPTED": 2,
+		"UPLOAD_STATE_ENDED":       3,
+	}
+)
+
+func (x UploadState) Enum() *UploadState {
+	p := new(UploadState)
+	*p = x
+	return p
+}
+
+func (x UploadState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UploadState) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_types_proto_enumTypes[2].Descriptor()
+}
+
+func (UploadState) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_types_proto_enumTypes[2]
+}
+
+func (x UploadState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UploadState.Descriptor instead.
+func (UploadState) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
 // Settings are fixed when a cluster is created.
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +422,7 @@ func (x *DepotInfo) GetMinLeaseRemainingNanos() int64 {
 type Attributes struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Type              FileType               `protobuf:"varint,1,opt,name=type,proto3,enum=depotfs.v1.FileType" json:"type,omitempty"`
-	Mode              uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`                                             // Unix permission bits
+	Mode              uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`                                             // Unix permission bits, and the sticky bit 01000
 	ModTimeSeconds    int64                  `protobuf:"varint,3,opt,name=mod_time_seconds,json=modTimeSeconds,proto3" json:"mod_time_seconds,omitempty"` // since 1970
 	ModTimeNanos      uint32                 `protobuf:"varint,4,opt,name=mod_time_nanos,json=modTimeNanos,proto3" json:"mod_time_nanos,omitempty"`
 	LinkTarget        []byte                 `protobuf:"bytes,5,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
@@ -740,7 +792,13 @@ type File struct {
 	Extents []*Extent `protobuf:"bytes,9,rep,name=extents,proto3" json:"extents,omitempty"`
 	// The file belongs to an open upload and is not saved. Its content_id stays
 	// the same when it is; until then an extent may still be replaced.
-	Pending       bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool   `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
+	Group   string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"` // empty if the entry has none
+	// The caller may not read this file, or may not list this directory. The
+	// file then has no extents or checksums, and a listing omits the directory's descendants.
+	Unreadable    bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Tree          *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory that the caller may list
+	Checksums     *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +903,236 @@ func (x *File) GetPending() bool {
 	return false
 }
 
+func (x *File) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *File) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
+}
+
+func (x *File) GetTree() *Tree {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *File) GetChecksums() *Checksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+// Tree summarizes a directory's descendants.
+type Tree struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No name, attribute, content or unfinished mark at or below this path changed after this
+	// revision. Replicas and policies do not count. It rises if another tree is moved to the path.
+	Version     uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Files       int64  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"` // including symlinks
+	Directories int64  `protobuf:"varint,3,opt,name=directories,proto3" json:"directories,omitempty"`
+	Bytes       int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The uploads that have not saved all that they have for this directory or one below it.
+	Unfinished    []*UnfinishedMark `protobuf:"bytes,5,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tree) Reset() {
+	*x = Tree{}
+	mi := &file_depotfs_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tree) ProtoMessage() {}
+
+func (x *Tree) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tree.ProtoReflect.Descriptor instead.
+func (*Tree) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Tree) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Tree) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Tree) GetDirectories() int64 {
+	if x != nil {
+		return x.Directories
+	}
+	return 0
+}
+
+func (x *Tree) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Tree) GetUnfinished() []*UnfinishedMark {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+// UnfinishedMark names an upload that has not finished a tree. It outlives the upload.
+type UnfinishedMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	State         UploadState            `protobuf:"varint,3,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
+	IsDirect      bool                   `protobuf:"varint,4,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"` // the directory itself is marked, and not only one below it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfinishedMark) Reset() {
+	*x = UnfinishedMark{}
+	mi := &file_depotfs_v1_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedMark) ProtoMessage() {}
+
+func (x *UnfinishedMark) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedMark.ProtoReflect.Descriptor instead.
+func (*UnfinishedMark) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnfinishedMark) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *UnfinishedMark) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *UnfinishedMark) GetState() UploadState {
+	if x != nil {
+		return x.State
+	}
+	return UploadState_UPLOAD_STATE_UNSPECIFIED
+}
+
+func (x *UnfinishedMark) GetIsDirect() bool {
+	if x != nil {
+		return x.IsDirect
+	}
+	return false
+}
+
+// Checksums are digests of a whole file. Each is empty if it is unknown.
+type Checksums struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Md5           []byte                 `protobuf:"bytes,1,opt,name=md5,proto3" json:"md5,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checksums) Reset() {
+	*x = Checksums{}
+	mi := &file_depotfs_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checksums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checksums) ProtoMessage() {}
+
+func (x *Checksums) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
+func (*Checksums) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Checksums) GetMd5() []byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
+}
+
+func (x *Checksums) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
 var File_depotfs_v1_types_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_types_proto_rawDesc = "" +
@@ -900,7 +1188,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xcc\x02\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xdd\x03\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -915,7 +1203,29 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\fextent_count\x18\b \x01(\x03R\vextentCount\x12,\n" +
 	"\aextents\x18\t \x03(\v2\x12.depotfs.v1.ExtentR\aextents\x12\x18\n" +
 	"\apending\x18\n" +
-	" \x01(\bR\apending*i\n" +
+	" \x01(\bR\apending\x12\x14\n" +
+	"\x05group\x18\v \x01(\tR\x05group\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\f \x01(\bR\n" +
+	"unreadable\x12$\n" +
+	"\x04tree\x18\r \x01(\v2\x10.depotfs.v1.TreeR\x04tree\x123\n" +
+	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"\xaa\x01\n" +
+	"\x04Tree\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
+	"\vdirectories\x18\x03 \x01(\x03R\vdirectories\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12:\n" +
+	"\n" +
+	"unfinished\x18\x05 \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
+	"unfinished\"\x8f\x01\n" +
+	"\x0eUnfinishedMark\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12-\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x17.depotfs.v1.UploadStateR\x05state\x12\x1b\n" +
+	"\tis_direct\x18\x04 \x01(\bR\bisDirect\"5\n" +
+	"\tChecksums\x12\x10\n" +
+	"\x03md5\x18\x01 \x01(\fR\x03md5\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256*i\n" +
 	"\bFileType\x12\x19\n" +
 	"\x15FILE_TYPE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x01\x12\x17\n" +
@@ -926,7 +1236,12 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x16REPLICA_STATE_VERIFIED\x10\x01\x12\x1d\n" +
 	"\x19REPLICA_STATE_UNREACHABLE\x10\x02\x12\x19\n" +
 	"\x15REPLICA_STATE_CORRUPT\x10\x03\x12\x18\n" +
-	"\x14REPLICA_STATE_ABSENT\x10\x04B+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x14REPLICA_STATE_ABSENT\x10\x04*z\n" +
+	"\vUploadState\x12\x1c\n" +
+	"\x18UPLOAD_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13UPLOAD_STATE_ACTIVE\x10\x01\x12\x1c\n" +
+	"\x18UPLOAD_STATE_INTERRUPTED\x10\x02\x12\x16\n" +
+	"\x12UPLOAD_STATE_ENDED\x10\x03B+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_types_proto_rawDescOnce sync.Once
@@ -940,35 +1255,43 @@ func file_depotfs_v1_types_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_types_proto_rawDescData
 }
 
-var file_depotfs_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_depotfs_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_depotfs_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_depotfs_v1_types_proto_goTypes = []any{
-	(FileType)(0),         // 0: depotfs.v1.FileType
-	(ReplicaState)(0),     // 1: depotfs.v1.ReplicaState
-	(*Settings)(nil),      // 2: depotfs.v1.Settings
-	(*Depot)(nil),         // 3: depotfs.v1.Depot
-	(*DepotInfo)(nil),     // 4: depotfs.v1.DepotInfo
-	(*Attributes)(nil),    // 5: depotfs.v1.Attributes
-	(*MetadataEntry)(nil), // 6: depotfs.v1.MetadataEntry
-	(*Policy)(nil),        // 7: depotfs.v1.Policy
-	(*Replica)(nil),       // 8: depotfs.v1.Replica
-	(*Extent)(nil),        // 9: depotfs.v1.Extent
-	(*File)(nil),          // 10: depotfs.v1.File
+	(FileType)(0),          // 0: depotfs.v1.FileType
+	(ReplicaState)(0),      // 1: depotfs.v1.ReplicaState
+	(UploadState)(0),       // 2: depotfs.v1.UploadState
+	(*Settings)(nil),       // 3: depotfs.v1.Settings
+	(*Depot)(nil),          // 4: depotfs.v1.Depot
+	(*DepotInfo)(nil),      // 5: depotfs.v1.DepotInfo
+	(*Attributes)(nil),     // 6: depotfs.v1.Attributes
+	(*MetadataEntry)(nil),  // 7: depotfs.v1.MetadataEntry
+	(*Policy)(nil),         // 8: depotfs.v1.Policy
+	(*Replica)(nil),        // 9: depotfs.v1.Replica
+	(*Extent)(nil),         // 10: depotfs.v1.Extent
+	(*File)(nil),           // 11: depotfs.v1.File
+	(*Tree)(nil),           // 12: depotfs.v1.Tree
+	(*UnfinishedMark)(nil), // 13: depotfs.v1.UnfinishedMark
+	(*Checksums)(nil),      // 14: depotfs.v1.Checksums
 }
 var file_depotfs_v1_types_proto_depIdxs = []int32{
-	3, // 0: depotfs.v1.DepotInfo.depot:type_name -> depotfs.v1.Depot
-	0, // 1: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
-	6, // 2: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.MetadataEntry
-	1, // 3: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
-	8, // 4: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
-	5, // 5: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
-	7, // 6: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
-	9, // 7: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: depotfs.v1.DepotInfo.depot:type_name -> depotfs.v1.Depot
+	0,  // 1: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
+	7,  // 2: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.MetadataEntry
+	1,  // 3: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
+	9,  // 4: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
+	6,  // 5: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
+	8,  // 6: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
+	10, // 7: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
+	12, // 8: depotfs.v1.File.tree:type_name -> depotfs.v1.Tree
+	14, // 9: depotfs.v1.File.checksums:type_name -> depotfs.v1.Checksums
+	13, // 10: depotfs.v1.Tree.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	2,  // 11: depotfs.v1.UnfinishedMark.state:type_name -> depotfs.v1.UploadState
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_types_proto_init() }
@@ -982,8 +1305,8 @@ func file_depotfs_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_types_proto_rawDesc), len(file_depotfs_v1_types_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   9,
+			NumEnums:      3,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

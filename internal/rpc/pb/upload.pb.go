@@ -21,6 +21,114 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// UploadKind says which directories an upload marks as unfinished.
+type UploadKind int32
+
+const (
+	// Independent files, such as a gateway's objects, at or below root. It marks nothing.
+	UploadKind_UPLOAD_KIND_UNSPECIFIED UploadKind = 0
+	// Root is one file. Its directory is marked while the file has bytes left to save.
+	UploadKind_UPLOAD_KIND_FILE UploadKind = 1
+	// Root is a directory. Each directory that the upload creates or saves into is marked, with
+	// its ancestors up to root. One that it has to create before its commit arrives has mode 0700.
+	// If root or a marked directory is moved or removed, later requests fail with aborted.
+	UploadKind_UPLOAD_KIND_TREE UploadKind = 2
+)
+
+// Enum value maps for UploadKind.
+var (
+	UploadKind_name = map[int32]string{
+		0: "UPLOAD_KIND_UNSPECIFIED",
+		1: "UPLOAD_KIND_FILE",
+		2: "UPLOAD_KIND_TREE",
+	}
+	UploadKind_value = map[string]int32{
+		"UPLOAD_KIND_UNSPECIFIED": 0,
+		"UPLOAD_KIND_FILE":        1,
+		"UPLOAD_KIND_TREE":        2,
+	}
+)
+
+func (x UploadKind) Enum() *UploadKind {
+	p := new(UploadKind)
+	*p = x
+	return p
+}
+
+func (x UploadKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UploadKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_upload_proto_enumTypes[0].Descriptor()
+}
+
+func (UploadKind) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_upload_proto_enumTypes[0]
+}
+
+func (x UploadKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UploadKind.Descriptor instead.
+func (UploadKind) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{0}
+}
+
+type DirectoryProgress int32
+
+const (
+	DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED DirectoryProgress = 0
+	// The upload has something to save at or below this existing directory. Send it before
+	// the data. The result is not_found if the directory has been removed.
+	DirectoryProgress_DIRECTORY_PROGRESS_UNFINISHED DirectoryProgress = 1
+	// All that the upload has for this directory and below is saved. It clears this directory's mark,
+	// and those that the caller's inactive uploads left on it, but none on its subdirectories.
+	DirectoryProgress_DIRECTORY_PROGRESS_FINISHED DirectoryProgress = 2
+)
+
+// Enum value maps for DirectoryProgress.
+var (
+	DirectoryProgress_name = map[int32]string{
+		0: "DIRECTORY_PROGRESS_UNSPECIFIED",
+		1: "DIRECTORY_PROGRESS_UNFINISHED",
+		2: "DIRECTORY_PROGRESS_FINISHED",
+	}
+	DirectoryProgress_value = map[string]int32{
+		"DIRECTORY_PROGRESS_UNSPECIFIED": 0,
+		"DIRECTORY_PROGRESS_UNFINISHED":  1,
+		"DIRECTORY_PROGRESS_FINISHED":    2,
+	}
+)
+
+func (x DirectoryProgress) Enum() *DirectoryProgress {
+	p := new(DirectoryProgress)
+	*p = x
+	return p
+}
+
+func (x DirectoryProgress) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DirectoryProgress) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_upload_proto_enumTypes[1].Descriptor()
+}
+
+func (DirectoryProgress) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_upload_proto_enumTypes[1]
+}
+
+func (x DirectoryProgress) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DirectoryProgress.Descriptor instead.
+func (DirectoryProgress) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{1}
+}
+
 // UploadToken names one client's tenure of an upload. Resuming the upload
 // starts a new epoch, and requests with an earlier one fail with aborted.
 type UploadToken struct {
@@ -84,6 +192,7 @@ type OpenUploadRequest struct {
 	Policy         *Policy                `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	RemainingBytes int64                  `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"` // to reserve, before replication
 	WriterSite     string                 `protobuf:"bytes,6,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`              // where the client runs; only a hint for followers
+	Kind           UploadKind             `protobuf:"varint,7,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -158,6 +267,13 @@ func (x *OpenUploadRequest) GetWriterSite() string {
 		return x.WriterSite
 	}
 	return ""
+}
+
+func (x *OpenUploadRequest) GetKind() UploadKind {
+	if x != nil {
+		return x.Kind
+	}
+	return UploadKind_UPLOAD_KIND_UNSPECIFIED
 }
 
 type OpenUploadResponse struct {
@@ -427,7 +543,11 @@ type FileUpdate struct {
 	Extents []*StoredExtent `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
 	Commit  *FileCommit     `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"` // if set, save the file, creating missing parents
 	// The file's k, if it is above the upload's because the file inherits it from the one that it replaces.
-	MinReplicas   uint32 `protobuf:"varint,5,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	MinReplicas uint32 `protobuf:"varint,5,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	// The mode that the file will have. Without it, only the owner can read the pending file.
+	PendingMode *uint32 `protobuf:"varint,10,opt,name=pending_mode,json=pendingMode,proto3,oneof" json:"pending_mode,omitempty"`
+	// If set, path is a directory of a tree upload, and the update has nothing else.
+	Progress      DirectoryProgress `protobuf:"varint,11,opt,name=progress,proto3,enum=depotfs.v1.DirectoryProgress" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +615,20 @@ func (x *FileUpdate) GetMinReplicas() uint32 {
 		return x.MinReplicas
 	}
 	return 0
+}
+
+func (x *FileUpdate) GetPendingMode() uint32 {
+	if x != nil && x.PendingMode != nil {
+		return *x.PendingMode
+	}
+	return 0
+}
+
+func (x *FileUpdate) GetProgress() DirectoryProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED
 }
 
 type StoredExtent struct {
@@ -632,7 +766,8 @@ type FileCommit struct {
 	SetsMinReplicas bool `protobuf:"varint,6,opt,name=sets_min_replicas,json=setsMinReplicas,proto3" json:"sets_min_replicas,omitempty"`
 	// The content equals that of the replaced file, whose life the upload's retention may therefore
 	// only extend. keep_content_id implies it.
-	IsSameContent bool `protobuf:"varint,7,opt,name=is_same_content,json=isSameContent,proto3" json:"is_same_content,omitempty"`
+	IsSameContent bool       `protobuf:"varint,7,opt,name=is_same_content,json=isSameContent,proto3" json:"is_same_content,omitempty"`
+	Checksums     *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +849,13 @@ func (x *FileCommit) GetIsSameContent() bool {
 		return x.IsSameContent
 	}
 	return false
+}
+
+func (x *FileCommit) GetChecksums() *Checksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
 }
 
 type SaveFilesResponse struct {
@@ -870,7 +1012,7 @@ type CloseUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	KeepResumable bool                   `protobuf:"varint,2,opt,name=keep_resumable,json=keepResumable,proto3" json:"keep_resumable,omitempty"` // mark it interrupted instead of dropping its pending files
-	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, so followers need not wait for earlier attempts
+	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, which finishes every directory that the upload marked
 	// Depots on which the client may have left allocations that are neither listed nor freed.
 	OrphanDepotNumbers []uint32 `protobuf:"varint,4,rep,packed,name=orphan_depot_numbers,json=orphanDepotNumbers,proto3" json:"orphan_depot_numbers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -971,6 +1113,295 @@ func (*CloseUploadResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
 }
 
+// ListUploadsRequest lists the uploads whose root is at or below path, or which have a mark there.
+type ListUploadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUploadsRequest) Reset() {
+	*x = ListUploadsRequest{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUploadsRequest) ProtoMessage() {}
+
+func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
+func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListUploadsRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+type ListUploadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"` // in order of ID
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUploadsResponse) Reset() {
+	*x = ListUploadsResponse{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUploadsResponse) ProtoMessage() {}
+
+func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
+func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListUploadsResponse) GetUploads() []*UploadInfo {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+type UploadInfo struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owner          string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Root           []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // for an ended upload, the current path of its topmost mark
+	State          UploadState            `protobuf:"varint,4,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
+	WriterSite     string                 `protobuf:"bytes,5,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	RemainingBytes int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	AgeNanos       int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`    // since it was first opened
+	IdleNanos      int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"` // since its last request; zero if it has ended
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UploadInfo) Reset() {
+	*x = UploadInfo{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadInfo) ProtoMessage() {}
+
+func (x *UploadInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadInfo.ProtoReflect.Descriptor instead.
+func (*UploadInfo) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UploadInfo) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UploadInfo) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *UploadInfo) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *UploadInfo) GetState() UploadState {
+	if x != nil {
+		return x.State
+	}
+	return UploadState_UPLOAD_STATE_UNSPECIFIED
+}
+
+func (x *UploadInfo) GetWriterSite() string {
+	if x != nil {
+		return x.WriterSite
+	}
+	return ""
+}
+
+func (x *UploadInfo) GetRemainingBytes() int64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *UploadInfo) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
+func (x *UploadInfo) GetIdleNanos() int64 {
+	if x != nil {
+		return x.IdleNanos
+	}
+	return 0
+}
+
+// AbortUploadsRequest ends the uploads whose root is at or below path, frees their pending files,
+// and clears the unfinished marks at or below path. Saved files stay. It acts on the caller's uploads,
+// and on the marks in the caller's directories; for an admin, on all. It fails with not_found if
+// ListUploads has nothing for path, and with permission_denied if all of that belongs to others.
+type AbortUploadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortUploadsRequest) Reset() {
+	*x = AbortUploadsRequest{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortUploadsRequest) ProtoMessage() {}
+
+func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortUploadsRequest.ProtoReflect.Descriptor instead.
+func (*AbortUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AbortUploadsRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *AbortUploadsRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+type AbortUploadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"` // as they were
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortUploadsResponse) Reset() {
+	*x = AbortUploadsResponse{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortUploadsResponse) ProtoMessage() {}
+
+func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortUploadsResponse.ProtoReflect.Descriptor instead.
+func (*AbortUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
 type ConcatenateRequest struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
 	RequestId     []byte                       `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -983,7 +1414,7 @@ type ConcatenateRequest struct {
 
 func (x *ConcatenateRequest) Reset() {
 	*x = ConcatenateRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1426,7 @@ func (x *ConcatenateRequest) String() string {
 func (*ConcatenateRequest) ProtoMessage() {}
 
 func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1439,7 @@ func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConcatenateRequest) GetRequestId() []byte {
@@ -1048,7 +1479,7 @@ type ConcatenateResponse struct {
 
 func (x *ConcatenateResponse) Reset() {
 	*x = ConcatenateResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1491,7 @@ func (x *ConcatenateResponse) String() string {
 func (*ConcatenateResponse) ProtoMessage() {}
 
 func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1504,7 @@ func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateResponse.ProtoReflect.Descriptor instead.
 func (*ConcatenateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConcatenateResponse) GetVersion() uint64 {
@@ -1093,7 +1524,7 @@ type ConcatenateRequest_Source struct {
 
 func (x *ConcatenateRequest_Source) Reset() {
 	*x = ConcatenateRequest_Source{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1536,7 @@ func (x *ConcatenateRequest_Source) String() string {
 func (*ConcatenateRequest_Source) ProtoMessage() {}
 
 func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1549,7 @@ func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest_Source.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14, 0}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ConcatenateRequest_Source) GetPath() []byte {
@@ -1143,7 +1574,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd4\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x80\x02\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1152,7 +1583,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x12.depotfs.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\x12\x1f\n" +
 	"\vwriter_site\x18\x06 \x01(\tR\n" +
-	"writerSite\"\xa4\x02\n" +
+	"writerSite\x12*\n" +
+	"\x04kind\x18\a \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\"\xa4\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -1171,14 +1603,18 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x03 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x122\n" +
 	"\x15confirm_timeout_nanos\x18\x04 \x01(\x03R\x13confirmTimeoutNanos\x120\n" +
-	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\xc1\x01\n" +
+	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\xb5\x02\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x122\n" +
 	"\aextents\x18\x03 \x03(\v2\x18.depotfs.v1.StoredExtentR\aextents\x12.\n" +
 	"\x06commit\x18\x04 \x01(\v2\x16.depotfs.v1.FileCommitR\x06commit\x12!\n" +
-	"\fmin_replicas\x18\x05 \x01(\rR\vminReplicas\"\x8d\x01\n" +
+	"\fmin_replicas\x18\x05 \x01(\rR\vminReplicas\x12&\n" +
+	"\fpending_mode\x18\n" +
+	" \x01(\rH\x00R\vpendingMode\x88\x01\x01\x129\n" +
+	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogressB\x0f\n" +
+	"\r_pending_mode\"\x8d\x01\n" +
 	"\fStoredExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
@@ -1186,7 +1622,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xb6\x02\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xeb\x02\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1198,7 +1634,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fkeep_content_id\x18\x04 \x01(\x04R\rkeepContentId\x12-\n" +
 	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectory\x12*\n" +
 	"\x11sets_min_replicas\x18\x06 \x01(\bR\x0fsetsMinReplicas\x12&\n" +
-	"\x0fis_same_content\x18\a \x01(\bR\risSameContentB\r\n" +
+	"\x0fis_same_content\x18\a \x01(\bR\risSameContent\x123\n" +
+	"\tchecksums\x18\n" +
+	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksumsB\r\n" +
 	"\v_if_version\"\xab\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
@@ -1219,7 +1657,29 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"\x83\x02\n" +
+	"\x13CloseUploadResponse\"(\n" +
+	"\x12ListUploadsRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\"G\n" +
+	"\x13ListUploadsResponse\x120\n" +
+	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\"\xfb\x01\n" +
+	"\n" +
+	"UploadInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12-\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x17.depotfs.v1.UploadStateR\x05state\x12\x1f\n" +
+	"\vwriter_site\x18\x05 \x01(\tR\n" +
+	"writerSite\x12'\n" +
+	"\x0fremaining_bytes\x18\x06 \x01(\x03R\x0eremainingBytes\x12\x1b\n" +
+	"\tage_nanos\x18\a \x01(\x03R\bageNanos\x12\x1d\n" +
+	"\n" +
+	"idle_nanos\x18\b \x01(\x03R\tidleNanos\"H\n" +
+	"\x13AbortUploadsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"H\n" +
+	"\x14AbortUploadsResponse\x120\n" +
+	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\"\x83\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12?\n" +
@@ -1231,13 +1691,24 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\"/\n" +
 	"\x13ConcatenateResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\x99\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion*U\n" +
+	"\n" +
+	"UploadKind\x12\x1b\n" +
+	"\x17UPLOAD_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10UPLOAD_KIND_FILE\x10\x01\x12\x14\n" +
+	"\x10UPLOAD_KIND_TREE\x10\x02*{\n" +
+	"\x11DirectoryProgress\x12\"\n" +
+	"\x1eDIRECTORY_PROGRESS_UNSPECIFIED\x10\x00\x12!\n" +
+	"\x1dDIRECTORY_PROGRESS_UNFINISHED\x10\x01\x12\x1f\n" +
+	"\x1bDIRECTORY_PROGRESS_FINISHED\x10\x022\xbc\x04\n" +
 	"\rUploadService\x12K\n" +
 	"\n" +
 	"OpenUpload\x12\x1d.depotfs.v1.OpenUploadRequest\x1a\x1e.depotfs.v1.OpenUploadResponse\x12Q\n" +
 	"\fUpdateUpload\x12\x1f.depotfs.v1.UpdateUploadRequest\x1a .depotfs.v1.UpdateUploadResponse\x12H\n" +
 	"\tSaveFiles\x12\x1c.depotfs.v1.SaveFilesRequest\x1a\x1d.depotfs.v1.SaveFilesResponse\x12N\n" +
 	"\vCloseUpload\x12\x1e.depotfs.v1.CloseUploadRequest\x1a\x1f.depotfs.v1.CloseUploadResponse\x12N\n" +
+	"\vListUploads\x12\x1e.depotfs.v1.ListUploadsRequest\x1a\x1f.depotfs.v1.ListUploadsResponse\x12Q\n" +
+	"\fAbortUploads\x12\x1f.depotfs.v1.AbortUploadsRequest\x1a .depotfs.v1.AbortUploadsResponse\x12N\n" +
 	"\vConcatenate\x12\x1e.depotfs.v1.ConcatenateRequest\x1a\x1f.depotfs.v1.ConcatenateResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -1252,68 +1723,88 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_upload_proto_rawDescData
 }
 
-var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_depotfs_v1_upload_proto_goTypes = []any{
-	(*UploadToken)(nil),               // 0: depotfs.v1.UploadToken
-	(*OpenUploadRequest)(nil),         // 1: depotfs.v1.OpenUploadRequest
-	(*OpenUploadResponse)(nil),        // 2: depotfs.v1.OpenUploadResponse
-	(*UpdateUploadRequest)(nil),       // 3: depotfs.v1.UpdateUploadRequest
-	(*UpdateUploadResponse)(nil),      // 4: depotfs.v1.UpdateUploadResponse
-	(*SaveFilesRequest)(nil),          // 5: depotfs.v1.SaveFilesRequest
-	(*FileUpdate)(nil),                // 6: depotfs.v1.FileUpdate
-	(*StoredExtent)(nil),              // 7: depotfs.v1.StoredExtent
-	(*StoredReplica)(nil),             // 8: depotfs.v1.StoredReplica
-	(*FileCommit)(nil),                // 9: depotfs.v1.FileCommit
-	(*SaveFilesResponse)(nil),         // 10: depotfs.v1.SaveFilesResponse
-	(*FileResult)(nil),                // 11: depotfs.v1.FileResult
-	(*CloseUploadRequest)(nil),        // 12: depotfs.v1.CloseUploadRequest
-	(*CloseUploadResponse)(nil),       // 13: depotfs.v1.CloseUploadResponse
-	(*ConcatenateRequest)(nil),        // 14: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 15: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 16: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 17: depotfs.v1.Policy
-	(*Settings)(nil),                  // 18: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 19: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 20: depotfs.v1.Attributes
-	(*Depot)(nil),                     // 21: depotfs.v1.Depot
-	(*Extent)(nil),                    // 22: depotfs.v1.Extent
+	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
+	(DirectoryProgress)(0),            // 1: depotfs.v1.DirectoryProgress
+	(*UploadToken)(nil),               // 2: depotfs.v1.UploadToken
+	(*OpenUploadRequest)(nil),         // 3: depotfs.v1.OpenUploadRequest
+	(*OpenUploadResponse)(nil),        // 4: depotfs.v1.OpenUploadResponse
+	(*UpdateUploadRequest)(nil),       // 5: depotfs.v1.UpdateUploadRequest
+	(*UpdateUploadResponse)(nil),      // 6: depotfs.v1.UpdateUploadResponse
+	(*SaveFilesRequest)(nil),          // 7: depotfs.v1.SaveFilesRequest
+	(*FileUpdate)(nil),                // 8: depotfs.v1.FileUpdate
+	(*StoredExtent)(nil),              // 9: depotfs.v1.StoredExtent
+	(*StoredReplica)(nil),             // 10: depotfs.v1.StoredReplica
+	(*FileCommit)(nil),                // 11: depotfs.v1.FileCommit
+	(*SaveFilesResponse)(nil),         // 12: depotfs.v1.SaveFilesResponse
+	(*FileResult)(nil),                // 13: depotfs.v1.FileResult
+	(*CloseUploadRequest)(nil),        // 14: depotfs.v1.CloseUploadRequest
+	(*CloseUploadResponse)(nil),       // 15: depotfs.v1.CloseUploadResponse
+	(*ListUploadsRequest)(nil),        // 16: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 17: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 18: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 19: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 20: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 21: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 22: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 23: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 24: depotfs.v1.Policy
+	(*Settings)(nil),                  // 25: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 26: depotfs.v1.DepotInfo
+	(*Attributes)(nil),                // 27: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 28: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 29: depotfs.v1.Depot
+	(*Extent)(nil),                    // 30: depotfs.v1.Extent
+	(UploadState)(0),                  // 31: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	17, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
-	0,  // 1: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	17, // 2: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	18, // 3: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	19, // 4: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	0,  // 5: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	19, // 6: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	0,  // 7: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	6,  // 8: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	7,  // 9: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	9,  // 10: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	8,  // 11: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	20, // 12: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	11, // 13: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	21, // 14: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	22, // 15: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	17, // 16: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	0,  // 17: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	16, // 18: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	9,  // 19: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	1,  // 20: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	3,  // 21: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	5,  // 22: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	12, // 23: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	14, // 24: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	2,  // 25: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	4,  // 26: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	10, // 27: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	13, // 28: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	15, // 29: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
+	2,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
+	24, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	25, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	26, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	2,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	26, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	2,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	8,  // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	9,  // 10: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	11, // 11: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	1,  // 12: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	10, // 13: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	27, // 14: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	28, // 15: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	13, // 16: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	29, // 17: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	30, // 18: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	24, // 19: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	2,  // 20: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	18, // 21: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	31, // 22: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	18, // 23: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	23, // 24: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	11, // 25: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	3,  // 26: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	5,  // 27: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	7,  // 28: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	14, // 29: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	16, // 30: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	19, // 31: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	21, // 32: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	4,  // 33: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	6,  // 34: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	12, // 35: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	15, // 36: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	17, // 37: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	20, // 38: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	22, // 39: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	33, // [33:40] is the sub-list for method output_type
+	26, // [26:33] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -1322,19 +1813,21 @@ func file_depotfs_v1_upload_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
+	file_depotfs_v1_upload_proto_msgTypes[6].OneofWrappers = []any{}
 	file_depotfs_v1_upload_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   17,
+			NumEnums:      2,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_depotfs_v1_upload_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_upload_proto_depIdxs,
+		EnumInfos:         file_depotfs_v1_upload_proto_enumTypes,
 		MessageInfos:      file_depotfs_v1_upload_proto_msgTypes,
 	}.Build()
 	File_depotfs_v1_upload_proto = out.File

@@ -39,6 +39,8 @@ const (
 	FileServiceStatBatchProcedure = "/depotfs.v1.FileService/StatBatch"
 	// FileServiceListProcedure is the fully-qualified name of the FileService's List RPC.
 	FileServiceListProcedure = "/depotfs.v1.FileService/List"
+	// FileServiceStreamListProcedure is the fully-qualified name of the FileService's StreamList RPC.
+	FileServiceStreamListProcedure = "/depotfs.v1.FileService/StreamList"
 	// FileServiceListExtentsProcedure is the fully-qualified name of the FileService's ListExtents RPC.
 	FileServiceListExtentsProcedure = "/depotfs.v1.FileService/ListExtents"
 	// FileServiceListPendingProcedure is the fully-qualified name of the FileService's ListPending RPC.
@@ -54,6 +56,19 @@ const (
 	FileServiceMoveProcedure = "/depotfs.v1.FileService/Move"
 	// FileServiceRemoveProcedure is the fully-qualified name of the FileService's Remove RPC.
 	FileServiceRemoveProcedure = "/depotfs.v1.FileService/Remove"
+	// FileServiceChangeAccessProcedure is the fully-qualified name of the FileService's ChangeAccess
+	// RPC.
+	FileServiceChangeAccessProcedure = "/depotfs.v1.FileService/ChangeAccess"
+	// FileServiceSetChecksumsProcedure is the fully-qualified name of the FileService's SetChecksums
+	// RPC.
+	FileServiceSetChecksumsProcedure = "/depotfs.v1.FileService/SetChecksums"
+	// FileServiceListTrashProcedure is the fully-qualified name of the FileService's ListTrash RPC.
+	FileServiceListTrashProcedure = "/depotfs.v1.FileService/ListTrash"
+	// FileServiceRestoreTrashProcedure is the fully-qualified name of the FileService's RestoreTrash
+	// RPC.
+	FileServiceRestoreTrashProcedure = "/depotfs.v1.FileService/RestoreTrash"
+	// FileServiceEmptyTrashProcedure is the fully-qualified name of the FileService's EmptyTrash RPC.
+	FileServiceEmptyTrashProcedure = "/depotfs.v1.FileService/EmptyTrash"
 )
 
 // FileServiceClient is a client for the depotfs.v1.FileService service.
@@ -61,6 +76,10 @@ type FileServiceClient interface {
 	Stat(context.Context, *pb.StatRequest) (*pb.StatResponse, error)
 	StatBatch(context.Context, *pb.StatBatchRequest) (*pb.StatBatchResponse, error)
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
+	// StreamList sends the pages of List from one snapshot, without waiting for a request for each.
+	// Only the first has root. The stream ends after limit entries, if that is set, or after 30 s.
+	// If its last page has next_start_after, the client continues with another request.
+	StreamList(context.Context, *pb.ListRequest) (*connect.ServerStreamForClient[pb.ListResponse], error)
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
@@ -68,6 +87,11 @@ type FileServiceClient interface {
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
 	Remove(context.Context, *pb.RemoveRequest) (*pb.RemoveResponse, error)
+	ChangeAccess(context.Context, *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error)
+	SetChecksums(context.Context, *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error)
+	ListTrash(context.Context, *pb.ListTrashRequest) (*pb.ListTrashResponse, error)
+	RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error)
+	EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error)
 }
 
 // NewFileServiceClient constructs a client for the depotfs.v1.FileService service. By default, it
@@ -97,6 +121,12 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+FileServiceListProcedure,
 			connect.WithSchema(fileServiceMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		streamList: connect.NewClient[pb.ListRequest, pb.ListResponse](
+			httpClient,
+			baseURL+FileServiceStreamListProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("StreamList")),
 			connect.WithClientOptions(opts...),
 		),
 		listExtents: connect.NewClient[pb.ListExtentsRequest, pb.ListExtentsResponse](
@@ -141,6 +171,36 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(fileServiceMethods.ByName("Remove")),
 			connect.WithClientOptions(opts...),
 		),
+		changeAccess: connect.NewClient[pb.ChangeAccessRequest, pb.ChangeAccessResponse](
+			httpClient,
+			baseURL+FileServiceChangeAccessProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("ChangeAccess")),
+			connect.WithClientOptions(opts...),
+		),
+		setChecksums: connect.NewClient[pb.SetChecksumsRequest, pb.SetChecksumsResponse](
+			httpClient,
+			baseURL+FileServiceSetChecksumsProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("SetChecksums")),
+			connect.WithClientOptions(opts...),
+		),
+		listTrash: connect.NewClient[pb.ListTrashRequest, pb.ListTrashResponse](
+			httpClient,
+			baseURL+FileServiceListTrashProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("ListTrash")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreTrash: connect.NewClient[pb.RestoreTrashRequest, pb.RestoreTrashResponse](
+			httpClient,
+			baseURL+FileServiceRestoreTrashProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("RestoreTrash")),
+			connect.WithClientOptions(opts...),
+		),
+		emptyTrash: connect.NewClient[pb.EmptyTrashRequest, pb.EmptyTrashResponse](
+			httpClient,
+			baseURL+FileServiceEmptyTrashProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("EmptyTrash")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -149,6 +209,7 @@ type fileServiceClient struct {
 	stat          *connect.Client[pb.StatRequest, pb.StatResponse]
 	statBatch     *connect.Client[pb.StatBatchRequest, pb.StatBatchResponse]
 	list          *connect.Client[pb.ListRequest, pb.ListResponse]
+	streamList    *connect.Client[pb.ListRequest, pb.ListResponse]
 	listExtents   *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
 	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
 	listChanges   *connect.Client[pb.ListChangesRequest, pb.ListChangesResponse]
@@ -156,6 +217,11 @@ type fileServiceClient struct {
 	makeDirectory *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
 	move          *connect.Client[pb.MoveRequest, pb.MoveResponse]
 	remove        *connect.Client[pb.RemoveRequest, pb.RemoveResponse]
+	changeAccess  *connect.Client[pb.ChangeAccessRequest, pb.ChangeAccessResponse]
+	setChecksums  *connect.Client[pb.SetChecksumsRequest, pb.SetChecksumsResponse]
+	listTrash     *connect.Client[pb.ListTrashRequest, pb.ListTrashResponse]
+	restoreTrash  *connect.Client[pb.RestoreTrashRequest, pb.RestoreTrashResponse]
+	emptyTrash    *connect.Client[pb.EmptyTrashRequest, pb.EmptyTrashResponse]
 }
 
 // Stat calls depotfs.v1.FileService.Stat.
@@ -183,6 +249,11 @@ func (c *fileServiceClient) List(ctx context.Context, req *pb.ListRequest) (*pb.
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// StreamList calls depotfs.v1.FileService.StreamList.
+func (c *fileServiceClient) StreamList(ctx context.Context, req *pb.ListRequest) (*connect.ServerStreamForClient[pb.ListResponse], error) {
+	return c.streamList.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ListExtents calls depotfs.v1.FileService.ListExtents.
@@ -248,11 +319,60 @@ func (c *fileServiceClient) Remove(ctx context.Context, req *pb.RemoveRequest) (
 	return nil, err
 }
 
+// ChangeAccess calls depotfs.v1.FileService.ChangeAccess.
+func (c *fileServiceClient) ChangeAccess(ctx context.Context, req *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
+	response, err := c.changeAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetChecksums calls depotfs.v1.FileService.SetChecksums.
+func (c *fileServiceClient) SetChecksums(ctx context.Context, req *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error) {
+	response, err := c.setChecksums.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTrash calls depotfs.v1.FileService.ListTrash.
+func (c *fileServiceClient) ListTrash(ctx context.Context, req *pb.ListTrashRequest) (*pb.ListTrashResponse, error) {
+	response, err := c.listTrash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestoreTrash calls depotfs.v1.FileService.RestoreTrash.
+func (c *fileServiceClient) RestoreTrash(ctx context.Context, req *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
+	response, err := c.restoreTrash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EmptyTrash calls depotfs.v1.FileService.EmptyTrash.
+func (c *fileServiceClient) EmptyTrash(ctx context.Context, req *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
+	response, err := c.emptyTrash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FileServiceHandler is an implementation of the depotfs.v1.FileService service.
 type FileServiceHandler interface {
 	Stat(context.Context, *pb.StatRequest) (*pb.StatResponse, error)
 	StatBatch(context.Context, *pb.StatBatchRequest) (*pb.StatBatchResponse, error)
 	List(context.Context, *pb.ListRequest) (*pb.ListResponse, error)
+	// StreamList sends the pages of List from one snapshot, without waiting for a request for each.
+	// Only the first has root. The stream ends after limit entries, if that is set, or after 30 s.
+	// If its last page has next_start_after, the client continues with another request.
+	StreamList(context.Context, *pb.ListRequest, *connect.ServerStream[pb.ListResponse]) error
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
@@ -260,6 +380,11 @@ type FileServiceHandler interface {
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
 	Remove(context.Context, *pb.RemoveRequest) (*pb.RemoveResponse, error)
+	ChangeAccess(context.Context, *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error)
+	SetChecksums(context.Context, *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error)
+	ListTrash(context.Context, *pb.ListTrashRequest) (*pb.ListTrashResponse, error)
+	RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error)
+	EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error)
 }
 
 // NewFileServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -285,6 +410,12 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		FileServiceListProcedure,
 		svc.List,
 		connect.WithSchema(fileServiceMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceStreamListHandler := connect.NewServerStreamHandlerSimple(
+		FileServiceStreamListProcedure,
+		svc.StreamList,
+		connect.WithSchema(fileServiceMethods.ByName("StreamList")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServiceListExtentsHandler := connect.NewUnaryHandlerSimple(
@@ -329,6 +460,36 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(fileServiceMethods.ByName("Remove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	fileServiceChangeAccessHandler := connect.NewUnaryHandlerSimple(
+		FileServiceChangeAccessProcedure,
+		svc.ChangeAccess,
+		connect.WithSchema(fileServiceMethods.ByName("ChangeAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceSetChecksumsHandler := connect.NewUnaryHandlerSimple(
+		FileServiceSetChecksumsProcedure,
+		svc.SetChecksums,
+		connect.WithSchema(fileServiceMethods.ByName("SetChecksums")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceListTrashHandler := connect.NewUnaryHandlerSimple(
+		FileServiceListTrashProcedure,
+		svc.ListTrash,
+		connect.WithSchema(fileServiceMethods.ByName("ListTrash")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceRestoreTrashHandler := connect.NewUnaryHandlerSimple(
+		FileServiceRestoreTrashProcedure,
+		svc.RestoreTrash,
+		connect.WithSchema(fileServiceMethods.ByName("RestoreTrash")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceEmptyTrashHandler := connect.NewUnaryHandlerSimple(
+		FileServiceEmptyTrashProcedure,
+		svc.EmptyTrash,
+		connect.WithSchema(fileServiceMethods.ByName("EmptyTrash")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.FileService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FileServiceStatProcedure:
@@ -337,6 +498,8 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceStatBatchHandler.ServeHTTP(w, r)
 		case FileServiceListProcedure:
 			fileServiceListHandler.ServeHTTP(w, r)
+		case FileServiceStreamListProcedure:
+			fileServiceStreamListHandler.ServeHTTP(w, r)
 		case FileServiceListExtentsProcedure:
 			fileServiceListExtentsHandler.ServeHTTP(w, r)
 		case FileServiceListPendingProcedure:
@@ -351,6 +514,16 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceMoveHandler.ServeHTTP(w, r)
 		case FileServiceRemoveProcedure:
 			fileServiceRemoveHandler.ServeHTTP(w, r)
+		case FileServiceChangeAccessProcedure:
+			fileServiceChangeAccessHandler.ServeHTTP(w, r)
+		case FileServiceSetChecksumsProcedure:
+			fileServiceSetChecksumsHandler.ServeHTTP(w, r)
+		case FileServiceListTrashProcedure:
+			fileServiceListTrashHandler.ServeHTTP(w, r)
+		case FileServiceRestoreTrashProcedure:
+			fileServiceRestoreTrashHandler.ServeHTTP(w, r)
+		case FileServiceEmptyTrashProcedure:
+			fileServiceEmptyTrashHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -370,6 +543,10 @@ func (UnimplementedFileServiceHandler) StatBatch(context.Context, *pb.StatBatchR
 
 func (UnimplementedFileServiceHandler) List(context.Context, *pb.ListRequest) (*pb.ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.List is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) StreamList(context.Context, *pb.ListRequest, *connect.ServerStream[pb.ListResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.StreamList is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error) {
@@ -398,4 +575,24 @@ func (UnimplementedFileServiceHandler) Move(context.Context, *pb.MoveRequest) (*
 
 func (UnimplementedFileServiceHandler) Remove(context.Context, *pb.RemoveRequest) (*pb.RemoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.Remove is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) ChangeAccess(context.Context, *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ChangeAccess is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) SetChecksums(context.Context, *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.SetChecksums is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) ListTrash(context.Context, *pb.ListTrashRequest) (*pb.ListTrashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListTrash is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) RestoreTrash(context.Context, *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.RestoreTrash is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) EmptyTrash(context.Context, *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.EmptyTrash is not implemented"))
 }

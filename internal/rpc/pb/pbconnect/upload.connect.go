@@ -44,6 +44,12 @@ const (
 	// UploadServiceCloseUploadProcedure is the fully-qualified name of the UploadService's CloseUpload
 	// RPC.
 	UploadServiceCloseUploadProcedure = "/depotfs.v1.UploadService/CloseUpload"
+	// UploadServiceListUploadsProcedure is the fully-qualified name of the UploadService's ListUploads
+	// RPC.
+	UploadServiceListUploadsProcedure = "/depotfs.v1.UploadService/ListUploads"
+	// UploadServiceAbortUploadsProcedure is the fully-qualified name of the UploadService's
+	// AbortUploads RPC.
+	UploadServiceAbortUploadsProcedure = "/depotfs.v1.UploadService/AbortUploads"
 	// UploadServiceConcatenateProcedure is the fully-qualified name of the UploadService's Concatenate
 	// RPC.
 	UploadServiceConcatenateProcedure = "/depotfs.v1.UploadService/Concatenate"
@@ -58,7 +64,10 @@ type UploadServiceClient interface {
 	UpdateUpload(context.Context, *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error)
 	// SaveFiles registers extents and commits files, after confirming each replica with its depot.
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
+	// CloseUpload with completed clears the upload's unfinished marks, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
+	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
+	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)
 	// Concatenate atomically replaces saved files by one file that has all their extents.
 	Concatenate(context.Context, *pb.ConcatenateRequest) (*pb.ConcatenateResponse, error)
 }
@@ -98,6 +107,18 @@ func NewUploadServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(uploadServiceMethods.ByName("CloseUpload")),
 			connect.WithClientOptions(opts...),
 		),
+		listUploads: connect.NewClient[pb.ListUploadsRequest, pb.ListUploadsResponse](
+			httpClient,
+			baseURL+UploadServiceListUploadsProcedure,
+			connect.WithSchema(uploadServiceMethods.ByName("ListUploads")),
+			connect.WithClientOptions(opts...),
+		),
+		abortUploads: connect.NewClient[pb.AbortUploadsRequest, pb.AbortUploadsResponse](
+			httpClient,
+			baseURL+UploadServiceAbortUploadsProcedure,
+			connect.WithSchema(uploadServiceMethods.ByName("AbortUploads")),
+			connect.WithClientOptions(opts...),
+		),
 		concatenate: connect.NewClient[pb.ConcatenateRequest, pb.ConcatenateResponse](
 			httpClient,
 			baseURL+UploadServiceConcatenateProcedure,
@@ -113,6 +134,8 @@ type uploadServiceClient struct {
 	updateUpload *connect.Client[pb.UpdateUploadRequest, pb.UpdateUploadResponse]
 	saveFiles    *connect.Client[pb.SaveFilesRequest, pb.SaveFilesResponse]
 	closeUpload  *connect.Client[pb.CloseUploadRequest, pb.CloseUploadResponse]
+	listUploads  *connect.Client[pb.ListUploadsRequest, pb.ListUploadsResponse]
+	abortUploads *connect.Client[pb.AbortUploadsRequest, pb.AbortUploadsResponse]
 	concatenate  *connect.Client[pb.ConcatenateRequest, pb.ConcatenateResponse]
 }
 
@@ -152,6 +175,24 @@ func (c *uploadServiceClient) CloseUpload(ctx context.Context, req *pb.CloseUplo
 	return nil, err
 }
 
+// ListUploads calls depotfs.v1.UploadService.ListUploads.
+func (c *uploadServiceClient) ListUploads(ctx context.Context, req *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error) {
+	response, err := c.listUploads.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AbortUploads calls depotfs.v1.UploadService.AbortUploads.
+func (c *uploadServiceClient) AbortUploads(ctx context.Context, req *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {
+	response, err := c.abortUploads.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Concatenate calls depotfs.v1.UploadService.Concatenate.
 func (c *uploadServiceClient) Concatenate(ctx context.Context, req *pb.ConcatenateRequest) (*pb.ConcatenateResponse, error) {
 	response, err := c.concatenate.CallUnary(ctx, connect.NewRequest(req))
@@ -170,7 +211,10 @@ type UploadServiceHandler interface {
 	UpdateUpload(context.Context, *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error)
 	// SaveFiles registers extents and commits files, after confirming each replica with its depot.
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
+	// CloseUpload with completed clears the upload's unfinished marks, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
+	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
+	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)
 	// Concatenate atomically replaces saved files by one file that has all their extents.
 	Concatenate(context.Context, *pb.ConcatenateRequest) (*pb.ConcatenateResponse, error)
 }
@@ -206,6 +250,18 @@ func NewUploadServiceHandler(svc UploadServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(uploadServiceMethods.ByName("CloseUpload")),
 		connect.WithHandlerOptions(opts...),
 	)
+	uploadServiceListUploadsHandler := connect.NewUnaryHandlerSimple(
+		UploadServiceListUploadsProcedure,
+		svc.ListUploads,
+		connect.WithSchema(uploadServiceMethods.ByName("ListUploads")),
+		connect.WithHandlerOptions(opts...),
+	)
+	uploadServiceAbortUploadsHandler := connect.NewUnaryHandlerSimple(
+		UploadServiceAbortUploadsProcedure,
+		svc.AbortUploads,
+		connect.WithSchema(uploadServiceMethods.ByName("AbortUploads")),
+		connect.WithHandlerOptions(opts...),
+	)
 	uploadServiceConcatenateHandler := connect.NewUnaryHandlerSimple(
 		UploadServiceConcatenateProcedure,
 		svc.Concatenate,
@@ -222,6 +278,10 @@ func NewUploadServiceHandler(svc UploadServiceHandler, opts ...connect.HandlerOp
 			uploadServiceSaveFilesHandler.ServeHTTP(w, r)
 		case UploadServiceCloseUploadProcedure:
 			uploadServiceCloseUploadHandler.ServeHTTP(w, r)
+		case UploadServiceListUploadsProcedure:
+			uploadServiceListUploadsHandler.ServeHTTP(w, r)
+		case UploadServiceAbortUploadsProcedure:
+			uploadServiceAbortUploadsHandler.ServeHTTP(w, r)
 		case UploadServiceConcatenateProcedure:
 			uploadServiceConcatenateHandler.ServeHTTP(w, r)
 		default:
@@ -247,6 +307,14 @@ func (UnimplementedUploadServiceHandler) SaveFiles(context.Context, *pb.SaveFile
 
 func (UnimplementedUploadServiceHandler) CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.CloseUpload is not implemented"))
+}
+
+func (UnimplementedUploadServiceHandler) ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.ListUploads is not implemented"))
+}
+
+func (UnimplementedUploadServiceHandler) AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.UploadService.AbortUploads is not implemented"))
 }
 
 func (UnimplementedUploadServiceHandler) Concatenate(context.Context, *pb.ConcatenateRequest) (*pb.ConcatenateResponse, error) {
