@@ -454,6 +454,7 @@ func (x *CreateTokenRequest) GetValidityNanos() int64 {
 type CreateTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Managers      []*ManagerEndpoint     `protobuf:"bytes,1,rep,name=managers,proto3" json:"managers,omitempty"`
+	IsNewSite     bool                   `protobuf:"varint,2,opt,name=is_new_site,json=isNewSite,proto3" json:"is_new_site,omitempty"` // no node or user has joined at the token's site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +494,13 @@ func (x *CreateTokenResponse) GetManagers() []*ManagerEndpoint {
 		return x.Managers
 	}
 	return nil
+}
+
+func (x *CreateTokenResponse) GetIsNewSite() bool {
+	if x != nil {
+		return x.IsNewSite
+	}
+	return false
 }
 
 type Principal struct {
@@ -1335,9 +1343,10 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"N\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"n\n" +
 	"\x13CreateTokenResponse\x127\n" +
-	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"\xb6\x01\n" +
+	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1e\n" +
+	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\"\xb6\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +

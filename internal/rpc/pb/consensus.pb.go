@@ -92,10 +92,12 @@ func (x *RaftMember) GetVoter() bool {
 // RaftMembership is the complete member list. Every configuration change
 // carries one, so the latest change alone determines the configuration.
 type RaftMembership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"` // random; drawn again when the group is rebuilt
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                     // of the log entry that made this membership current
-	Members       []*RaftMember          `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`                  // in the order of addition
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"` // random; drawn again when the group is rebuilt
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                     // of the log entry that made this membership current
+	Members []*RaftMember          `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`                  // in the order of addition
+	// The previous membership had the same voters, so no leader can still count an older quorum.
+	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *RaftMembership) GetMembers() []*RaftMember {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *RaftMembership) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 // RaftMembershipFile is stored, as JSON, outside a manager's data directory.
@@ -388,8 +397,11 @@ type RaftPeerStatus struct {
 	// synced at i + 1 sites.
 	DurableIndexes []uint64 `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
 	LiveSiteCount  uint32   `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The index of the last membership in the sender's log, committed or not.
+	// Zero until that log has reached the sender's floor.
+	LoggedMembershipIndex uint64 `protobuf:"varint,7,opt,name=logged_membership_index,json=loggedMembershipIndex,proto3" json:"logged_membership_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RaftPeerStatus) Reset() {
@@ -464,6 +476,13 @@ func (x *RaftPeerStatus) GetLiveSiteCount() uint32 {
 	return 0
 }
 
+func (x *RaftPeerStatus) GetLoggedMembershipIndex() uint64 {
+	if x != nil {
+		return x.LoggedMembershipIndex
+	}
+	return 0
+}
+
 // RaftMemberRequest asks the leader to add, update or remove a member.
 type RaftMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,11 +545,12 @@ type RaftEnvelope struct {
 	Status        *RaftPeerStatus        `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// The newest committed membership that the sender knows. Its member list is
 	// omitted if the receiver has reported one at least as new.
-	Membership     *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	Messages       [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
-	MemberRequests []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Membership       *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	Messages         [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
+	MemberRequests   []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
+	IsReceiverSilent bool                 `protobuf:"varint,8,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"` // the sender has not heard from the receiver lately
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -612,6 +632,13 @@ func (x *RaftEnvelope) GetMemberRequests() []*RaftMemberRequest {
 	return nil
 }
 
+func (x *RaftEnvelope) GetIsReceiverSilent() bool {
+	if x != nil {
+		return x.IsReceiverSilent
+	}
+	return false
+}
+
 // RaftSnapshotHeader precedes the state machine's bytes in a snapshot transfer.
 type RaftSnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -684,11 +711,12 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x04 \x01(\bR\x05voter\"s\n" +
+	"\x05voter\x18\x04 \x01(\bR\x05voter\"\x96\x01\n" +
 	"\x0eRaftMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
-	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\"w\n" +
+	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x12!\n" +
+	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\"w\n" +
 	"\x12RaftMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\n" +
@@ -709,17 +737,18 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf4\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x02\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x122\n" +
 	"\aapplied\x18\x03 \x01(\v2\x18.depotfs.v1.RaftPositionR\aapplied\x12\x1b\n" +
 	"\thas_floor\x18\x04 \x01(\bR\bhasFloor\x12'\n" +
 	"\x0fdurable_indexes\x18\x05 \x03(\x04R\x0edurableIndexes\x12&\n" +
-	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\"[\n" +
+	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\x126\n" +
+	"\x17logged_membership_index\x18\a \x01(\x04R\x15loggedMembershipIndex\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\xdd\x02\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x8b\x03\n" +
 	"\fRaftEnvelope\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12%\n" +
@@ -730,7 +759,8 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1a.depotfs.v1.RaftMembershipR\n" +
 	"membership\x12\x1a\n" +
 	"\bmessages\x18\x06 \x03(\fR\bmessages\x12F\n" +
-	"\x0fmember_requests\x18\a \x03(\v2\x1d.depotfs.v1.RaftMemberRequestR\x0ememberRequests\"\x85\x01\n" +
+	"\x0fmember_requests\x18\a \x03(\v2\x1d.depotfs.v1.RaftMemberRequestR\x0ememberRequests\x12,\n" +
+	"\x12is_receiver_silent\x18\b \x01(\bR\x10isReceiverSilent\"\x85\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +

@@ -65,6 +65,7 @@ type GetGroupStatusResponse struct {
 	Last          *RaftPosition          `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"` // the end of the manager's log
 	AppliedIndex  uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Members       []*RaftMember          `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Health        *ManagerHealth         `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +142,147 @@ func (x *GetGroupStatusResponse) GetMembers() []*RaftMember {
 	return nil
 }
 
+func (x *GetGroupStatusResponse) GetHealth() *ManagerHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// ManagerHealth is a manager's report on its host, its storage and its renewal of leases.
+type ManagerHealth struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Version                string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`                                                   // of the manager's program
+	WallTimeUnixNanos      int64                  `protobuf:"varint,2,opt,name=wall_time_unix_nanos,json=wallTimeUnixNanos,proto3" json:"wall_time_unix_nanos,omitempty"` // only for reporting a wrong clock
+	DescriptorLimit        uint64                 `protobuf:"varint,3,opt,name=descriptor_limit,json=descriptorLimit,proto3" json:"descriptor_limit,omitempty"`
+	StorageFault           string                 `protobuf:"bytes,4,opt,name=storage_fault,json=storageFault,proto3" json:"storage_fault,omitempty"` // why the manager only renews leases; empty if its storage works
+	DiskFreeBytes          int64                  `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskSizeBytes          int64                  `protobuf:"varint,6,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
+	DiskReserveBytes       int64                  `protobuf:"varint,7,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`                            // with less free space, it refuses changes that enlarge the catalog
+	LeasedDepotCount       int64                  `protobuf:"varint,8,opt,name=leased_depot_count,json=leasedDepotCount,proto3" json:"leased_depot_count,omitempty"`                            // depots with a listed replica
+	RenewedDepotCount      int64                  `protobuf:"varint,9,opt,name=renewed_depot_count,json=renewedDepotCount,proto3" json:"renewed_depot_count,omitempty"`                         // those of them whose leases it knows to be renewed on schedule
+	MinLeaseRemainingNanos *int64                 `protobuf:"varint,10,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"` // over the renewed depots
+	// Sites with an online depot, of which none answers this manager, or none sends it heartbeats.
+	OutboundBlockedSites []string `protobuf:"bytes,11,rep,name=outbound_blocked_sites,json=outboundBlockedSites,proto3" json:"outbound_blocked_sites,omitempty"`
+	InboundBlockedSites  []string `protobuf:"bytes,12,rep,name=inbound_blocked_sites,json=inboundBlockedSites,proto3" json:"inbound_blocked_sites,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ManagerHealth) Reset() {
+	*x = ManagerHealth{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManagerHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManagerHealth) ProtoMessage() {}
+
+func (x *ManagerHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManagerHealth.ProtoReflect.Descriptor instead.
+func (*ManagerHealth) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ManagerHealth) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ManagerHealth) GetWallTimeUnixNanos() int64 {
+	if x != nil {
+		return x.WallTimeUnixNanos
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetDescriptorLimit() uint64 {
+	if x != nil {
+		return x.DescriptorLimit
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetStorageFault() string {
+	if x != nil {
+		return x.StorageFault
+	}
+	return ""
+}
+
+func (x *ManagerHealth) GetDiskFreeBytes() int64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetDiskSizeBytes() int64 {
+	if x != nil {
+		return x.DiskSizeBytes
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetDiskReserveBytes() int64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetLeasedDepotCount() int64 {
+	if x != nil {
+		return x.LeasedDepotCount
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetRenewedDepotCount() int64 {
+	if x != nil {
+		return x.RenewedDepotCount
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetMinLeaseRemainingNanos() int64 {
+	if x != nil && x.MinLeaseRemainingNanos != nil {
+		return *x.MinLeaseRemainingNanos
+	}
+	return 0
+}
+
+func (x *ManagerHealth) GetOutboundBlockedSites() []string {
+	if x != nil {
+		return x.OutboundBlockedSites
+	}
+	return nil
+}
+
+func (x *ManagerHealth) GetInboundBlockedSites() []string {
+	if x != nil {
+		return x.InboundBlockedSites
+	}
+	return nil
+}
+
 type RemoveManagerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -150,7 +292,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	mi := &file_depotfs_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +304,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	mi := &file_depotfs_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +317,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RemoveManagerRequest) GetName() string {
@@ -193,7 +335,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[3]
+	mi := &file_depotfs_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +347,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[3]
+	mi := &file_depotfs_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +360,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 type BackUpCatalogRequest struct {
@@ -229,7 +371,7 @@ type BackUpCatalogRequest struct {
 
 func (x *BackUpCatalogRequest) Reset() {
 	*x = BackUpCatalogRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[4]
+	mi := &file_depotfs_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +383,7 @@ func (x *BackUpCatalogRequest) String() string {
 func (*BackUpCatalogRequest) ProtoMessage() {}
 
 func (x *BackUpCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[4]
+	mi := &file_depotfs_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +396,7 @@ func (x *BackUpCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpCatalogRequest.ProtoReflect.Descriptor instead.
 func (*BackUpCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 type BackUpCatalogResponse struct {
@@ -267,7 +409,7 @@ type BackUpCatalogResponse struct {
 
 func (x *BackUpCatalogResponse) Reset() {
 	*x = BackUpCatalogResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[5]
+	mi := &file_depotfs_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +421,7 @@ func (x *BackUpCatalogResponse) String() string {
 func (*BackUpCatalogResponse) ProtoMessage() {}
 
 func (x *BackUpCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[5]
+	mi := &file_depotfs_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +434,7 @@ func (x *BackUpCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpCatalogResponse.ProtoReflect.Descriptor instead.
 func (*BackUpCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackUpCatalogResponse) GetData() []byte {
@@ -317,7 +459,7 @@ type TakeInventoryRequest struct {
 
 func (x *TakeInventoryRequest) Reset() {
 	*x = TakeInventoryRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[6]
+	mi := &file_depotfs_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +471,7 @@ func (x *TakeInventoryRequest) String() string {
 func (*TakeInventoryRequest) ProtoMessage() {}
 
 func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[6]
+	mi := &file_depotfs_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +484,7 @@ func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryRequest.ProtoReflect.Descriptor instead.
 func (*TakeInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 type TakeInventoryResponse struct {
@@ -358,7 +500,7 @@ type TakeInventoryResponse struct {
 
 func (x *TakeInventoryResponse) Reset() {
 	*x = TakeInventoryResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[7]
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +512,7 @@ func (x *TakeInventoryResponse) String() string {
 func (*TakeInventoryResponse) ProtoMessage() {}
 
 func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[7]
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +525,7 @@ func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryResponse.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeInventoryResponse) GetRevision() uint64 {
@@ -423,7 +565,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +577,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +590,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReleaseHoldRequest) GetRevision() uint64 {
@@ -466,7 +608,7 @@ type ReleaseHoldResponse struct {
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +620,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +633,7 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 type TakeInventoryResponse_DepotInventory struct {
@@ -508,7 +650,7 @@ type TakeInventoryResponse_DepotInventory struct {
 
 func (x *TakeInventoryResponse_DepotInventory) Reset() {
 	*x = TakeInventoryResponse_DepotInventory{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +662,7 @@ func (x *TakeInventoryResponse_DepotInventory) String() string {
 func (*TakeInventoryResponse_DepotInventory) ProtoMessage() {}
 
 func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +675,7 @@ func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use TakeInventoryResponse_DepotInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse_DepotInventory) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{7, 0}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *TakeInventoryResponse_DepotInventory) GetDepot() *Depot {
@@ -584,7 +726,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/group.proto\x12\n" +
 	"depotfs.v1\x1a\x1adepotfs/v1/consensus.proto\x1a\x16depotfs/v1/types.proto\"\x17\n" +
-	"\x15GetGroupStatusRequest\"\xe9\x01\n" +
+	"\x15GetGroupStatusRequest\"\x9c\x02\n" +
 	"\x16GetGroupStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -593,7 +735,23 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"recovering\x12,\n" +
 	"\x04last\x18\x04 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x120\n" +
-	"\amembers\x18\x06 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\"*\n" +
+	"\amembers\x18\x06 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x121\n" +
+	"\x06health\x18\a \x01(\v2\x19.depotfs.v1.ManagerHealthR\x06health\"\xce\x04\n" +
+	"\rManagerHealth\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
+	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
+	"\x10descriptor_limit\x18\x03 \x01(\x04R\x0fdescriptorLimit\x12#\n" +
+	"\rstorage_fault\x18\x04 \x01(\tR\fstorageFault\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x05 \x01(\x03R\rdiskFreeBytes\x12&\n" +
+	"\x0fdisk_size_bytes\x18\x06 \x01(\x03R\rdiskSizeBytes\x12,\n" +
+	"\x12disk_reserve_bytes\x18\a \x01(\x03R\x10diskReserveBytes\x12,\n" +
+	"\x12leased_depot_count\x18\b \x01(\x03R\x10leasedDepotCount\x12.\n" +
+	"\x13renewed_depot_count\x18\t \x01(\x03R\x11renewedDepotCount\x12>\n" +
+	"\x19min_lease_remaining_nanos\x18\n" +
+	" \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x124\n" +
+	"\x16outbound_blocked_sites\x18\v \x03(\tR\x14outboundBlockedSites\x122\n" +
+	"\x15inbound_blocked_sites\x18\f \x03(\tR\x13inboundBlockedSitesB\x1c\n" +
+	"\x1a_min_lease_remaining_nanos\"*\n" +
 	"\x14RemoveManagerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
 	"\x15RemoveManagerResponse\"\x16\n" +
@@ -636,43 +794,45 @@ func file_depotfs_v1_group_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_group_proto_rawDescData
 }
 
-var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_depotfs_v1_group_proto_goTypes = []any{
 	(*GetGroupStatusRequest)(nil),                // 0: depotfs.v1.GetGroupStatusRequest
 	(*GetGroupStatusResponse)(nil),               // 1: depotfs.v1.GetGroupStatusResponse
-	(*RemoveManagerRequest)(nil),                 // 2: depotfs.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),                // 3: depotfs.v1.RemoveManagerResponse
-	(*BackUpCatalogRequest)(nil),                 // 4: depotfs.v1.BackUpCatalogRequest
-	(*BackUpCatalogResponse)(nil),                // 5: depotfs.v1.BackUpCatalogResponse
-	(*TakeInventoryRequest)(nil),                 // 6: depotfs.v1.TakeInventoryRequest
-	(*TakeInventoryResponse)(nil),                // 7: depotfs.v1.TakeInventoryResponse
-	(*ReleaseHoldRequest)(nil),                   // 8: depotfs.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil),                  // 9: depotfs.v1.ReleaseHoldResponse
-	(*TakeInventoryResponse_DepotInventory)(nil), // 10: depotfs.v1.TakeInventoryResponse.DepotInventory
-	(*RaftPosition)(nil),                         // 11: depotfs.v1.RaftPosition
-	(*RaftMember)(nil),                           // 12: depotfs.v1.RaftMember
-	(*Depot)(nil),                                // 13: depotfs.v1.Depot
+	(*ManagerHealth)(nil),                        // 2: depotfs.v1.ManagerHealth
+	(*RemoveManagerRequest)(nil),                 // 3: depotfs.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),                // 4: depotfs.v1.RemoveManagerResponse
+	(*BackUpCatalogRequest)(nil),                 // 5: depotfs.v1.BackUpCatalogRequest
+	(*BackUpCatalogResponse)(nil),                // 6: depotfs.v1.BackUpCatalogResponse
+	(*TakeInventoryRequest)(nil),                 // 7: depotfs.v1.TakeInventoryRequest
+	(*TakeInventoryResponse)(nil),                // 8: depotfs.v1.TakeInventoryResponse
+	(*ReleaseHoldRequest)(nil),                   // 9: depotfs.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil),                  // 10: depotfs.v1.ReleaseHoldResponse
+	(*TakeInventoryResponse_DepotInventory)(nil), // 11: depotfs.v1.TakeInventoryResponse.DepotInventory
+	(*RaftPosition)(nil),                         // 12: depotfs.v1.RaftPosition
+	(*RaftMember)(nil),                           // 13: depotfs.v1.RaftMember
+	(*Depot)(nil),                                // 14: depotfs.v1.Depot
 }
 var file_depotfs_v1_group_proto_depIdxs = []int32{
-	11, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
-	12, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
-	10, // 2: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
-	13, // 3: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
-	0,  // 4: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
-	2,  // 5: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
-	4,  // 6: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
-	6,  // 7: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
-	8,  // 8: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
-	1,  // 9: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
-	3,  // 10: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
-	5,  // 11: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
-	7,  // 12: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
-	9,  // 13: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	12, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
+	13, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
+	2,  // 2: depotfs.v1.GetGroupStatusResponse.health:type_name -> depotfs.v1.ManagerHealth
+	11, // 3: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
+	14, // 4: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
+	0,  // 5: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
+	3,  // 6: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
+	5,  // 7: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
+	7,  // 8: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
+	9,  // 9: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
+	1,  // 10: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
+	4,  // 11: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
+	6,  // 12: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
+	8,  // 13: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
+	10, // 14: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_group_proto_init() }
@@ -682,13 +842,14 @@ func file_depotfs_v1_group_proto_init() {
 	}
 	file_depotfs_v1_consensus_proto_init()
 	file_depotfs_v1_types_proto_init()
+	file_depotfs_v1_group_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_group_proto_rawDesc), len(file_depotfs_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

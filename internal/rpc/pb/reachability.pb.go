@@ -66,11 +66,13 @@ func (x *ProbeDepotsRequest) GetDepotNumbers() []uint32 {
 }
 
 type ProbeDepotsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DepotCount    uint32                 `protobuf:"varint,1,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`
-	SiteCount     uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"` // with a depot that answered
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	DepotCount           uint32                 `protobuf:"varint,1,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`                                        // that answered, and whose heartbeats arrive
+	SiteCount            uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`                                           // of those depots
+	AnsweredDepotNumbers []uint32               `protobuf:"varint,3,rep,packed,name=answered_depot_numbers,json=answeredDepotNumbers,proto3" json:"answered_depot_numbers,omitempty"` // with or without heartbeats
+	ManagerSiteCount     uint32                 `protobuf:"varint,4,opt,name=manager_site_count,json=managerSiteCount,proto3" json:"manager_site_count,omitempty"`                    // with a manager that this one exchanges messages with, its own included
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ProbeDepotsResponse) Reset() {
@@ -117,19 +119,202 @@ func (x *ProbeDepotsResponse) GetSiteCount() uint32 {
 	return 0
 }
 
+func (x *ProbeDepotsResponse) GetAnsweredDepotNumbers() []uint32 {
+	if x != nil {
+		return x.AnsweredDepotNumbers
+	}
+	return nil
+}
+
+func (x *ProbeDepotsResponse) GetManagerSiteCount() uint32 {
+	if x != nil {
+		return x.ManagerSiteCount
+	}
+	return 0
+}
+
+type RelayHeartbeatsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DepotIds      [][]byte               `protobuf:"bytes,1,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayHeartbeatsRequest) Reset() {
+	*x = RelayHeartbeatsRequest{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayHeartbeatsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayHeartbeatsRequest) ProtoMessage() {}
+
+func (x *RelayHeartbeatsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayHeartbeatsRequest.ProtoReflect.Descriptor instead.
+func (*RelayHeartbeatsRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RelayHeartbeatsRequest) GetDepotIds() [][]byte {
+	if x != nil {
+		return x.DepotIds
+	}
+	return nil
+}
+
+type RelayHeartbeatsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeats    []*RelayedHeartbeat    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayHeartbeatsResponse) Reset() {
+	*x = RelayHeartbeatsResponse{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayHeartbeatsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayHeartbeatsResponse) ProtoMessage() {}
+
+func (x *RelayHeartbeatsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayHeartbeatsResponse.ProtoReflect.Descriptor instead.
+func (*RelayHeartbeatsResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RelayHeartbeatsResponse) GetHeartbeats() []*RelayedHeartbeat {
+	if x != nil {
+		return x.Heartbeats
+	}
+	return nil
+}
+
+type RelayedHeartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *HeartbeatRequest      `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	NodeName      string                 `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // from the depot's certificate, like site
+	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	AgeNanos      int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedHeartbeat) Reset() {
+	*x = RelayedHeartbeat{}
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedHeartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedHeartbeat) ProtoMessage() {}
+
+func (x *RelayedHeartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_reachability_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedHeartbeat.ProtoReflect.Descriptor instead.
+func (*RelayedHeartbeat) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayedHeartbeat) GetRequest() *HeartbeatRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RelayedHeartbeat) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *RelayedHeartbeat) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RelayedHeartbeat) GetAgeNanos() int64 {
+	if x != nil {
+		return x.AgeNanos
+	}
+	return 0
+}
+
 var File_depotfs_v1_reachability_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\n" +
 	"\x1ddepotfs/v1/reachability.proto\x12\n" +
-	"depotfs.v1\"9\n" +
+	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"9\n" +
 	"\x12ProbeDepotsRequest\x12#\n" +
-	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"U\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xb9\x01\n" +
 	"\x13ProbeDepotsResponse\x12\x1f\n" +
 	"\vdepot_count\x18\x01 \x01(\rR\n" +
 	"depotCount\x12\x1d\n" +
 	"\n" +
-	"site_count\x18\x02 \x01(\rR\tsiteCount2e\n" +
+	"site_count\x18\x02 \x01(\rR\tsiteCount\x124\n" +
+	"\x16answered_depot_numbers\x18\x03 \x03(\rR\x14answeredDepotNumbers\x12,\n" +
+	"\x12manager_site_count\x18\x04 \x01(\rR\x10managerSiteCount\"5\n" +
+	"\x16RelayHeartbeatsRequest\x12\x1b\n" +
+	"\tdepot_ids\x18\x01 \x03(\fR\bdepotIds\"W\n" +
+	"\x17RelayHeartbeatsResponse\x12<\n" +
+	"\n" +
+	"heartbeats\x18\x01 \x03(\v2\x1c.depotfs.v1.RelayedHeartbeatR\n" +
+	"heartbeats\"\x98\x01\n" +
+	"\x10RelayedHeartbeat\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.depotfs.v1.HeartbeatRequestR\arequest\x12\x1b\n" +
+	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x1b\n" +
+	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos2e\n" +
 	"\x13ReachabilityService\x12N\n" +
 	"\vProbeDepots\x12\x1e.depotfs.v1.ProbeDepotsRequest\x1a\x1f.depotfs.v1.ProbeDepotsResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
@@ -145,19 +330,25 @@ func file_depotfs_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_reachability_proto_rawDescData
 }
 
-var file_depotfs_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_depotfs_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_depotfs_v1_reachability_proto_goTypes = []any{
-	(*ProbeDepotsRequest)(nil),  // 0: depotfs.v1.ProbeDepotsRequest
-	(*ProbeDepotsResponse)(nil), // 1: depotfs.v1.ProbeDepotsResponse
+	(*ProbeDepotsRequest)(nil),      // 0: depotfs.v1.ProbeDepotsRequest
+	(*ProbeDepotsResponse)(nil),     // 1: depotfs.v1.ProbeDepotsResponse
+	(*RelayHeartbeatsRequest)(nil),  // 2: depotfs.v1.RelayHeartbeatsRequest
+	(*RelayHeartbeatsResponse)(nil), // 3: depotfs.v1.RelayHeartbeatsResponse
+	(*RelayedHeartbeat)(nil),        // 4: depotfs.v1.RelayedHeartbeat
+	(*HeartbeatRequest)(nil),        // 5: depotfs.v1.HeartbeatRequest
 }
 var file_depotfs_v1_reachability_proto_depIdxs = []int32{
-	0, // 0: depotfs.v1.ReachabilityService.ProbeDepots:input_type -> depotfs.v1.ProbeDepotsRequest
-	1, // 1: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: depotfs.v1.RelayHeartbeatsResponse.heartbeats:type_name -> depotfs.v1.RelayedHeartbeat
+	5, // 1: depotfs.v1.RelayedHeartbeat.request:type_name -> depotfs.v1.HeartbeatRequest
+	0, // 2: depotfs.v1.ReachabilityService.ProbeDepots:input_type -> depotfs.v1.ProbeDepotsRequest
+	1, // 3: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_reachability_proto_init() }
@@ -165,13 +356,14 @@ func file_depotfs_v1_reachability_proto_init() {
 	if File_depotfs_v1_reachability_proto != nil {
 		return
 	}
+	file_depotfs_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_reachability_proto_rawDesc), len(file_depotfs_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
