@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -18,10 +20,10 @@ import (
 
 // GetOptions selects what [Client.Get] fetches.
 type GetOptions struct {
-	// Include and Exclude are glob patterns, in which "**" spans directories. A
-	// pattern with a "/" matches the path relative to the downloaded root; any
-	// other matches a name at any depth. A match on a directory covers its
-	// contents. Exclude wins, and an empty Include selects everything.
+	// Include and Exclude are glob patterns, in which "**" spans directories. A pattern with a "/" matches the path
+	// relative to the downloaded root, or the whole remote path; any other matches a name at any depth. One that ends
+	// in "/" matches only directories. A match on a directory covers its contents. Exclude wins, and an empty Include
+	// selects everything. An Include that matches nothing is an [ErrNotFound].
 	Include, Exclude []string
 	// Follow downloads files while they are being uploaded, and returns once
 	// everything is delivered and no upload has been open for Linger.
@@ -57,7 +59,8 @@ type GetResult struct {
 	TransferredBytes int64 `json:"transferred_bytes"`
 }
 
-// Get downloads a file or tree. A directory's contents go into localPath. A
+// Get downloads a file or tree. A directory goes into a localPath that ends in "/" under its own
+// name, unless remotePath ends in "/" or "/." too; otherwise its contents go into localPath. A
 // file goes to localPath, or into it if that is a directory or ends in "/".
 //
 // Each file gets its final name only once all of it is verified and synced. Repeating a
@@ -65,6 +68,9 @@ type GetResult struct {
 // file that fails does not stop the others; if extents are missing, the error
 // includes a [MissingExtentsError] that names every one.
 func (c *Client) Get(ctx context.Context, remotePath, localPath string, options GetOptions) (GetResult, error) {
+	if _, name := path.Split(remotePath); (name == "" || name == "." || name == "..") && strings.HasSuffix(localPath, "/") {
+		localPath += "."
+	}
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {
 		return GetResult{}, err

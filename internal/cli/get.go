@@ -20,13 +20,17 @@ func (a *app) newGetCommand() *cobra.Command {
 		Short: "Download a file or tree, verified",
 		Long: `Download a file or tree, verified.
 
-A directory's contents go into LOCAL. A file goes to LOCAL, or into it if that is
-a directory or ends in "/". A file gets its final name only when it is complete
-and on disk. Running the command again skips identical files and resumes
-incomplete ones.
+A directory goes into a LOCAL that ends in "/" under its own name. Its contents go
+into LOCAL if that has no final "/", or if REMOTE ends in "/" or "/." too. A file
+goes to LOCAL, or into it if that is a directory or ends in "/".
 
-A pattern with a "/" matches the path below REMOTE, and any other a name at any
-depth. "**" spans directories, and a match on a directory covers its contents.`,
+A file gets its final name only when it is complete and on disk. Running the
+command again skips identical files and resumes incomplete ones.
+
+A pattern with a "/" matches the path below REMOTE, or the whole remote path, and
+any other a name at any depth. "**" spans directories, a final "/" matches only
+directories, and a match on a directory covers its contents. An --include that
+matches nothing is an error.`,
 		Example: `  depotfs get /runs/42 ./run-42
   depotfs get /runs/42 ./plots --include 'plt_*' --exclude '*.tmp'
   depotfs get /runs/43 ./run-43 --follow --linger 30m

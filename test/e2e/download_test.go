@@ -37,6 +37,8 @@ func TestDownload(t *testing.T) {
 	f.cluster.MustRun("put", f.source, "/run", "--extent-size", "1MiB")
 
 	t.Run("get", f.testGet)
+	t.Run("directory destinations", f.testDirectoryDestinations)
+	t.Run("patterns", f.testPatterns)
 	t.Run("cat", f.testCat)
 	t.Run("file system", f.testFileSystem)
 	t.Run("follow", f.testFollow)

@@ -29,6 +29,7 @@ func TestAPI(t *testing.T) {
 		"buckets":            testBuckets,
 		"checksums":          testChecksums,
 		"command-line-files": testCommandLineFiles,
+		"conditional-delete": testConditionalDeletes,
 		"conditional-reads":  testConditionalReads,
 		"conditional-writes": testConditionalWrites,
 		"copy":               testCopy,

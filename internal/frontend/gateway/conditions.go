@@ -52,25 +52,26 @@ func matchesETag(list, etag string) bool {
 	return false
 }
 
-// newPrecondition returns the precondition of a write or a deletion, or nil if it has none.
-func newPrecondition(ifMatch, ifNoneMatch string) objectstore.Precondition {
-	if ifMatch == "" && ifNoneMatch == "" {
+// newWritePrecondition returns the precondition of a write, or nil if it has none.
+func newWritePrecondition(header http.Header) objectstore.Precondition {
+	stated := parseConditions(header, "")
+	stated.ifModifiedSince = time.Time{} // RFC 9110 applies it only to reads
+	if stated == (conditions{}) {
 		return nil
 	}
 	return func(current *objectstore.Object) error {
 		if current != nil {
-			return conditions{ifMatch: ifMatch, ifNoneMatch: ifNoneMatch}.checkObject(*current, s3error.PreconditionFailed)
+			return stated.checkObject(*current, s3error.PreconditionFailed)
 		}
-		if ifMatch != "" {
-			return s3error.NoSuchKey.Errorf("If-Match is %s, but the key does not exist", ifMatch)
+		if stated.ifMatch != "" {
+			return s3error.NoSuchKey.Errorf("If-Match is %s, but the key does not exist", stated.ifMatch)
 		}
 		return nil
 	}
 }
 
 func (c *call) getDestination() objectstore.Destination {
-	header := c.request.Header
-	return objectstore.Destination{Name: c.name, Precondition: newPrecondition(header.Get("If-Match"), header.Get("If-None-Match"))}
+	return objectstore.Destination{Name: c.name, Precondition: newWritePrecondition(c.request.Header)}
 }
 
 // parseRange resolves a Range header against an object of size bytes. As in S3, a header

@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/xml"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
@@ -11,7 +13,15 @@ import (
 const maxDeletionCount = 1000
 
 func (c *call) deleteObject() error {
-	deletion := objectstore.Deletion{Key: c.name.Key, Precondition: c.getDestination().Precondition}
+	header := c.request.Header
+	precondition, err := deletionConditions{
+		ETag: header.Get("If-Match"), Size: header.Get("X-Amz-If-Match-Size"), LastModifiedTime: header.Get("X-Amz-If-Match-Last-Modified-Time"),
+		ifNoneMatch: header.Get("If-None-Match"), ifUnmodifiedSince: parseConditions(header, "").ifUnmodifiedSince,
+	}.newPrecondition()
+	if err != nil {
+		return err
+	}
+	deletion := objectstore.Deletion{Key: c.name.Key, Precondition: precondition}
 	results, err := c.store.DeleteObjects(c.ctx, c.name.Bucket, []objectstore.Deletion{deletion})
 	if err != nil {
 		return err
@@ -26,9 +36,46 @@ type deleteDocument struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Object  []struct {
-		Key, ETag string
+		Key       string
 		VersionID string `xml:"VersionId"`
+		deletionConditions
+		Unknown []struct{ XMLName xml.Name } `xml:",any"`
 	}
+}
+
+// deletionConditions must all hold for an object to be deleted. An empty field is absent.
+type deletionConditions struct {
+	ETag, Size, LastModifiedTime string
+	ifNoneMatch                  string
+	ifUnmodifiedSince            time.Time
+}
+
+// newPrecondition returns nil if there is no condition. As in S3, the deletion of an absent key succeeds under any condition.
+func (d deletionConditions) newPrecondition() (precondition objectstore.Precondition, err error) {
+	if d == (deletionConditions{}) {
+		return precondition, nil
+	}
+	size, hasSize := parsePosition(strings.TrimSpace(d.Size))
+	if d.Size != "" && !hasSize {
+		return nil, s3error.InvalidArgument.Errorf("the size condition is %q, expected a non-negative integer", d.Size)
+	}
+	modTime, err := http.ParseTime(d.LastModifiedTime)
+	if err != nil && d.LastModifiedTime != "" {
+		if modTime, err = time.Parse(time.RFC3339, d.LastModifiedTime); err != nil {
+			return nil, s3error.InvalidArgument.Errorf("the modification time condition is %q, expected an HTTP or RFC 3339 date", d.LastModifiedTime)
+		}
+	}
+	return func(current *objectstore.Object) error {
+		switch {
+		case current == nil:
+			return nil
+		case hasSize && current.Size != size:
+			return s3error.PreconditionFailed.Errorf("key %q has %d bytes, but the condition is %d", current.Key, current.Size, size)
+		case d.LastModifiedTime != "" && current.ModTime.Unix() != modTime.Unix():
+			return s3error.PreconditionFailed.Errorf("key %q was modified at %s, but the condition is %s", current.Key, formatTime(current.ModTime), d.LastModifiedTime)
+		}
+		return conditions{ifMatch: d.ETag, ifNoneMatch: d.ifNoneMatch, ifUnmodifiedSince: d.ifUnmodifiedSince}.checkObject(*current, s3error.PreconditionFailed)
+	}, nil
 }
 
 func (d deleteDocument) listDeletions() ([]objectstore.Deletion, error) {
@@ -40,7 +87,14 @@ func (d deleteDocument) listDeletions() ([]objectstore.Deletion, error) {
 		if object.VersionID != "" && object.VersionID != "null" {
 			return nil, s3error.NotImplemented.Errorf("key %q has a VersionId, but versions are not implemented", object.Key)
 		}
-		deletions[index] = objectstore.Deletion{Key: object.Key, Precondition: newPrecondition(object.ETag, "")}
+		if len(object.Unknown) > 0 { // it may be a condition
+			return nil, s3error.MalformedXML.Errorf("key %q has the unknown element %s", object.Key, object.Unknown[0].XMLName.Local)
+		}
+		precondition, err := object.newPrecondition()
+		if err != nil {
+			return nil, err
+		}
+		deletions[index] = objectstore.Deletion{Key: object.Key, Precondition: precondition}
 	}
 	return deletions, nil
 }

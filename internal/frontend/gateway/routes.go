@@ -52,7 +52,7 @@ var (
 // unsupportedHeaderPrefixes ask for guarantees that a success would falsely confirm.
 var unsupportedHeaderPrefixes = []string{
 	"X-Amz-Server-Side-Encryption", "X-Amz-Copy-Source-Server-Side-Encryption", "X-Amz-Object-Lock-", "X-Amz-Bucket-Object-Lock-",
-	"X-Amz-Acl", "X-Amz-Grant-", "X-Amz-Tagging", "X-Amz-Website-Redirect-Location", "X-Amz-Write-Offset-Bytes", "X-Amz-If-Match-",
+	"X-Amz-Acl", "X-Amz-Grant-", "X-Amz-Tagging", "X-Amz-Website-Redirect-Location", "X-Amz-Write-Offset-Bytes", "X-Amz-If-Match-Initiated-Time",
 }
 
 // neutralHeaderValues are the exceptions, which ask for what the gateway does anyway.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,10 +24,7 @@ const (
 
 // Options selects what a download fetches.
 type Options struct {
-	// Include and Exclude are glob patterns, in which "**" spans directories. A
-	// pattern with a "/" matches the path relative to the downloaded root; any
-	// other matches a name at any depth. A match on a directory covers its
-	// contents. Exclude wins, and an empty Include selects everything.
+	// Include and Exclude are the patterns of package pattern.
 	Include, Exclude []string
 	// Follow downloads files while they are being uploaded, and returns once
 	// everything is delivered and no upload has been open for Linger.
@@ -54,7 +52,8 @@ type Result struct {
 	TransferredBytes int64 `json:"transferred_bytes"`
 }
 
-// Get downloads the file or tree at the canonical remotePath. A file that fails
+// Get downloads the file or tree at the canonical remotePath. A directory goes into a localPath
+// that ends in "/" under its own name; otherwise its contents go into localPath. A file that fails
 // does not stop the others, so the Result is meaningful with an error too.
 func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options Options) (Result, error) {
 	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *transfer) error {
@@ -104,6 +103,9 @@ func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
 
 // GetPortable is Get for the contents of a portable exNode. It ignores options.Follow.
 func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, localPath string, options Options) (Result, error) {
+	if strings.HasSuffix(localPath, "/") {
+		localPath += "." // the root's name is not among the arguments, so its contents go into localPath
+	}
 	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *transfer) error {
 		t.countTotals(portable.ExNodes())
 		return t.addAll(ctx, portable.ExNodes())

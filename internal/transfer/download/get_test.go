@@ -165,27 +165,18 @@ func TestCancelledGetPublishesNothing(t *testing.T) {
 	})
 }
 
-func TestFilterSelectsNames(t *testing.T) {
-	for _, test := range []struct {
-		include, exclude, name string
-		expected               bool
-	}{
-		{"*.h5", "", "a/b/c.h5", true},
-		{"*.h5", "", "a/b/c.log", false},
-		{"/*.h5", "", "a/c.h5", false},
-		{"a/*.h5", "", "a/c.h5", true},
-		{"a/*.h5", "", "b/a/c.h5", false},
-		{"**/b/*.h5", "", "a/b/c.h5", true},
-		{"plots/", "", "a/plots/1/c.h5", true},
-		{"*.log *.h5", "tmp", "a/tmp/c.h5", false},
-		{"", "*.{log,tmp}", "c.h5", true},
-	} {
-		filter, err := newFilter(strings.Fields(test.include), strings.Fields(test.exclude))
-		require.NoError(t, err)
-		require.Equal(t, test.expected, filter.isSelected(test.name), "%+v", test)
-	}
-	_, err := newFilter(nil, []string{"[a"})
-	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+func TestPatternsAreRelativeToTheRootAndMustMatch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := []byte("a")
+		for _, name := range []string{"a.h5", "tmp", "plots/b.h5", "plots/tmp/c.h5"} {
+			f.saveFile("/run/"+name, data, 64)
+		}
+		result, err := f.getRun(Options{Include: []string{"/run/*.h5", "./plots", "tmp", "absent"}, Exclude: []string{"tmp/"}})
+		require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+		require.ErrorContains(t, err, `"absent" matches nothing`)
+		require.EqualValues(t, 3, result.Files)
+		f.requireLocalFiles(map[string][]byte{"a.h5": data, "tmp": data, "plots/b.h5": data})
+	})
 }
 
 func TestIncludeCreatesOnlyTheDirectoriesThatItNeeds(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
@@ -27,7 +28,7 @@ const plannerCount = 8
 // fetches and writes them, and publishers sync and rename the complete files.
 type transfer struct {
 	remoteRoot, localPath string
-	filter                filter
+	filter                *pattern.Filter
 	tally                 *tally
 	batcher               *batcher
 	syncer                destination.Syncer
@@ -46,7 +47,7 @@ type transfer struct {
 func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, options Options,
 	addEntries func(context.Context, *transfer) error,
 ) (Result, error) {
-	filter, err := newFilter(options.Include, options.Exclude)
+	filter, err := newFilter(remoteRoot, localPath, options)
 	if err != nil {
 		return Result{}, err
 	}
@@ -71,7 +72,19 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	if ctx.Err() != nil {
 		return t.tally.result, context.Cause(ctx)
 	}
+	if err == nil {
+		err = t.filter.CheckMatches()
+	}
 	return t.tally.result, errors.Join(err, t.tally.toError())
+}
+
+// newFilter lets a pattern start with the remote root, and with its name if that becomes part of the local path, as in rsync.
+func newFilter(remoteRoot, localPath string, options Options) (*pattern.Filter, error) {
+	rootPaths := []string{remoteRoot}
+	if strings.HasSuffix(localPath, "/") {
+		rootPaths = append(rootPaths, path.Base(remoteRoot), "/"+path.Base(remoteRoot))
+	}
+	return pattern.NewFilter(options.Include, options.Exclude, rootPaths...)
 }
 
 func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
@@ -123,6 +136,8 @@ func (t *transfer) openDestination(first exnode.File) (err error) {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err
 		}
+	} else if strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
+		directory += path.Base(t.remoteRoot)
 	}
 	t.tree, err = destination.OpenTree(directory, t.syncer)
 	return err
@@ -135,7 +150,7 @@ func resolveFileDestination(localPath string, file exnode.File) (directory, name
 		stat = os.Lstat // a rerun must not follow the symlink that the first run made
 	}
 	switch info, err := stat(localPath); {
-	case strings.HasSuffix(localPath, "/") || err == nil && info.IsDir():
+	case strings.HasSuffix(localPath, "/") || strings.HasSuffix(localPath, "/.") || err == nil && info.IsDir():
 		return localPath, path.Base(file.Path), nil
 	case err == nil && info.Mode().Type()&^os.ModeSymlink != 0:
 		return "", "", fmt.Errorf("destination %s is a device, pipe or socket; use cat to stream a file", localPath)
@@ -154,10 +169,11 @@ func (t *transfer) getLocalName(remotePath string) string {
 }
 
 func (t *transfer) isSelected(file exnode.File) bool {
+	isDirectory := file.Type == exnode.TypeDirectory
 	if file.Path == t.remoteRoot {
-		return file.Type == exnode.TypeDirectory || t.filter.isSelected(path.Base(file.Path))
+		return isDirectory || t.filter.IsSelected(path.Base(file.Path), false)
 	}
-	return t.filter.isSelected(t.getLocalName(file.Path))
+	return t.filter.IsSelected(t.getLocalName(file.Path), isDirectory)
 }
 
 // countTotals leaves the totals unknown if nodes fails.
