@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -19,6 +20,8 @@ type directoryHandle struct {
 	next func() (client.Entry, error, bool)
 	stop func()
 	last client.Entry
+	// dotEntries are those of "." and ".." that have not been returned yet.
+	dotEntries []fuse.DirEntry
 	// errno repeats a failure, so that an incomplete listing never appears to end normally.
 	errno syscall.Errno
 }
@@ -41,9 +44,19 @@ func (h *directoryHandle) startListing() {
 	fileSystem := h.node.fileSystem
 	h.next, h.stop = iter.Pull2(fileSystem.Client.List(fileSystem.ctx, h.node.entry.Load().Path, client.ListOptions{FailOnMove: true}))
 	h.errno = fs.OK
+	_, parent := h.node.Parent()
+	h.dotEntries = []fuse.DirEntry{
+		{Name: ".", Mode: syscall.S_IFDIR, Ino: h.node.StableAttr().Ino},
+		{Name: "..", Mode: syscall.S_IFDIR, Ino: cmp.Or(parent, &h.node.Inode).StableAttr().Ino},
+	}
 }
 
 func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
+	if len(h.dotEntries) > 0 {
+		entry := &h.dotEntries[0]
+		h.dotEntries = h.dotEntries[1:]
+		return entry, fs.OK
+	}
 	entry, err, ok := h.next()
 	switch directoryPath := h.node.entry.Load().Path; {
 	case errors.Is(err, client.ErrNotFound):

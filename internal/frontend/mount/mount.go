@@ -44,7 +44,8 @@ type fileSystem struct {
 	Config
 	// ctx ends after the unmount. Client calls use it instead of their FUSE request's context, which any signal
 	// cancels: programs take EINTR from stat for a missing file, and during a page fault it is a SIGBUS.
-	ctx context.Context
+	ctx   context.Context
+	space poolSpace
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -69,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 			MaxWrite: maxReadSize, ExplicitDataCacheControl: true,
 			DisableSplice: true, // replies come from memory, and a full one does not fit in a pipe
 		},
-		NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
+		RootStableAttr: new(getIdentity(entry)), NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
 	})
 	if err != nil {
 		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %w", config.Directory, err)
@@ -105,6 +106,8 @@ func (f *fileSystem) convertError(operation, remotePath string, err error) sysca
 	switch {
 	case errors.Is(err, client.ErrNotFound):
 		return syscall.ENOENT
+	case errors.Is(err, client.ErrPermission):
+		return syscall.EACCES
 	case errors.Is(err, client.ErrInvalid):
 		return syscall.ENAMETOOLONG
 	case errors.Is(err, context.Canceled): // by the unmount

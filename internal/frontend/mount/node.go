@@ -41,6 +41,8 @@ var _ interface {
 	fs.NodeReadlinker
 	fs.NodeOpener
 	fs.NodeOpendirHandler
+	fs.NodeStatfser
+	fs.NodeFsyncer
 } = (*node)(nil)
 
 func newNode(fileSystem *fileSystem, entry client.Entry) *node {
@@ -132,3 +134,6 @@ func fillAttributes(out *fuse.Attr, entry *client.Entry) {
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) {
 	return []byte(n.entry.Load().LinkTarget), fs.OK
 }
+
+// Fsync succeeds, as on any read-only file system: nothing is waiting to be written.
+func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return fs.OK }
