@@ -93,11 +93,17 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 // DepotStatus is a depot's entry in one manager's directory.
 type DepotStatus struct {
 	exnode.Depot
-	Online, Draining         bool
-	CapacityBytes, FreeBytes int64
-	Allocations              int64
-	MaxLease                 time.Duration // L
-	MinLeaseRemaining        time.Duration // over its listed replicas; zero if no lease is known
+	Online, Draining  bool
+	CapacityBytes     int64 // lent by its owner
+	UsedBytes         int64
+	FreeBytes         int64 // less than CapacityBytes - UsedBytes if other programs fill the disk
+	Allocations       int64
+	MaxLease          time.Duration // L
+	MinLeaseRemaining time.Duration // over its listed replicas; zero if no lease is known
+	// DamagedAllocations counts those that the depot found missing, truncated, corrupt or unreadable.
+	// It returns to zero after a week without damage, and when the depot restarts.
+	DamagedAllocations int64
+	LastDamageAge      time.Duration // zero without DamagedAllocations
 }
 
 // ListDepots returns every depot that has joined the cluster.
@@ -113,14 +119,17 @@ func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
 			return nil, err
 		}
 		depots[index] = DepotStatus{
-			Depot:             depot,
-			Online:            info.GetOnline(),
-			Draining:          info.GetDraining(),
-			CapacityBytes:     info.GetCapacityBytes(),
-			FreeBytes:         info.GetFreeBytes(),
-			Allocations:       info.GetAllocationCount(),
-			MaxLease:          time.Duration(info.GetMaxLeaseNanos()),
-			MinLeaseRemaining: time.Duration(info.GetMinLeaseRemainingNanos()),
+			Depot:              depot,
+			Online:             info.GetOnline(),
+			Draining:           info.GetDraining(),
+			CapacityBytes:      info.GetCapacityBytes(),
+			UsedBytes:          info.GetUsedBytes(),
+			FreeBytes:          info.GetFreeBytes(),
+			Allocations:        info.GetAllocationCount(),
+			MaxLease:           time.Duration(info.GetMaxLeaseNanos()),
+			MinLeaseRemaining:  time.Duration(info.GetMinLeaseRemainingNanos()),
+			DamagedAllocations: info.GetDamagedAllocations(),
+			LastDamageAge:      time.Duration(info.GetLastDamageAgeNanos()),
 		}
 	}
 	return depots, nil

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -19,6 +22,14 @@ type CheckResult struct {
 	// MinLeaseRemaining is the least lease that a good replica had when it was
 	// checked, or zero if there is none.
 	MinLeaseRemaining time.Duration
+	// Damage lists the depots on which the check found bad replicas.
+	Damage []DepotDamage
+}
+
+// DepotDamage counts the checked replicas that one depot reported as absent, corrupt or unreadable.
+type DepotDamage struct {
+	exnode.Depot
+	ReplicaCount int64
 }
 
 // Verify has every replica of a file or tree re-read on its depot. Damaged
@@ -50,6 +61,9 @@ func checkFiles(ctx context.Context, checkPage checkPageFunc, remotePath string,
 			return result, err
 		}
 		result.addPage(page)
+		if err := result.addDamage(page.GetDamage()); err != nil {
+			return result, err
+		}
 		lost = append(lost, page.GetLostExtents()...)
 		if onProgress != nil {
 			onProgress(result)
@@ -69,6 +83,22 @@ func reportLostExtents(lost []*pb.LostExtent) error {
 		missing[index] = MissingExtent{Path: string(extent.GetPath()), Offset: extent.GetOffset(), Length: extent.GetLength()}
 	}
 	return &MissingExtentsError{Extents: missing}
+}
+
+func (r *CheckResult) addDamage(entries []*pb.DepotDamage) error {
+	r.Damage = slices.Clone(r.Damage) // onProgress may have kept the previous totals
+	for _, entry := range entries {
+		depot, err := pbconv.DecodeDepot(entry.GetDepot())
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(r.Damage, func(known DepotDamage) bool { return known.ID == depot.ID }); index >= 0 {
+			r.Damage[index].ReplicaCount += entry.GetReplicaCount()
+		} else {
+			r.Damage = append(r.Damage, DepotDamage{Depot: depot, ReplicaCount: entry.GetReplicaCount()})
+		}
+	}
+	return nil
 }
 
 func (r *CheckResult) addPage(page *pb.CheckFilesResponse) {

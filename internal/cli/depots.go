@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ import (
 func (a *app) newDepotsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "depots",
-		Short:   "List the depots, with their space and leases",
+		Short:   "List the depots, with their space, leases and recent damage",
 		Example: "  depotfs depots",
 		Args:    cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
@@ -41,18 +42,22 @@ type depotReport struct {
 	Online                   bool           `json:"online"`
 	Draining                 bool           `json:"draining"`
 	CapacityBytes            int64          `json:"capacity_bytes"`
+	UsedBytes                int64          `json:"used_bytes"`
 	FreeBytes                int64          `json:"free_bytes"`
 	Allocations              int64          `json:"allocations"`
 	MaxLeaseSeconds          float64        `json:"max_lease_seconds"`
 	MinLeaseRemainingSeconds float64        `json:"min_lease_remaining_seconds"`
+	DamagedAllocations       int64          `json:"damaged_allocations"`
+	LastDamageAgeSeconds     float64        `json:"last_damage_age_seconds,omitempty"`
 }
 
 func (a *app) printDepotReports(depots []client.DepotStatus) error {
 	for _, depot := range depots {
 		err := a.printJSON(depotReport{
 			ID: depot.ID, Site: depot.Site, Address: depot.Address, Online: depot.Online, Draining: depot.Draining,
-			CapacityBytes: depot.CapacityBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
+			CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
 			MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
+			DamagedAllocations: depot.DamagedAllocations, LastDamageAgeSeconds: depot.LastDamageAge.Seconds(),
 		})
 		if err != nil {
 			return err
@@ -62,9 +67,9 @@ func (a *app) printDepotReports(depots []client.DepotStatus) error {
 }
 
 func (a *app) printDepotTable(depots []client.DepotStatus) error {
-	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT")
+	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED")
 	for _, depot := range depots {
-		state, leaseLeft := "offline", "-"
+		state, leaseLeft, damage := "offline", "-", "-"
 		if depot.Online {
 			state = "online"
 		}
@@ -74,8 +79,12 @@ func (a *app) printDepotTable(depots []client.DepotStatus) error {
 		if depot.MinLeaseRemaining > 0 {
 			leaseLeft = terminal.FormatDuration(depot.MinLeaseRemaining)
 		}
-		table.AddRow(depot.ID, depot.Site, depot.Address, state, terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
-			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft)
+		if depot.DamagedAllocations > 0 {
+			damage = fmt.Sprintf("%d, last %s ago", depot.DamagedAllocations, terminal.FormatDuration(depot.LastDamageAge))
+		}
+		table.AddRow(depot.ID, depot.Site, depot.Address, state,
+			terminal.FormatSize(depot.UsedBytes), terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
+			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage)
 	}
 	return table.Flush()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
@@ -35,12 +36,20 @@ func (a *app) newRefreshCommand() *cobra.Command {
 type checkFunc func(*client.Client, context.Context, string, func(client.CheckResult)) (client.CheckResult, error)
 
 type checkReport struct {
-	Files                    int64   `json:"files"`
-	Extents                  int64   `json:"extents"`
-	UnderReplicatedExtents   int64   `json:"under_replicated_extents"`
-	LostExtents              int64   `json:"lost_extents"`
-	MinLeaseRemainingSeconds float64 `json:"min_lease_remaining_seconds"`
+	Files                    int64          `json:"files"`
+	Extents                  int64          `json:"extents"`
+	UnderReplicatedExtents   int64          `json:"under_replicated_extents"`
+	LostExtents              int64          `json:"lost_extents"`
+	MinLeaseRemainingSeconds float64        `json:"min_lease_remaining_seconds"`
+	Damage                   []damageReport `json:"damaged_depots,omitempty"`
 	*errorReport
+}
+
+type damageReport struct {
+	ID           exnode.DepotID `json:"depot"`
+	Site         exnode.Site    `json:"site"`
+	Address      string         `json:"address"`
+	ReplicaCount int64          `json:"damaged_replicas"`
 }
 
 func (a *app) newCheckCommand(checkFiles checkFunc, resultVerb string, command *cobra.Command) *cobra.Command {
@@ -65,7 +74,14 @@ func (a *app) printCheckResult(resultVerb string, result client.CheckResult, err
 	if err == nil && result.UnderReplicatedExtents > 0 {
 		err = fmt.Errorf("%d of %d extents have good replicas at fewer than k sites", result.UnderReplicatedExtents, result.Extents)
 	}
-	report := checkReport{result.Files, result.Extents, result.UnderReplicatedExtents, result.LostExtents, result.MinLeaseRemaining.Seconds(), nil}
+	report := checkReport{result.Files, result.Extents, result.UnderReplicatedExtents, result.LostExtents, result.MinLeaseRemaining.Seconds(), nil, nil}
+	for _, damage := range result.Damage {
+		report.Damage = append(report.Damage, damageReport{damage.ID, damage.Site, damage.Address, damage.ReplicaCount})
+		if !a.json {
+			fmt.Fprintf(a.stdout, "Depot %s at %s (%s): %s absent, corrupt or unreadable\n",
+				damage.ID, damage.Site, damage.Address, terminal.FormatCount(damage.ReplicaCount, "replica"))
+		}
+	}
 	if err != nil {
 		report.errorReport, err = new(newErrorReport(err)), resultPrintedError{err}
 	}

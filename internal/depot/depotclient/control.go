@@ -72,10 +72,10 @@ type RefreshResult struct {
 	Exceptions []RefreshException
 }
 
-// RefreshException names a key whose allocation holds no bytes.
+// RefreshException names a key whose allocation holds no good bytes.
 type RefreshException struct {
 	Index int   // in the keys passed to Refresh
-	Err   error // ErrAbsent or ErrIncomplete
+	Err   error // ErrAbsent, ErrIncomplete or ErrCorrupt
 }
 
 // Refresh durably extends leases to at least lease from now, or to the depot's maximum.
@@ -103,7 +103,7 @@ func (c *Client) Refresh(ctx context.Context, depot exnode.Depot, keys []exnode.
 	return result, nil
 }
 
-// Probe describes allocations from the depot's durable index, without reading their bytes.
+// Probe describes allocations from the depot's durable index and the sizes of their files, without reading their bytes.
 func (c *Client) Probe(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey) ([]Allocation, error) {
 	var allocations []Allocation
 	for batch := range slices.Chunk(keys, MaxBatchItems) {

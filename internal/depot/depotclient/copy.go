@@ -17,6 +17,8 @@ import (
 type CallOptions struct {
 	// Background makes the work yield to user transfers.
 	Background bool
+	// Idle makes a Verify also yield the disk to other programs on the depot's machine.
+	Idle bool
 	// StallTimeout is as in StoreRequest.
 	StallTimeout time.Duration
 	// OnProgress, if set, periodically receives the number of bytes read so far.
@@ -32,7 +34,7 @@ func (c *Client) Verify(ctx context.Context, depot exnode.Depot, keys []exnode.R
 // VerifyOlderThan is like Verify, but of an allocation that the depot wrote or
 // verified less than maxAge ago, it checks only that the file is unchanged.
 func (c *Client) VerifyOlderThan(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, maxAge time.Duration, options CallOptions) ([]Allocation, error) {
-	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, MaxAgeNanos: int64(maxAge)}
+	request := &pb.VerifyRequest{ReadKeys: wire.PackKeys(keys), Background: options.Background, Idle: options.Idle, MaxAgeNanos: int64(maxAge)}
 	sentAt := time.Now()
 	procedure := newProcedure[pb.VerifyRequest, pb.VerifyResponse](c, depot, pbconnect.DepotServiceVerifyProcedure)
 	response, err := callWithProgress(ctx, procedure, request, (*pb.VerifyResponse).GetProgress, options)

@@ -33,10 +33,22 @@ const (
 // Status is a depot's report on itself.
 type Status struct {
 	CapacityBytes   int64
+	UsedBytes       int64
 	FreeBytes       int64
 	AllocationCount int64
 	MaxLease        time.Duration // L
 	ActiveTransfers int
+	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
+	DamagedAllocations int64
+	LastDamageAt       time.Time
+}
+
+// GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.
+func (s Status) GetLastDamageAge() time.Duration {
+	if s.DamagedAllocations == 0 {
+		return 0
+	}
+	return time.Since(s.LastDamageAt)
 }
 
 // Entry is what one manager knows about a depot. For one silence timeout after

@@ -166,15 +166,18 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest {
 	status := s.GetStatus()
 	return &pb.HeartbeatRequest{
-		DepotSecret:     s.Secret[:],
-		Address:         s.Address,
-		Incarnation:     s.incarnation,
-		UptimeNanos:     int64(time.Since(s.startedAt)),
-		CapacityBytes:   status.CapacityBytes,
-		FreeBytes:       status.FreeBytes,
-		AllocationCount: status.AllocationCount,
-		MaxLeaseNanos:   int64(status.MaxLease),
-		ActiveTransfers: uint32(status.ActiveTransfers),
-		ClusterDigest:   clusterDigest,
+		DepotSecret:        s.Secret[:],
+		Address:            s.Address,
+		Incarnation:        s.incarnation,
+		UptimeNanos:        int64(time.Since(s.startedAt)),
+		CapacityBytes:      status.CapacityBytes,
+		UsedBytes:          status.UsedBytes,
+		FreeBytes:          status.FreeBytes,
+		AllocationCount:    status.AllocationCount,
+		MaxLeaseNanos:      int64(status.MaxLease),
+		ActiveTransfers:    uint32(status.ActiveTransfers),
+		ClusterDigest:      clusterDigest,
+		DamagedAllocations: status.DamagedAllocations,
+		LastDamageAgeNanos: int64(status.GetLastDamageAge()),
 	}
 }

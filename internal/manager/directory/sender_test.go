@@ -54,7 +54,7 @@ func TestSenderReachesEveryManagerFromOneAddress(t *testing.T) {
 		workers.Go(func() { _ = server.Serve(t.Context(), listeners[index]) })
 	}
 
-	status := Status{CapacityBytes: 10, FreeBytes: 4, AllocationCount: 3, MaxLease: time.Hour, ActiveTransfers: 2}
+	status := Status{CapacityBytes: 10, UsedBytes: 5, FreeBytes: 4, AllocationCount: 3, MaxLease: time.Hour, ActiveTransfers: 2}
 	managerLists := make(chan []string, 1)
 	sender := Sender{
 		Dialer: transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, "depot", "site-02")},

@@ -108,10 +108,14 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 	}
 	status := Status{
 		CapacityBytes:   request.GetCapacityBytes(),
+		UsedBytes:       request.GetUsedBytes(),
 		FreeBytes:       request.GetFreeBytes(),
 		AllocationCount: request.GetAllocationCount(),
 		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
 		ActiveTransfers: int(request.GetActiveTransfers()),
+	}
+	if count := request.GetDamagedAllocations(); count > 0 {
+		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))
 	}
 	if status.MaxLease <= 0 || status.FreeBytes < 0 || status.FreeBytes > status.CapacityBytes {
 		return heartbeat{}, fmt.Errorf("invalid status %+v: expected MaxLease > 0 and 0 <= FreeBytes <= CapacityBytes", status)

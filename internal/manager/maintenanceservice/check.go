@@ -133,6 +133,7 @@ func (p *checkPage) visitExtent(file *catalog.File, extent catalog.Extent) bool 
 // buildResponse applies the health rule to what the depots said about p.extents.
 func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesResponse {
 	response := p.response
+	response.Damage = countDamage(observed)
 	for index, extent := range observed {
 		file, health := p.files[index], exnode.AssessHealth(extent.Replicas, 0)
 		if counted := exnode.AssessHealth(extent.Replicas, p.minLease); !counted.Satisfies(file.Policy.MinReplicas) {
@@ -161,6 +162,24 @@ func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesRespon
 	}
 	response.UnsavedContentIds = slices.Compact(response.UnsavedContentIds)
 	return response
+}
+
+// countDamage returns an entry for each depot that answered, and did not vouch for one of its replicas.
+func countDamage(observed []exnode.Extent) (damage []*pb.DepotDamage) {
+	byDepot := map[exnode.DepotID]*pb.DepotDamage{}
+	for _, extent := range observed {
+		for _, replica := range extent.Replicas {
+			if replica.State == exnode.StateVerified || replica.State == exnode.StateUnreachable {
+				continue
+			}
+			if byDepot[replica.Depot.ID] == nil {
+				byDepot[replica.Depot.ID] = &pb.DepotDamage{Depot: catalog.Depot{Depot: replica.Depot}.Encode()}
+				damage = append(damage, byDepot[replica.Depot.ID])
+			}
+			byDepot[replica.Depot.ID].ReplicaCount++
+		}
+	}
+	return damage
 }
 
 // observeFunc asks depots about the replicas of extents.

@@ -6,45 +6,53 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
-// absence is a listed replica that its depot no longer holds.
-type absence struct {
+// replicaFailure is a listed replica that its depot reported as absent or corrupt.
+type replicaFailure struct {
 	catalog.IndexRow
-	lapsed bool // the cause is the end of its lease
+	state  exnode.ReplicaState
+	lapsed bool // it is absent because its lease ended
 }
 
-// absenceQueue holds the absences that the catalog has not recorded yet. A later
+// absenceQueue holds the absent and corrupt replicas that the catalog has not recorded yet. A later
 // sweep replaces its depot's list, so the queue stays bounded without a quorum.
 type absenceQueue struct {
-	byDepot sync.Map // catalog.DepotNumber to *[]absence
+	byDepot sync.Map // catalog.DepotNumber to *[]replicaFailure
 }
 
-// queueAbsences classifies and queues the rows that a sweep found absent.
-func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, rows []catalog.IndexRow) error {
+// queueAbsences classifies and queues the failures that a sweep found, unless the catalog has them already.
+func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, failures []replicaFailure) error {
 	// The current view omits most replicas that were delisted and freed during the sweep.
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
-	var absences []absence
-	var replicas []catalog.Replica
-	for _, row := range rows {
-		_, extent, _, err := view.GetLiveExtent(row.ExtentID)
+	var absent, corrupt []replicaFailure
+	var absentReplicas []catalog.Replica
+	for _, failure := range failures {
+		_, extent, _, err := view.GetLiveExtent(failure.ExtentID)
 		if err != nil {
-			return fmt.Errorf("read the extent of an absent replica: %w", err)
+			return fmt.Errorf("read the extent of a replica that is %s: %w", failure.state, err)
 		}
-		if index := extent.FindReplica(depot.Number, row.Key); index >= 0 {
-			absences, replicas = append(absences, absence{IndexRow: row}), append(replicas, extent.Replicas[index])
+		switch index := extent.FindReplica(depot.Number, failure.Key); {
+		case index < 0:
+		case failure.state == exnode.StateAbsent:
+			absent, absentReplicas = append(absent, failure), append(absentReplicas, extent.Replicas[index])
+		case extent.Replicas[index].State != exnode.StateCorrupt:
+			corrupt = append(corrupt, failure)
 		}
 	}
-	if len(absences) == 0 {
-		return nil
+	if len(absent) > 0 {
+		for index, lapsed := range r.config.Resolver.FindLapses(ctx, depot.Depot, absentReplicas) {
+			absent[index].lapsed = lapsed
+		}
 	}
-	for index, lapsed := range r.config.Resolver.FindLapses(ctx, depot.Depot, replicas) {
-		absences[index].lapsed = lapsed
+	if queued := slices.Concat(absent, corrupt); len(queued) > 0 {
+		r.absences.byDepot.Store(depot.Number, &queued)
 	}
-	r.absences.byDepot.Store(depot.Number, &absences)
 	return nil
 }
 
@@ -52,7 +60,7 @@ func (r *Renewer) queueAbsences(ctx context.Context, depot catalog.Depot, rows [
 // from the sweeps, because it is the only part of renewal that needs a quorum.
 func (r *Renewer) proposeAbsences(ctx context.Context) {
 	for depot, absences := range r.absences.byDepot.Range {
-		for batch := range slices.Chunk(*absences.(*[]absence), catalog.BatchLimit) {
+		for batch := range slices.Chunk(*absences.(*[]replicaFailure), catalog.BatchLimit) {
 			if err := r.proposeBatch(ctx, depot.(catalog.DepotNumber), batch); err != nil {
 				r.config.Logger.Debug("recording absent replicas failed", "depot_number", depot, "error", err)
 				return
@@ -64,13 +72,13 @@ func (r *Renewer) proposeAbsences(ctx context.Context) {
 
 // proposeBatch records the absences that are still listed. A sweep from a
 // stale catalog copy also finds the replicas that were freed on purpose since.
-func (r *Renewer) proposeBatch(ctx context.Context, number catalog.DepotNumber, absences []absence) error {
+func (r *Renewer) proposeBatch(ctx context.Context, number catalog.DepotNumber, absences []replicaFailure) error {
 	view, err := r.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	absences = slices.DeleteFunc(slices.Clone(absences), func(absent absence) bool {
+	absences = slices.DeleteFunc(slices.Clone(absences), func(absent replicaFailure) bool {
 		_, extent, _, err := view.GetLiveExtent(absent.ExtentID)
 		return err == nil && extent.FindReplica(number, absent.Key) < 0
 	})
@@ -81,17 +89,17 @@ func (r *Renewer) proposeBatch(ctx context.Context, number catalog.DepotNumber, 
 		return err
 	}
 	depot, _ := view.Depots().Get(number)
-	r.config.Logger.Warn("listed replicas are absent", "depot", depot.ID, "replica_count", len(absences),
-		"lapsed", slices.ContainsFunc(absences, func(absent absence) bool { return absent.lapsed }))
+	r.config.Logger.Warn("listed replicas are absent or corrupt", "depot", depot.ID, "replica_count", len(absences),
+		"lapsed", slices.ContainsFunc(absences, func(absent replicaFailure) bool { return absent.lapsed }))
 	return nil
 }
 
-func encodeAbsences(depot catalog.DepotNumber, absences []absence) *pb.Command {
+func encodeAbsences(depot catalog.DepotNumber, absences []replicaFailure) *pb.Command {
 	command := &pb.MarkReplicasCommand{}
 	for _, absent := range absences {
 		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
 			Replica: absent.EncodeReplicaReference(depot, absent.Key),
-			State:   pb.ReplicaState_REPLICA_STATE_ABSENT,
+			State:   pbconv.EncodeReplicaState(absent.state),
 			Lapsed:  absent.lapsed,
 		})
 	}

@@ -115,6 +115,8 @@ func applyProbe(replica *exnode.Replica, probe depotclient.Allocation) {
 	switch {
 	case replica.State == exnode.StateAbsent || errors.Is(probe.Err, depotclient.ErrAbsent):
 		replica.State, replica.LeaseRemaining = exnode.StateAbsent, 0
+	case errors.Is(probe.Err, depotclient.ErrCorrupt):
+		replica.State = exnode.StateCorrupt
 	case probe.Err == nil:
 		replica.State, replica.LeaseRemaining = exnode.StateVerified, max(replica.LeaseRemaining, time.Until(probe.Deadline))
 	case replica.LeaseRemaining == 0:

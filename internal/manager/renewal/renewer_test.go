@@ -126,7 +126,7 @@ func TestSuspectReplicasAreRenewed(t *testing.T) {
 		s := startSimulation(t, 1, 1)
 		for row, err := range s.managers[0].fixture.GetView().ScanDepotIndex(1, catalog.IndexRow{}) {
 			require.NoError(t, err)
-			command := encodeAbsences(1, []absence{{IndexRow: row}})
+			command := encodeAbsences(1, []replicaFailure{{state: exnode.StateAbsent, IndexRow: row}})
 			command.GetMarkReplicas().GetMarks()[0].State = pb.ReplicaState_REPLICA_STATE_CORRUPT
 			s.applyCommand(command)
 		}
@@ -218,7 +218,7 @@ func TestOlderViewDoesNotUseASweepThatSkippedADelistedReplica(t *testing.T) {
 		getLease := func() time.Duration { return manager.resolver.ResolveExtent(view, extent).Replicas[0].LeaseRemaining }
 
 		initialLease := getLease()
-		s.applyCommand(encodeAbsences(1, []absence{{IndexRow: rows[0]}}))
+		s.applyCommand(encodeAbsences(1, []replicaFailure{{state: exnode.StateAbsent, IndexRow: rows[0]}}))
 		time.Sleep(testMaxLease / 3)
 		require.Equal(t, initialLease-testMaxLease/3, getLease())
 		time.Sleep(testMaxLease)

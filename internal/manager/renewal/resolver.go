@@ -1,6 +1,7 @@
 package renewal
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -101,6 +102,10 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			MaxLeaseNanos:   int64(depot.MaxLease),
 			AllocationCount: entry.AllocationCount,
 			ActiveTransfers: uint32(entry.ActiveTransfers),
+			// The listed bytes stand in for a depot that has not reported its own figure.
+			UsedBytes:          cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes),
+			DamagedAllocations: entry.DamagedAllocations,
+			LastDamageAgeNanos: int64(entry.GetLastDamageAge()),
 		}
 		if remaining, known := getLeaseRemaining(r.Leases, view, depot); known {
 			infos[index].MinLeaseRemainingNanos = new(int64(remaining))

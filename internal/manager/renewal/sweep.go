@@ -22,7 +22,7 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 	view := r.config.Catalog.OpenLocalView()
 	defer view.Close()
 	sweep := lease.Sweep{Revision: view.Revision(), StartedAt: time.Now()}
-	var absentRows []catalog.IndexRow
+	var failures []replicaFailure
 	batch := newSweepBatch(view.GetDepotUsage(depot.Number).Replicas)
 	for {
 		err := batch.readNext(view, depot.Number)
@@ -41,8 +41,12 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 			sweep.Deadline = result.Deadline
 		}
 		for _, exception := range result.Exceptions {
-			absentRows = append(absentRows, batch.rows[exception.Index])
-			sweep.Absent = append(sweep.Absent, batch.keys[exception.Index])
+			// A corrupt allocation was renewed like the others, because its file may yet be restored.
+			failure := replicaFailure{IndexRow: batch.rows[exception.Index], state: exnode.StateCorrupt}
+			if !errors.Is(exception.Err, depotclient.ErrCorrupt) {
+				failure.state, sweep.Absent = exnode.StateAbsent, append(sweep.Absent, failure.Key)
+			}
+			failures = append(failures, failure)
 		}
 		if len(batch.keys) < sweepBatchSize {
 			break
@@ -54,7 +58,7 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 	// Classifying an absence needs the previous bound, which RecordSweep replaces.
 	queueCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err := r.queueAbsences(queueCtx, depot, absentRows)
+	err := r.queueAbsences(queueCtx, depot, failures)
 	r.config.Resolver.Leases.RecordSweep(depot.ID, sweep)
 	r.metrics.sweepDuration.Observe(time.Since(sweep.StartedAt).Seconds())
 	return err

@@ -612,6 +612,7 @@ type VerifyRequest struct {
 	// If set, the depot does not read an allocation that it wrote or verified less
 	// than this long ago, and whose file it finds unchanged since.
 	MaxAgeNanos   int64 `protobuf:"varint,3,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	Idle          bool  `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"` // read at the operating system's idle I/O priority
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +666,13 @@ func (x *VerifyRequest) GetMaxAgeNanos() int64 {
 		return x.MaxAgeNanos
 	}
 	return 0
+}
+
+func (x *VerifyRequest) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // The last message has the allocations; the others have progress.
@@ -1232,7 +1240,7 @@ func (x *AllocateRequest_Item) GetLength() int64 {
 type RefreshResponse_Exception struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Outcome       ItemOutcome            `protobuf:"varint,2,opt,name=outcome,proto3,enum=depotfs.v1.ItemOutcome" json:"outcome,omitempty"` // ABSENT or INCOMPLETE
+	Outcome       ItemOutcome            `protobuf:"varint,2,opt,name=outcome,proto3,enum=depotfs.v1.ItemOutcome" json:"outcome,omitempty"` // ABSENT, INCOMPLETE or CORRUPT
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,13 +1521,14 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\"M\n" +
 	"\rProbeResponse\x12<\n" +
-	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"p\n" +
+	"\vallocations\x18\x01 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\"\x84\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tread_keys\x18\x01 \x01(\fR\breadKeys\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
 	"background\x12\"\n" +
-	"\rmax_age_nanos\x18\x03 \x01(\x03R\vmaxAgeNanos\"\x85\x01\n" +
+	"\rmax_age_nanos\x18\x03 \x01(\x03R\vmaxAgeNanos\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\x85\x01\n" +
 	"\x0eVerifyResponse\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x12<\n" +
 	"\vallocations\x18\x02 \x03(\v2\x1a.depotfs.v1.AllocationInfoR\vallocations\".\n" +

@@ -34,8 +34,12 @@ type HeartbeatRequest struct {
 	MaxLeaseNanos   int64                  `protobuf:"varint,8,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"` // L
 	ActiveTransfers uint32                 `protobuf:"varint,9,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
 	ClusterDigest   []byte                 `protobuf:"bytes,10,opt,name=cluster_digest,json=clusterDigest,proto3" json:"cluster_digest,omitempty"` // from this manager's last ClusterInfo
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UsedBytes       int64                  `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The number of allocations recently found missing, truncated, corrupt or unreadable, and the time since the last of them.
+	DamagedAllocations int64 `protobuf:"varint,12,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"`
+	LastDamageAgeNanos int64 `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -136,6 +140,27 @@ func (x *HeartbeatRequest) GetClusterDigest() []byte {
 		return x.ClusterDigest
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetDamagedAllocations() int64 {
+	if x != nil {
+		return x.DamagedAllocations
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetLastDamageAgeNanos() int64 {
+	if x != nil {
+		return x.LastDamageAgeNanos
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -248,7 +273,7 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\"\xff\x02\n" +
+	"depotfs.v1\"\x82\x04\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -261,7 +286,11 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x0fmax_lease_nanos\x18\b \x01(\x03R\rmaxLeaseNanos\x12)\n" +
 	"\x10active_transfers\x18\t \x01(\rR\x0factiveTransfers\x12%\n" +
 	"\x0ecluster_digest\x18\n" +
-	" \x01(\fR\rclusterDigest\"F\n" +
+	" \x01(\fR\rclusterDigest\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\v \x01(\x03R\tusedBytes\x12/\n" +
+	"\x13damaged_allocations\x18\f \x01(\x03R\x12damagedAllocations\x121\n" +
+	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\"F\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\"w\n" +
 	"\vClusterInfo\x12\x16\n" +

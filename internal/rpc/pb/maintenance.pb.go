@@ -530,6 +530,7 @@ type CheckFilesResponse struct {
 	NextCursor        *ExtentCursor `protobuf:"bytes,8,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // unset on the last page
 	// The extents of pending files that fail the health rule.
 	DeficientExtents []*DeficientExtent `protobuf:"bytes,9,rep,name=deficient_extents,json=deficientExtents,proto3" json:"deficient_extents,omitempty"`
+	Damage           []*DepotDamage     `protobuf:"bytes,10,rep,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -627,6 +628,13 @@ func (x *CheckFilesResponse) GetDeficientExtents() []*DeficientExtent {
 	return nil
 }
 
+func (x *CheckFilesResponse) GetDamage() []*DepotDamage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
 type DeficientExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -679,6 +687,59 @@ func (x *DeficientExtent) GetSites() []string {
 	return nil
 }
 
+// DepotDamage counts the checked replicas that one depot reported as absent, corrupt or unreadable.
+type DepotDamage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Depot         *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
+	ReplicaCount  int64                  `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotDamage) Reset() {
+	*x = DepotDamage{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotDamage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotDamage) ProtoMessage() {}
+
+func (x *DepotDamage) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotDamage.ProtoReflect.Descriptor instead.
+func (*DepotDamage) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DepotDamage) GetDepot() *Depot {
+	if x != nil {
+		return x.Depot
+	}
+	return nil
+}
+
+func (x *DepotDamage) GetReplicaCount() int64 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 type LostExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -690,7 +751,7 @@ type LostExtent struct {
 
 func (x *LostExtent) Reset() {
 	*x = LostExtent{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +763,7 @@ func (x *LostExtent) String() string {
 func (*LostExtent) ProtoMessage() {}
 
 func (x *LostExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +776,7 @@ func (x *LostExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostExtent.ProtoReflect.Descriptor instead.
 func (*LostExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostExtent) GetPath() []byte {
@@ -748,7 +809,7 @@ type ReportReplicasRequest struct {
 
 func (x *ReportReplicasRequest) Reset() {
 	*x = ReportReplicasRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +821,7 @@ func (x *ReportReplicasRequest) String() string {
 func (*ReportReplicasRequest) ProtoMessage() {}
 
 func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +834,7 @@ func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReportReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportReplicasRequest) GetReplicas() []*SuspectReplica {
@@ -794,7 +855,7 @@ type SuspectReplica struct {
 
 func (x *SuspectReplica) Reset() {
 	*x = SuspectReplica{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +867,7 @@ func (x *SuspectReplica) String() string {
 func (*SuspectReplica) ProtoMessage() {}
 
 func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +880,7 @@ func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectReplica.ProtoReflect.Descriptor instead.
 func (*SuspectReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SuspectReplica) GetContentId() uint64 {
@@ -851,7 +912,7 @@ type ReportReplicasResponse struct {
 
 func (x *ReportReplicasResponse) Reset() {
 	*x = ReportReplicasResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +924,7 @@ func (x *ReportReplicasResponse) String() string {
 func (*ReportReplicasResponse) ProtoMessage() {}
 
 func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +937,7 @@ func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReportReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 // PolicyChange is an augment or a trim.
@@ -894,7 +955,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +967,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +980,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PolicyChange) GetTrim() bool {
@@ -964,7 +1025,7 @@ type ChangePolicyRequest struct {
 
 func (x *ChangePolicyRequest) Reset() {
 	*x = ChangePolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1037,7 @@ func (x *ChangePolicyRequest) String() string {
 func (*ChangePolicyRequest) ProtoMessage() {}
 
 func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1050,7 @@ func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyRequest.ProtoReflect.Descriptor instead.
 func (*ChangePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangePolicyRequest) GetRequestId() []byte {
@@ -1047,7 +1108,7 @@ type ChangePolicyResponse struct {
 
 func (x *ChangePolicyResponse) Reset() {
 	*x = ChangePolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1120,7 @@ func (x *ChangePolicyResponse) String() string {
 func (*ChangePolicyResponse) ProtoMessage() {}
 
 func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1133,7 @@ func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyResponse.ProtoReflect.Descriptor instead.
 func (*ChangePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangePolicyResponse) GetFiles() int64 {
@@ -1122,7 +1183,7 @@ type WaitForPolicyRequest struct {
 
 func (x *WaitForPolicyRequest) Reset() {
 	*x = WaitForPolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1195,7 @@ func (x *WaitForPolicyRequest) String() string {
 func (*WaitForPolicyRequest) ProtoMessage() {}
 
 func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1208,7 @@ func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyRequest.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitForPolicyRequest) GetPath() []byte {
@@ -1191,7 +1252,7 @@ type WaitForPolicyResponse struct {
 
 func (x *WaitForPolicyResponse) Reset() {
 	*x = WaitForPolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1264,7 @@ func (x *WaitForPolicyResponse) String() string {
 func (*WaitForPolicyResponse) ProtoMessage() {}
 
 func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1277,7 @@ func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyResponse.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitForPolicyResponse) GetBytes() int64 {
@@ -1265,7 +1326,7 @@ type DepotSelection struct {
 
 func (x *DepotSelection) Reset() {
 	*x = DepotSelection{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1338,7 @@ func (x *DepotSelection) String() string {
 func (*DepotSelection) ProtoMessage() {}
 
 func (x *DepotSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1351,7 @@ func (x *DepotSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSelection.ProtoReflect.Descriptor instead.
 func (*DepotSelection) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepotSelection) GetSite() string {
@@ -1318,7 +1379,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1391,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1404,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetDrainingRequest) GetRequestId() []byte {
@@ -1375,7 +1436,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1448,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1461,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 type GetDrainProgressRequest struct {
@@ -1412,7 +1473,7 @@ type GetDrainProgressRequest struct {
 
 func (x *GetDrainProgressRequest) Reset() {
 	*x = GetDrainProgressRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1485,7 @@ func (x *GetDrainProgressRequest) String() string {
 func (*GetDrainProgressRequest) ProtoMessage() {}
 
 func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1498,7 @@ func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetDrainProgressRequest) GetDepots() *DepotSelection {
@@ -1456,7 +1517,7 @@ type GetDrainProgressResponse struct {
 
 func (x *GetDrainProgressResponse) Reset() {
 	*x = GetDrainProgressResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1529,7 @@ func (x *GetDrainProgressResponse) String() string {
 func (*GetDrainProgressResponse) ProtoMessage() {}
 
 func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1542,7 @@ func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetDrainProgressResponse) GetReplicas() int64 {
@@ -1539,7 +1600,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\"\n" +
 	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12'\n" +
-	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePending\"\xe2\x03\n" +
+	"\x0finclude_pending\x18\x06 \x01(\bR\x0eincludePending\"\x93\x04\n" +
 	"\x12CheckFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x18\n" +
 	"\aextents\x18\x02 \x01(\x03R\aextents\x12\x14\n" +
@@ -1550,11 +1611,16 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x13unsaved_content_ids\x18\a \x03(\x04R\x11unsavedContentIds\x129\n" +
 	"\vnext_cursor\x18\b \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
 	"nextCursor\x12H\n" +
-	"\x11deficient_extents\x18\t \x03(\v2\x1b.depotfs.v1.DeficientExtentR\x10deficientExtentsB\x1c\n" +
+	"\x11deficient_extents\x18\t \x03(\v2\x1b.depotfs.v1.DeficientExtentR\x10deficientExtents\x12/\n" +
+	"\x06damage\x18\n" +
+	" \x03(\v2\x17.depotfs.v1.DepotDamageR\x06damageB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"?\n" +
 	"\x0fDeficientExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"P\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"[\n" +
+	"\vDepotDamage\x12'\n" +
+	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\x03R\freplicaCount\"P\n" +
 	"\n" +
 	"LostExtent\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
@@ -1641,7 +1707,7 @@ func file_depotfs_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_maintenance_proto_rawDescData
 }
 
-var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: depotfs.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: depotfs.v1.GetStatusResponse
@@ -1652,65 +1718,69 @@ var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*CheckFilesRequest)(nil),        // 6: depotfs.v1.CheckFilesRequest
 	(*CheckFilesResponse)(nil),       // 7: depotfs.v1.CheckFilesResponse
 	(*DeficientExtent)(nil),          // 8: depotfs.v1.DeficientExtent
-	(*LostExtent)(nil),               // 9: depotfs.v1.LostExtent
-	(*ReportReplicasRequest)(nil),    // 10: depotfs.v1.ReportReplicasRequest
-	(*SuspectReplica)(nil),           // 11: depotfs.v1.SuspectReplica
-	(*ReportReplicasResponse)(nil),   // 12: depotfs.v1.ReportReplicasResponse
-	(*PolicyChange)(nil),             // 13: depotfs.v1.PolicyChange
-	(*ChangePolicyRequest)(nil),      // 14: depotfs.v1.ChangePolicyRequest
-	(*ChangePolicyResponse)(nil),     // 15: depotfs.v1.ChangePolicyResponse
-	(*WaitForPolicyRequest)(nil),     // 16: depotfs.v1.WaitForPolicyRequest
-	(*WaitForPolicyResponse)(nil),    // 17: depotfs.v1.WaitForPolicyResponse
-	(*DepotSelection)(nil),           // 18: depotfs.v1.DepotSelection
-	(*SetDrainingRequest)(nil),       // 19: depotfs.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 20: depotfs.v1.SetDrainingResponse
-	(*GetDrainProgressRequest)(nil),  // 21: depotfs.v1.GetDrainProgressRequest
-	(*GetDrainProgressResponse)(nil), // 22: depotfs.v1.GetDrainProgressResponse
-	(*Settings)(nil),                 // 23: depotfs.v1.Settings
-	(*DepotInfo)(nil),                // 24: depotfs.v1.DepotInfo
+	(*DepotDamage)(nil),              // 9: depotfs.v1.DepotDamage
+	(*LostExtent)(nil),               // 10: depotfs.v1.LostExtent
+	(*ReportReplicasRequest)(nil),    // 11: depotfs.v1.ReportReplicasRequest
+	(*SuspectReplica)(nil),           // 12: depotfs.v1.SuspectReplica
+	(*ReportReplicasResponse)(nil),   // 13: depotfs.v1.ReportReplicasResponse
+	(*PolicyChange)(nil),             // 14: depotfs.v1.PolicyChange
+	(*ChangePolicyRequest)(nil),      // 15: depotfs.v1.ChangePolicyRequest
+	(*ChangePolicyResponse)(nil),     // 16: depotfs.v1.ChangePolicyResponse
+	(*WaitForPolicyRequest)(nil),     // 17: depotfs.v1.WaitForPolicyRequest
+	(*WaitForPolicyResponse)(nil),    // 18: depotfs.v1.WaitForPolicyResponse
+	(*DepotSelection)(nil),           // 19: depotfs.v1.DepotSelection
+	(*SetDrainingRequest)(nil),       // 20: depotfs.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 21: depotfs.v1.SetDrainingResponse
+	(*GetDrainProgressRequest)(nil),  // 22: depotfs.v1.GetDrainProgressRequest
+	(*GetDrainProgressResponse)(nil), // 23: depotfs.v1.GetDrainProgressResponse
+	(*Settings)(nil),                 // 24: depotfs.v1.Settings
+	(*DepotInfo)(nil),                // 25: depotfs.v1.DepotInfo
+	(*Depot)(nil),                    // 26: depotfs.v1.Depot
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
-	23, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
+	24, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	24, // 2: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	23, // 3: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	25, // 2: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	24, // 3: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
 	5,  // 4: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	9,  // 5: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	10, // 5: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
 	5,  // 6: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
 	8,  // 7: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
-	11, // 8: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	13, // 9: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 10: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 11: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	13, // 12: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 13: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 14: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	9,  // 15: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	18, // 16: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	18, // 17: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 18: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 19: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	6,  // 20: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	6,  // 21: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	10, // 22: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	14, // 23: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	16, // 24: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	19, // 25: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	21, // 26: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 27: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 28: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	7,  // 29: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	7,  // 30: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	12, // 31: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	15, // 32: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	17, // 33: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	20, // 34: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	22, // 35: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 8: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
+	26, // 9: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	12, // 10: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	14, // 11: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 12: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	5,  // 13: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	14, // 14: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 15: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	5,  // 16: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	10, // 17: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	19, // 18: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	19, // 19: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 20: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 21: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	6,  // 22: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	6,  // 23: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	11, // 24: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	15, // 25: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	17, // 26: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	20, // 27: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	22, // 28: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 29: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 30: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	7,  // 31: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	7,  // 32: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	13, // 33: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	16, // 34: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	18, // 35: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	21, // 36: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	23, // 37: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -1721,14 +1791,14 @@ func file_depotfs_v1_maintenance_proto_init() {
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_maintenance_proto_msgTypes[1].OneofWrappers = []any{}
 	file_depotfs_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_maintenance_proto_msgTypes[13].OneofWrappers = []any{}
+	file_depotfs_v1_maintenance_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_maintenance_proto_rawDesc), len(file_depotfs_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

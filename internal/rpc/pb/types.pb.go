@@ -322,6 +322,9 @@ type DepotInfo struct {
 	ActiveTransfers uint32                 `protobuf:"varint,8,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
 	// The least lease left on any listed replica. Unset if none is listed.
 	MinLeaseRemainingNanos *int64 `protobuf:"varint,9,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"`
+	UsedBytes              int64  `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	DamagedAllocations     int64  `protobuf:"varint,11,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"` // as in HeartbeatRequest
+	LastDamageAgeNanos     int64  `protobuf:"varint,12,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -415,6 +418,27 @@ func (x *DepotInfo) GetActiveTransfers() uint32 {
 func (x *DepotInfo) GetMinLeaseRemainingNanos() int64 {
 	if x != nil && x.MinLeaseRemainingNanos != nil {
 		return *x.MinLeaseRemainingNanos
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetDamagedAllocations() int64 {
+	if x != nil {
+		return x.DamagedAllocations
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetLastDamageAgeNanos() int64 {
+	if x != nil {
+		return x.LastDamageAgeNanos
 	}
 	return 0
 }
@@ -1147,7 +1171,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8a\x03\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8d\x04\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1158,7 +1182,12 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x0fmax_lease_nanos\x18\x06 \x01(\x03R\rmaxLeaseNanos\x12)\n" +
 	"\x10allocation_count\x18\a \x01(\x03R\x0fallocationCount\x12)\n" +
 	"\x10active_transfers\x18\b \x01(\rR\x0factiveTransfers\x12>\n" +
-	"\x19min_lease_remaining_nanos\x18\t \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01B\x1c\n" +
+	"\x19min_lease_remaining_nanos\x18\t \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\n" +
+	" \x01(\x03R\tusedBytes\x12/\n" +
+	"\x13damaged_allocations\x18\v \x01(\x03R\x12damagedAllocations\x121\n" +
+	"\x15last_damage_age_nanos\x18\f \x01(\x03R\x12lastDamageAgeNanosB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12(\n" +

@@ -54,9 +54,10 @@ const (
 type DepotServiceClient interface {
 	// Allocate reserves space for bytes that will be stored later.
 	Allocate(context.Context, *pb.AllocateRequest) (*pb.AllocateResponse, error)
-	// Refresh extends leases. It never shortens one.
+	// Refresh extends leases, and never shortens one. It also checks the files, as Probe does.
 	Refresh(context.Context, *pb.RefreshRequest) (*pb.RefreshResponse, error)
-	// Probe describes allocations from the index.
+	// Probe describes allocations without reading them. One whose file is missing or
+	// truncated, or that failed its last verification, is CORRUPT.
 	Probe(context.Context, *pb.ProbeRequest) (*pb.ProbeResponse, error)
 	// Verify describes allocations after reading them back from disk.
 	Verify(context.Context, *pb.VerifyRequest) (*connect.ServerStreamForClient[pb.VerifyResponse], error)
@@ -193,9 +194,10 @@ func (c *depotServiceClient) GetDepotStatus(ctx context.Context, req *pb.GetDepo
 type DepotServiceHandler interface {
 	// Allocate reserves space for bytes that will be stored later.
 	Allocate(context.Context, *pb.AllocateRequest) (*pb.AllocateResponse, error)
-	// Refresh extends leases. It never shortens one.
+	// Refresh extends leases, and never shortens one. It also checks the files, as Probe does.
 	Refresh(context.Context, *pb.RefreshRequest) (*pb.RefreshResponse, error)
-	// Probe describes allocations from the index.
+	// Probe describes allocations without reading them. One whose file is missing or
+	// truncated, or that failed its last verification, is CORRUPT.
 	Probe(context.Context, *pb.ProbeRequest) (*pb.ProbeResponse, error)
 	// Verify describes allocations after reading them back from disk.
 	Verify(context.Context, *pb.VerifyRequest, *connect.ServerStream[pb.VerifyResponse]) error
