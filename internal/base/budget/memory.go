@@ -1,0 +1,34 @@
+package budget
+
+import "sync/atomic"
+
+// shareFactor is how many times the free bytes one consumer may hold. A lone consumer thus gets four fifths of the capacity.
+const shareFactor = 4
+
+// Memory shares bytes by a dynamic threshold, as a network switch shares its packet buffer: a consumer may hold
+// a multiple of what is free. Busy consumers converge to equal shares, and some memory stays free for a new one.
+//
+// Nothing blocks, so a stalled consumer cannot stop the others. A consumer that holds nothing charges its
+// smallest useful buffer, whatever its allowance is. Memory is safe for concurrent use.
+type Memory struct {
+	capacity int64
+	used     atomic.Int64
+}
+
+// NewMemory returns a Memory of capacity bytes.
+func NewMemory(capacity int64) *Memory { return &Memory{capacity: capacity} }
+
+// GetAllowance returns how many more bytes a consumer that holds heldBytes may charge.
+func (m *Memory) GetAllowance(heldBytes int64) int64 {
+	freeBytes := m.capacity - m.used.Load()
+	return max(0, (shareFactor*freeBytes-heldBytes)/(shareFactor+1))
+}
+
+// IsScarce reports whether more than half of the capacity is in use.
+func (m *Memory) IsScarce() bool { return m.used.Load() > m.capacity/2 }
+
+// Charge records that byteCount bytes were allocated.
+func (m *Memory) Charge(byteCount int64) { m.used.Add(byteCount) }
+
+// Release undoes a Charge.
+func (m *Memory) Release(byteCount int64) { m.used.Add(-byteCount) }
