@@ -27,7 +27,17 @@ type Candidate struct {
 // AcceptsReplicas reports whether a depot may take new replicas: it is
 // online, is not draining, and grants leases of at least twice minLease (T).
 func AcceptsReplicas(info *pb.DepotInfo, minLease time.Duration) bool {
-	return info.GetOnline() && !info.GetDraining() && time.Duration(info.GetMaxLeaseNanos())/2 >= minLease
+	return info.GetOnline() && !info.GetDraining() && IsLeaseSufficient(time.Duration(info.GetMaxLeaseNanos()), minLease)
+}
+
+// IsLeaseSufficient reports whether a depot's maxLease (L) is at least twice minLease (T).
+func IsLeaseSufficient(maxLease, minLease time.Duration) bool { return maxLease/2 >= minLease }
+
+// GetExtentLimit returns the largest extent that suits a depot of the given capacity.
+// Admission expects that much of each depot to be unusable, because an extent cannot be split.
+func GetExtentLimit(capacityBytes int64) int64 {
+	const minExtentsPerDepot = 16
+	return min(capacityBytes/minExtentsPerDepot, exnode.MaxExtentSize)
 }
 
 // ListCandidates returns the entries of directory that satisfy [AcceptsReplicas].

@@ -1,83 +1,227 @@
-// Package admission decides whether the depots have room for an upload. It does no I/O.
+// Package admission decides whether the depots have room for more data. It does
+// no I/O and is deterministic, so the catalog's state machine can run it.
+//
+// A site holds at most one replica of a byte, so free space alone does not show
+// that a loss can be repaired. The rule asks whether a placement of all data
+// exists on the sites that would survive. The reconciler can reach any such
+// placement by moving replicas, so the current one does not matter.
 package admission
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
+// MaxRequestBytes bounds one request, so that no sum overflows.
+const MaxRequestBytes = 1 << 60
+
 // SiteSpace is the space on the depots of one site that accept new replicas.
 type SiteSpace struct {
-	Site      exnode.Site
-	FreeBytes int64
-	UsedBytes int64
+	Site exnode.Site
+	// CapacityBytes is what listed replicas occupy, plus FreeBytes.
+	CapacityBytes int64
+	FreeBytes     int64
+	// SlackBytes of the capacity may be unusable, because an extent cannot be split between depots.
+	SlackBytes int64
 }
 
-// Demand is data that an upload has yet to store.
-type Demand struct {
-	Bytes    int64 // before replication
-	Replicas int
+// Pool is the space of a cluster and all that is promised from it.
+type Pool struct {
+	Sites []SiteSpace
+	// DefaultReplicas is the cluster's k. Room is kept for the loss of fewer sites than that.
+	DefaultReplicas int
+	Stored          Demand // saved and pending files
+	Reserved        Demand // what open uploads have yet to register
 }
 
-// Check returns an error that says why, unless byteCount bytes fit under
-// policy in addition to what is reserved for other uploads and repairs. If
-// there are more sites than replicas, room must also remain to repair the loss of the fullest.
-func Check(sites []SiteSpace, reserved []Demand, byteCount int64, policy exnode.Policy) error {
-	sites = slices.DeleteFunc(slices.Clone(sites), func(site SiteSpace) bool { return slices.Contains(policy.ExcludedSites, site.Site) })
-	request := Demand{Bytes: byteCount, Replicas: policy.TargetReplicas}
-	if len(sites) < request.Replicas {
-		return fmt.Errorf("too few sites: %d replicas need %d sites, but only %d have a usable depot", request.Replicas, request.Replicas, len(sites))
+// CheckUpload returns an error that says why, unless an upload can send byteCount more bytes under policy.
+func (p Pool) CheckUpload(policy exnode.Policy, byteCount int64) error {
+	usable := slices.DeleteFunc(slices.Clone(p.Sites), func(site SiteSpace) bool {
+		return site.CapacityBytes == 0 || slices.Contains(policy.ExcludedSites, site.Site)
+	})
+	if count := policy.TargetReplicas; len(usable) < count {
+		return fmt.Errorf("too few sites: %d replicas need %d sites, but only %d have a usable depot", count, count, len(usable))
 	}
-	if err := checkPinnedSites(sites, byteCount, policy.PinnedSites); err != nil || byteCount == 0 {
-		return err
+	for _, pinned := range policy.PinnedSites {
+		site, err := p.findPinnedSite(pinned)
+		if err != nil {
+			return err
+		}
+		if available := max(0, site.FreeBytes-p.Reserved.Pins[pinned]); available < byteCount {
+			return fmt.Errorf("too little space: pinned site %s has %s free, the upload needs %s", pinned, formatSize(available), formatSize(byteCount))
+		}
 	}
-	demands := append(slices.Clone(reserved), request)
-	if !canPlace(sites, demands) {
-		return fmt.Errorf("too little space: %s", describeShortage(sites, reserved, request))
-	}
-	if len(sites) == request.Replicas {
+	if byteCount == 0 {
 		return nil
 	}
-	fullest := findFullestSite(sites, byteCount)
-	survivors := slices.DeleteFunc(slices.Clone(sites), func(site SiteSpace) bool { return site == fullest })
-	if !canPlace(survivors, append(demands, Demand{Bytes: fullest.UsedBytes, Replicas: 1})) {
-		return fmt.Errorf("too little space would remain to repair the loss of site %s: without it, %s", fullest.Site, describeShortage(survivors, reserved, request))
+	if byteCount > MaxRequestBytes {
+		return fmt.Errorf("too little space: the upload needs %s, the limit is %s", formatSize(byteCount), formatSize(int64(MaxRequestBytes)))
+	}
+	// A client does not wait for moves, so its bytes must also fit into the space that is free now.
+	request, freeBytes := NewDemand(policy, byteCount), listBytes(usable, func(site SiteSpace) int64 { return site.FreeBytes })
+	if !canPlace(freeBytes, SumDemands(p.Reserved, request).listLoads(getTargetReplicas)) {
+		return fmt.Errorf("too little space: %d sites have %s free, of which %s is reserved for uploads, but %s must be stored at each of %d distinct sites",
+			len(usable), formatSize(sumBytes(freeBytes)), formatSize(p.Reserved.countReplicatedBytes(getTargetReplicas)), formatSize(byteCount), policy.TargetReplicas)
+	}
+	return p.CheckChange(request)
+}
+
+// CheckChange is the admission rule. It returns an error that says why, unless
+// everything that change adds to still fits. So a pool that has lost capacity
+// refuses what would make it worse, and nothing else.
+func (p Pool) CheckChange(change Demand) error {
+	total := SumDemands(p.Stored, p.Reserved, change)
+	for _, pinned := range slices.Sorted(maps.Keys(change.Pins)) {
+		if change.Pins[pinned] > 0 {
+			if err := p.checkPin(pinned, total.Pins[pinned]); err != nil {
+				return err
+			}
+		}
+	}
+	if change.countReplicatedBytes(getTargetReplicas) > 0 {
+		// Replicas that the reconciler adds later need slack, as a repair does.
+		if err := p.checkTargets(total, change.CountBytes() <= 0); err != nil {
+			return err
+		}
+	}
+	if change.countReplicatedBytes(getMinReplicas) > 0 {
+		return p.checkRepair(total)
 	}
 	return nil
 }
 
-func checkPinnedSites(sites []SiteSpace, byteCount int64, pinnedSites []exnode.Site) error {
-	for _, pinned := range pinnedSites {
-		index := slices.IndexFunc(sites, func(site SiteSpace) bool { return site.Site == pinned })
-		if index < 0 {
-			return fmt.Errorf("pinned site %s has no usable depot", pinned)
+// CheckSites returns an error that says why, unless the data that is already
+// admitted fits on p.Sites at k, with room for repair.
+func (p Pool) CheckSites() error {
+	total := SumDemands(p.Stored, p.Reserved)
+	for _, class := range total.ListClasses() {
+		if count := class.MinReplicas; len(p.Sites) < count {
+			return fmt.Errorf("too few sites: %s of files need %d sites, but only %d have a usable depot", formatSize(total.Classes[class]), count, len(p.Sites))
 		}
-		if free := sites[index].FreeBytes; free < byteCount {
-			return fmt.Errorf("too little space: pinned site %s has %s free, the upload needs %s", pinned, formatSize(float64(free)), formatSize(float64(byteCount)))
+	}
+	return p.checkRepair(total)
+}
+
+// FindLargestUpload returns the most bytes that CheckUpload accepts under policy.
+func (p Pool) FindLargestUpload(policy exnode.Policy) int64 {
+	return int64(sort.Search(MaxRequestBytes, func(byteCount int) bool { return p.CheckUpload(policy, int64(byteCount)+1) != nil }))
+}
+
+// CountRepairableLosses returns how many sites can be lost, whichever they
+// are, with room left to return all data to k, and how many the rule requires.
+func (p Pool) CountRepairableLosses() (repairable, required int) {
+	total := SumDemands(p.Stored, p.Reserved)
+	required = p.getRequiredLosses(total)
+	for repairable < required && canPlace(p.listSurvivorBytes(repairable+1), total.listLoads(getMinReplicas)) {
+		repairable++
+	}
+	return repairable, required
+}
+
+func (p Pool) findPinnedSite(name exnode.Site) (SiteSpace, error) {
+	index := slices.IndexFunc(p.Sites, func(site SiteSpace) bool { return site.Site == name })
+	if index < 0 {
+		return SiteSpace{}, fmt.Errorf("pinned site %s has no usable depot", name)
+	}
+	return p.Sites[index], nil
+}
+
+func (p Pool) checkPin(name exnode.Site, pinnedBytes int64) error {
+	site, err := p.findPinnedSite(name)
+	if err == nil && pinnedBytes > site.CapacityBytes {
+		err = fmt.Errorf("too little space: %s would be pinned to site %s, which can hold %s", formatSize(pinnedBytes), name, formatSize(site.CapacityBytes))
+	}
+	return err
+}
+
+// checkTargets requires room for all data at its target count, with no site lost.
+func (p Pool) checkTargets(total Demand, needsSlack bool) error {
+	getBytes := getCapacityBytes
+	if needsSlack {
+		getBytes = getRepairBytes
+	}
+	if capacities := listBytes(p.Sites, getBytes); !canPlace(capacities, total.listLoads(getTargetReplicas)) {
+		return fmt.Errorf("too little space: %s of files would have %s of replicas at distinct sites, which do not fit on %d sites that can hold %s",
+			formatSize(total.CountBytes()), formatSize(total.countReplicatedBytes(getTargetReplicas)), len(p.Sites), formatSize(sumBytes(capacities)))
+	}
+	return nil
+}
+
+// checkRepair requires room for all data at k, with up to the required number
+// of sites lost. Replicas above k do not count, because they give way.
+func (p Pool) checkRepair(total Demand) error {
+	loads := total.listLoads(getMinReplicas)
+	for lostCount := range p.getRequiredLosses(total) + 1 {
+		if capacities := p.listSurvivorBytes(lostCount); !canPlace(capacities, loads) {
+			shortage := "too little space"
+			if lostCount > 0 {
+				shortage += fmt.Sprintf(" would remain to repair the loss of the largest %d of %d sites", lostCount, len(p.Sites))
+			}
+			return fmt.Errorf("%s: %s of files need all their replicas at distinct sites, which do not fit on %d sites that can hold %s",
+				shortage, formatSize(total.CountBytes()), len(capacities), formatSize(sumBytes(capacities)))
 		}
 	}
 	return nil
 }
 
-// canPlace reports whether the demands fit together. A site holds at most one
-// replica of each byte, so B bytes fit at k sites if the sum over sites of
-// min(free, B) is at least kB. With mixed replica counts, the same must hold for
-// the demands with at least k replicas, for each k. Sums are floats so that they cannot overflow.
-func canPlace(sites []SiteSpace, demands []Demand) bool {
-	demands = slices.SortedStableFunc(slices.Values(demands), func(a, b Demand) int { return cmp.Compare(b.Replicas, a.Replicas) })
+// getRequiredLosses returns the highest min(k - 1, sites - k) of any class. The
+// cluster's k caps it, or one small file with a high k would shrink the pool for everyone.
+func (p Pool) getRequiredLosses(total Demand) (lostCount int) {
+	for class := range total.Classes {
+		lostCount = max(lostCount, min(class.MinReplicas-1, p.DefaultReplicas-1, len(p.Sites)-class.MinReplicas))
+	}
+	return lostCount
+}
+
+// listSurvivorBytes returns the capacities that remain after the worst loss of lostCount sites, which is that of the largest.
+func (p Pool) listSurvivorBytes(lostCount int) []float64 {
+	if lostCount == 0 {
+		return listBytes(p.Sites, getCapacityBytes)
+	}
+	capacities := listBytes(p.Sites, getRepairBytes)
+	slices.Sort(capacities)
+	return capacities[:len(capacities)-lostCount]
+}
+
+func getCapacityBytes(site SiteSpace) int64 { return site.CapacityBytes }
+func getRepairBytes(site SiteSpace) int64   { return site.CapacityBytes - site.SlackBytes }
+
+// listBytes returns floats, so that sums cannot overflow.
+func listBytes(sites []SiteSpace, getBytes func(SiteSpace) int64) []float64 {
+	byteCounts := make([]float64, len(sites))
+	for index, site := range sites {
+		byteCounts[index] = float64(max(0, getBytes(site)))
+	}
+	return byteCounts
+}
+
+func sumBytes(byteCounts []float64) (total float64) {
+	for _, byteCount := range byteCounts {
+		total += byteCount
+	}
+	return total
+}
+
+// canPlace reports whether loads fit together on sites of the given capacities. A
+// site holds at most one replica of each byte, so B bytes fit at k sites if the sum
+// over sites of min(capacity, B) is at least kB. With mixed replica counts, the same
+// must hold for the loads with at least k replicas, for each k (the Gale-Ryser theorem).
+// A load that needs more sites than there are takes one replica at each.
+func canPlace(capacities []float64, loads []load) bool {
 	var distinctBytes, replicatedBytes float64
-	for _, demand := range demands {
-		distinctBytes += float64(demand.Bytes)
-		// The outer conversion forbids a fused multiply-add, whose result would depend on the CPU.
-		replicatedBytes += float64(float64(demand.Bytes) * float64(min(demand.Replicas, len(sites))))
+	for _, next := range slices.SortedStableFunc(slices.Values(loads), func(a, b load) int { return cmp.Compare(b.replicas, a.replicas) }) {
+		distinctBytes += next.byteCount
+		replicatedBytes += multiply(next.byteCount, min(next.replicas, len(capacities)))
 		var usableBytes float64
-		for _, site := range sites {
-			usableBytes += min(float64(site.FreeBytes), distinctBytes)
+		for _, capacity := range capacities {
+			usableBytes += min(capacity, distinctBytes)
 		}
 		if usableBytes < replicatedBytes {
 			return false
@@ -86,23 +230,6 @@ func canPlace(sites []SiteSpace, demands []Demand) bool {
 	return true
 }
 
-// findFullestSite returns the site that could hold the most once byteCount more bytes are stored.
-func findFullestSite(sites []SiteSpace, byteCount int64) SiteSpace {
-	return slices.MaxFunc(sites, func(a, b SiteSpace) int {
-		return cmp.Compare(a.UsedBytes+min(a.FreeBytes, byteCount), b.UsedBytes+min(b.FreeBytes, byteCount))
-	})
+func formatSize[T int64 | float64](byteCount T) string {
+	return humanize.IBytes(uint64(min(max(float64(byteCount), 0), 1<<63)))
 }
-
-func describeShortage(sites []SiteSpace, reserved []Demand, request Demand) string {
-	var freeBytes, reservedBytes float64
-	for _, site := range sites {
-		freeBytes += float64(site.FreeBytes)
-	}
-	for _, demand := range reserved {
-		reservedBytes += float64(float64(demand.Bytes) * float64(demand.Replicas))
-	}
-	return fmt.Sprintf("%d sites have %s free, of which %s is reserved for other uploads and repairs, but %s must be stored at each of %d distinct sites",
-		len(sites), formatSize(freeBytes), formatSize(reservedBytes), formatSize(float64(request.Bytes)), request.Replicas)
-}
-
-func formatSize(byteCount float64) string { return humanize.IBytes(uint64(min(byteCount, 1<<63))) }

@@ -1,84 +1,117 @@
 package admission
 
 import (
-	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/admission/admissiontest"
 )
 
-func newSites(freeBytes ...int64) []SiteSpace {
-	sites := make([]SiteSpace, len(freeBytes))
-	for index, free := range freeBytes {
-		sites[index] = SiteSpace{Site: exnode.Site(fmt.Sprint(index)), FreeBytes: free}
-	}
-	return sites
+func newPolicy(minReplicas, targetReplicas int, pinnedSites ...exnode.Site) exnode.Policy {
+	return exnode.Policy{MinReplicas: minReplicas, TargetReplicas: targetReplicas, PinnedSites: pinnedSites}
 }
 
-func TestCheck(t *testing.T) {
-	withFullSite := append(newSites(100, 100, 100), SiteSpace{Site: "full", UsedBytes: 150})
+// newPool returns empty sites with the names "0" and up.
+func newPool(capacities ...int64) Pool {
+	pool := Pool{DefaultReplicas: 3}
+	for index, capacity := range capacities {
+		pool.Sites = append(pool.Sites, SiteSpace{Site: exnode.Site(fmt.Sprint(index)), CapacityBytes: capacity, FreeBytes: capacity})
+	}
+	return pool
+}
+
+func (p Pool) withStored(policy exnode.Policy, byteCount int64) Pool {
+	p.Stored = SumDemands(p.Stored, NewDemand(policy, byteCount))
+	return p
+}
+
+func (p Pool) withReserved(policy exnode.Policy, byteCount int64) Pool {
+	p.Reserved = SumDemands(p.Reserved, NewDemand(policy, byteCount))
+	return p
+}
+
+func TestLargestUpload(t *testing.T) {
+	triple := newPolicy(3, 3)
+	excluding := exnode.Policy{MinReplicas: 3, TargetReplicas: 3, ExcludedSites: []exnode.Site{"0"}}
+	withSlack := newPool(100, 100, 100, 100)
+	withSlack.Sites[0].SlackBytes = 10
 	for name, test := range map[string]struct {
-		sites            []SiteSpace
-		reserved         []Demand
-		byteCount        int64
-		pinned, excluded []exnode.Site
-		expectedError    string
+		pool          Pool
+		policy        exnode.Policy
+		expectedBytes int64
+		expectedError string
 	}{
-		"exactly k sites fill up":         {sites: newSites(100, 100, 100), byteCount: 100},
-		"too few sites":                   {sites: newSites(100, 100), expectedError: "too few sites"},
-		"excluded site":                   {sites: newSites(9, 9, 9), excluded: []exnode.Site{"0"}, expectedError: "too few sites"},
-		"space at too few sites":          {sites: newSites(1000, 1000, 99), byteCount: 100, expectedError: "too little space:"},
-		"small sites share a replica":     {sites: newSites(100, 100, 100, 50, 50), byteCount: 100},
-		"no room to repair the upload":    {sites: newSites(100, 100, 100, 100), byteCount: 101, expectedError: "repair"},
-		"room to repair stored data":      {sites: withFullSite, byteCount: 50},
-		"no room to repair stored data":   {sites: withFullSite, byteCount: 51, expectedError: "loss of site full"},
-		"reserved by another upload":      {sites: newSites(100, 100, 100), reserved: []Demand{{60, 3}}, byteCount: 41, expectedError: "180 B is reserved"},
-		"other upload has lost its sites": {sites: newSites(100, 100, 100), reserved: []Demand{{10, 5}}, byteCount: 90},
-		"no bytes in a full pool":         {sites: newSites(0, 0, 0)},
-		"unknown pinned site":             {sites: newSites(9, 9, 9), pinned: []exnode.Site{"x"}, expectedError: "pinned site x"},
-		"full pinned site":                {sites: newSites(1, 99, 99, 99, 99), pinned: []exnode.Site{"0"}, byteCount: 2, expectedError: "pinned site 0"},
-		"sum past the range of int64":     {sites: newSites(9, 9, 9), reserved: []Demand{{5, 3}}, byteCount: math.MaxInt64, expectedError: "too little space"},
+		"exactly k sites fill up":     {newPool(100, 100, 100), triple, 100, "too little space:"},
+		"too few sites":               {newPool(100, 100), triple, 0, "too few sites"},
+		"excluded site":               {newPool(9, 9, 9), excluding, 0, "too few sites"},
+		"space at too few sites":      {newPool(1000, 1000, 99), triple, 99, "too little space:"},
+		"one large site":              {newPool(1000, 100, 100, 100), triple, 100, "largest 1 of 4 sites"},
+		"small sites share a replica": {newPool(200, 200, 200, 20, 20, 20, 20), triple, 40, "largest 2 of 7 sites"},
+		"slack":                       {withSlack, triple, 90, "repair"},
+		"stored data":                 {newPool(100, 100, 100, 100).withStored(triple, 70), triple, 30, "repair"},
+		"reservation":                 {newPool(100, 100, 100).withReserved(triple, 60), triple, 40, "180 B is reserved"},
+		"surplus gives way to repair": {newPool(90, 90, 90, 90, 90, 90, 90).withStored(newPolicy(3, 6), 50), triple, 100, "repair"},
+		"surplus takes space":         {newPool(90, 90, 90, 90, 90, 90, 90).withStored(newPolicy(3, 7), 60), triple, 70, "too little space:"},
+		"small file with a high k":    {newPool(90, 90, 90, 90, 90, 90, 90, 90).withStored(newPolicy(4, 4), 3), triple, 176, "largest 2"},
+		"unknown pinned site":         {newPool(9, 9, 9), newPolicy(3, 3, "x"), 0, "pinned site x"},
+		"pinned by a reservation":     {newPool(10, 99, 99, 99, 99, 99).withReserved(newPolicy(3, 3, "0"), 4), newPolicy(3, 3, "0"), 6, "pinned site 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := Check(test.sites, test.reserved, test.byteCount, exnode.Policy{TargetReplicas: 3, PinnedSites: test.pinned, ExcludedSites: test.excluded})
-			if test.expectedError == "" {
-				require.NoError(t, err)
-			} else {
-				require.ErrorContains(t, err, test.expectedError)
-			}
+			require.Equal(t, test.expectedBytes, test.pool.FindLargestUpload(test.policy))
+			require.ErrorContains(t, test.pool.CheckUpload(test.policy, test.expectedBytes+1), test.expectedError)
+			require.Error(t, test.pool.CheckUpload(test.policy, math.MaxInt64))
 		})
 	}
 }
 
-// placeGreedily stores each byte at the emptiest sites, which finds a placement whenever one exists.
-func placeGreedily(freeBytes []int64, demands []Demand) bool {
-	for _, demand := range demands {
-		for range demand.Bytes {
-			slices.SortFunc(freeBytes, func(a, b int64) int { return cmp.Compare(b, a) })
-			for index := range demand.Replicas {
-				freeBytes[index]--
-			}
-		}
-	}
-	return slices.Min(freeBytes) >= 0
+func TestOvercommittedPoolRefusesOnlyGrowth(t *testing.T) {
+	pool := newPool(100, 100, 100, 100).withStored(newPolicy(3, 4), 120)
+	require.Error(t, pool.CheckSites())
+	require.Error(t, pool.CheckUpload(newPolicy(3, 3), 1))
+	require.NoError(t, pool.CheckUpload(newPolicy(3, 3), 0))
+	require.NoError(t, pool.CheckChange(SumDemands(NewDemand(newPolicy(3, 4), -1), NewDemand(newPolicy(3, 3), 1))))
+	repairable, required := pool.CountRepairableLosses()
+	require.Equal(t, []int{0, 1}, []int{repairable, required})
 }
 
-func TestCanPlaceMatchesGreedyPlacement(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for range 5000 {
-		freeBytes, demands := make([]int64, 1+random.IntN(6)), make([]Demand, 1+random.IntN(4))
-		for index := range freeBytes {
-			freeBytes[index] = random.Int64N(20)
+// The oracle tries every set of lost sites, and knows nothing of the rule's formula.
+func TestRuleMatchesMaxFlow(t *testing.T) {
+	random, admittedCount := rand.New(rand.NewPCG(1, 0)), 0
+	const caseCount = 1500
+	for range caseCount {
+		capacities := make([]int64, 3+random.IntN(5))
+		for index := range capacities {
+			capacities[index] = 1 + random.Int64N([]int64{8, 40}[random.IntN(2)])
 		}
-		for index := range demands {
-			demands[index] = Demand{Bytes: random.Int64N(10), Replicas: 1 + random.IntN(len(freeBytes))}
+		var change Demand
+		var minCounts, targetCounts []int
+		lostLimit := 0
+		for range 1 + random.IntN(3) {
+			policy, byteCount := newPolicy(1+random.IntN(3), 0), 1+random.Int64N(8)
+			policy.TargetReplicas = policy.MinReplicas + random.IntN(len(capacities)-policy.MinReplicas+1)*random.IntN(2)
+			change.AddBytes(policy, byteCount)
+			for range byteCount {
+				minCounts, targetCounts = append(minCounts, policy.MinReplicas), append(targetCounts, policy.TargetReplicas)
+			}
+			lostLimit = max(lostLimit, min(policy.MinReplicas-1, len(capacities)-policy.MinReplicas))
 		}
-		require.Equal(t, placeGreedily(slices.Clone(freeBytes), demands), canPlace(newSites(freeBytes...), demands), "free %v, demands %v", freeBytes, demands)
+		fits := admissiontest.CanPlace(capacities, targetCounts)
+		for lostSet := range uint(1) << len(capacities) {
+			if bits.OnesCount(lostSet) <= lostLimit {
+				fits = fits && admissiontest.CanPlace(admissiontest.ListSurvivors(capacities, lostSet), minCounts)
+			}
+		}
+		err := newPool(capacities...).CheckChange(change)
+		require.Equal(t, fits, err == nil, "capacities %v, demand %v: %v", capacities, change, err)
+		if fits {
+			admittedCount++
+		}
 	}
+	require.InDelta(t, caseCount/2, admittedCount, caseCount/3, "the cases must test both answers")
 }

@@ -110,7 +110,10 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return result, s.commitTransaction(t)
 	}
 
-	result, err = t.executeCommand(command)
+	t.space = command.GetSpace()
+	if result, err = t.executeCommand(command); err == nil {
+		err = t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()])
+	}
 	if errors.Is(err, errStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}

@@ -22,6 +22,12 @@ type Content struct {
 	// PolicyVersion is the same, not counting changes to replicas.
 	PolicyVersion exnode.Version
 	Upload        UploadID // zero once the file is saved
+	// Additions says who asked for the replicas above k. The owner is charged for any others.
+	Additions []ReplicaAddition
+	// Trashed means that the content counts against no quota, and that its space counts as free.
+	Trashed bool
+
+	charged contentCharge // as of the stored record; writeContent charges the difference
 }
 
 // IsPending reports whether the content belongs to an open upload and is not saved yet.
@@ -29,7 +35,7 @@ func (c Content) IsPending() bool { return c.Upload != 0 }
 
 func decodeContent(suffix, value []byte) (Content, error) {
 	record, err := decodeMessage[pb.ContentRecord](suffix, value)
-	return Content{
+	content := Content{
 		ID:            decodeContentID(suffix),
 		Path:          string(record.GetPath()),
 		Owner:         record.GetOwner(),
@@ -40,7 +46,11 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		Version:       exnode.Version(record.GetVersion()),
 		PolicyVersion: exnode.Version(record.GetPolicyVersion()),
 		Upload:        UploadID(record.GetUploadId()),
-	}, err
+		Additions:     decodeAdditions(record.GetAdditions()),
+		Trashed:       record.GetTrashed(),
+	}
+	content.charged = content.getCharge()
+	return content, err
 }
 
 // GetContent returns a saved or pending content. It is not found once its file is replaced or removed.
@@ -57,23 +67,6 @@ func (r *reader) RequireContent(id exnode.ContentID) (Content, error) {
 	return content, err
 }
 
-// GetOwnerUsage returns the total size of a user's saved and pending files, before replication.
-func (r *reader) GetOwnerUsage(owner string) (int64, error) {
-	usage, _, err := getRow(r, newKey(tableUsage).withString(owner), decodeInt64Value)
-	return usage, err
-}
-
-func (t *transaction) flushOwnerUsage() error {
-	for owner, delta := range t.usageDeltas {
-		usage, err := t.GetOwnerUsage(owner)
-		if err != nil {
-			return err
-		}
-		t.setRow(newKey(tableUsage).withString(owner), appendInt64(nil, usage+delta))
-	}
-	return nil
-}
-
 // allocateContentID returns an unused ID. IDs keep up with the revision, which
 // jumps ahead when a catalog is restored, so those of lost files are not reused.
 func (t *transaction) allocateContentID() exnode.ContentID {
@@ -82,6 +75,7 @@ func (t *transaction) allocateContentID() exnode.ContentID {
 }
 
 func (t *transaction) writeContent(content *Content) {
+	t.charges.replaceCharge(content, content.getCharge())
 	t.setMessage(newKey(tableContent).withContent(content.ID), &pb.ContentRecord{
 		Path:          []byte(content.Path),
 		Owner:         content.Owner,
@@ -92,13 +86,15 @@ func (t *transaction) writeContent(content *Content) {
 		Version:       uint64(content.Version),
 		PolicyVersion: uint64(content.PolicyVersion),
 		UploadId:      uint64(content.Upload),
+		Additions:     encodeAdditions(content.Additions),
+		Trashed:       content.Trashed,
 	})
 }
 
 // deleteContent deletes a content's record and leaves its extents to the caller.
 func (t *transaction) deleteContent(content Content) {
 	t.deleteRow(newKey(tableContent).withContent(content.ID))
-	t.usageDeltas[content.Owner] -= content.Size
+	t.charges.replaceCharge(&content, contentCharge{})
 	if content.IsPending() {
 		t.deleteRow(encodePendingKey(content.Upload, content.Path))
 		return

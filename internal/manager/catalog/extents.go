@@ -138,7 +138,7 @@ func (t *transaction) insertExtent(content *Content, extent Extent) {
 	}
 	t.setRow(newKey(tableExtent).withExtent(extent.ExtentID), extent.encode())
 	t.counters.Extents++
-	t.usageDeltas[content.Owner] += extent.Length
+	t.insertedBytes += extent.Length
 	content.Size += extent.Length
 	content.ExtentCount++
 	content.Version = t.revision

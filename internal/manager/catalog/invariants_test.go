@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -133,6 +134,7 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 	require.Len(t, contents, referenceCount)
 
 	unsettled, ownerBytes := collectAll(t, view.ScanUnsettled(catalog.ExtentID{})), map[string]int64{}
+	var demand admission.Demand
 	for _, content := range contents {
 		extents := collectAll(t, view.ScanExtents(content.ID, 0))
 		var size, end int64
@@ -145,13 +147,21 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 		}
 		require.Equal(t, content.Size, size)
 		require.Len(t, extents, int(content.ExtentCount))
-		ownerBytes[content.Owner] += size
+		ownerBytes[content.Owner] += size * int64(1+content.Policy.TargetReplicas-content.Policy.MinReplicas)
+		for _, addition := range content.Additions {
+			ownerBytes[content.Owner] -= size * int64(addition.Replicas)
+			ownerBytes[addition.User] += size * int64(addition.Replicas)
+		}
+		demand.AddBytes(content.Policy, size)
 		allExtents = append(allExtents, extents...)
 	}
 	for owner, expected := range ownerBytes {
 		usage, err := view.GetOwnerUsage(owner)
 		require.NoError(t, err)
-		require.Equal(t, expected, usage)
+		require.Equal(t, expected, usage-view.GetCatalogUsage(owner))
 	}
+	pool, err := view.ReadPoolWithTrash(nil)
+	require.NoError(t, err)
+	require.Equal(t, admission.SumDemands(demand), pool.Stored)
 	return allExtents
 }

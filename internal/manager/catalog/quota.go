@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"math"
-
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/units"
@@ -23,35 +21,28 @@ func (t *transaction) setQuota(request *pb.SetQuotaRequest) error {
 	return nil
 }
 
-// checkQuota rejects addedBytes if they would take the owner's usage, as of the previous command, past the quota.
-func (t *transaction) checkQuota(owner string, addedBytes int64) error {
-	principal, _, err := t.GetPrincipal(owner)
+// checkQuota rejects a change that would raise a user's usage, as of the previous command, past the quota.
+func (r *reader) checkQuota(user string, change account) error {
+	if change.dataBytes <= 0 && change.catalogBytes <= 0 {
+		return nil
+	}
+	principal, _, err := r.GetPrincipal(user)
 	quota := principal.GetQuotaBytes()
-	if err != nil || quota == 0 || addedBytes <= 0 {
+	if err != nil || quota == 0 {
 		return err
 	}
-	usage, err := t.GetOwnerUsage(owner)
-	if err == nil && addedBytes > quota-usage {
-		return reject(connect.CodeResourceExhausted, "quota exceeded: %s uses %v of %v, and uploads need %v more",
-			owner, units.Size(usage), units.Size(quota), units.Size(addedBytes))
+	stored, err := r.getAccount(user)
+	before, after := stored.getUsage(), stored.add(change).getUsage()
+	if err == nil && after > before && after > quota {
+		return reject(connect.CodeResourceExhausted, "quota exceeded: %s uses %v of %v, and needs %v more for %s",
+			user, units.Size(before), units.Size(quota), units.Size(after-before), describeCharge(change))
 	}
 	return err
 }
 
-// checkReservationQuota rejects an upload that, with its owner's other active
-// uploads, would exceed the quota. It spares sending bytes that cannot be saved.
-func (t *transaction) checkReservationQuota(upload Upload) error {
-	if owner, _, err := t.GetPrincipal(upload.Owner); err != nil || owner.GetQuotaBytes() == 0 {
-		return err
+func describeCharge(change account) string {
+	if change.catalogBytes > change.dataBytes {
+		return "names, attributes and extent records"
 	}
-	reservedBytes := upload.RemainingBytes
-	for other, err := range t.ScanUploads() {
-		if err != nil {
-			return err
-		}
-		if other.Owner == upload.Owner && other.ID != upload.ID && !other.Interrupted {
-			reservedBytes += min(other.RemainingBytes, math.MaxInt64-reservedBytes)
-		}
-	}
-	return t.checkQuota(upload.Owner, reservedBytes)
+	return "files and added replicas"
 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -8,61 +10,129 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// admitUpload rejects a reservation that does not fit. It runs in the state
-// machine, so two uploads cannot both be granted the same space.
-func (t *transaction) admitUpload(upload Upload, space *pb.ClusterSpace) error {
-	if upload.RemainingBytes < 0 {
-		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", upload.RemainingBytes)
+// Admission runs in the state machine, so two requests cannot both be granted the
+// same space. Each admitted byte is in a reservation until its extent is
+// registered, and in the ledger from then on.
+
+// ReadPool joins a proposer's estimate of the sites to what the catalog has admitted. The trash counts as free.
+func (r *reader) ReadPool(space *pb.ClusterSpace) (admission.Pool, error) {
+	pool, err := r.readPoolWithoutTrash(space)
+	// The trash has at most one replica of each byte at a site, and is purged as uploads need its space.
+	trashBytes := r.ledger.trash.CountBytes()
+	for index, site := range pool.Sites {
+		pool.Sites[index].FreeBytes += min(trashBytes, site.CapacityBytes-site.FreeBytes)
 	}
-	if err := t.checkReservationQuota(upload); err != nil {
+	return pool, err
+}
+
+// ReadPoolWithTrash is like ReadPool, but counts the trash as stored data.
+func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, error) {
+	pool, err := r.readPoolWithoutTrash(space)
+	pool.Stored = admission.SumDemands(pool.Stored, r.ledger.trash)
+	return pool, err
+}
+
+func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, error) {
+	pool, listedBytes := admission.Pool{DefaultReplicas: r.settings.DefaultReplicas, Stored: r.ledger.live}, r.SumBytesBySite()
+	for _, estimate := range space.GetSites() {
+		site := exnode.Site(estimate.GetSite())
+		addedBytes := max(0, listedBytes[site]-estimate.GetListedBytes())
+		pool.Sites = append(pool.Sites, admission.SiteSpace{
+			Site: site, CapacityBytes: estimate.GetCapacityBytes(), FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), SlackBytes: estimate.GetSlackBytes(),
+		})
+	}
+	for upload, err := range r.ScanUploads() {
+		if err != nil {
+			return pool, err
+		}
+		pool.Reserved.AddBytes(upload.Policy, upload.getReservedBytes())
+	}
+	return pool, nil
+}
+
+func (u Upload) getReservedBytes() int64 {
+	if u.Interrupted {
+		return 0
+	}
+	return u.RemainingBytes
+}
+
+// checkSpace runs check on the pool, and turns its error into a refusal.
+func (r *reader) checkSpace(space *pb.ClusterSpace, check func(admission.Pool) error) error {
+	if space == nil {
+		return nil // a log entry of a release with another rule must not be refused when it is replayed
+	}
+	pool, err := r.ReadPool(space)
+	if err != nil {
 		return err
 	}
-	reserved := []admission.Demand{{Bytes: space.GetRepairBytes(), Replicas: 1}}
-	for other, err := range t.ScanUploads() {
-		if err != nil {
-			return err
-		}
-		if other.ID != upload.ID && !other.Interrupted {
-			reserved = append(reserved, admission.Demand{Bytes: other.RemainingBytes, Replicas: other.Policy.TargetReplicas})
-		}
-	}
-	if err := admission.Check(t.decodeSiteSpace(space), reserved, upload.RemainingBytes, upload.Policy); err != nil {
+	if err := check(pool); err != nil {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return nil
 }
 
-// decodeSiteSpace brings a proposer's estimate up to date. An upload that has finished since
-// the estimate would otherwise count neither there nor as a reservation.
-func (t *transaction) decodeSiteSpace(space *pb.ClusterSpace) []admission.SiteSpace {
-	sites, listedBytes := make([]admission.SiteSpace, len(space.GetSites())), t.SumBytesBySite()
-	for index, estimate := range space.GetSites() {
-		site, addedBytes := exnode.Site(estimate.GetSite()), int64(0)
-		if estimate.ListedBytes != nil {
-			addedBytes = max(0, listedBytes[site]-estimate.GetListedBytes())
-		}
-		sites[index] = admission.SiteSpace{Site: site, FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), UsedBytes: estimate.GetUsedBytes() + addedBytes}
+// admitChange rejects a change to the ledger, such as t.charges.space.live, unless it passes the admission rule.
+func (r *reader) admitChange(space *pb.ClusterSpace, change admission.Demand) error {
+	if !change.HasGrowth() {
+		return nil
 	}
-	return sites
+	return r.checkSpace(space, func(pool admission.Pool) error { return pool.CheckChange(change) })
 }
 
+// admitUpload rejects a reservation of remainingBytes that does not fit. It replaces the upload's stored reservation, if any.
+func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
+	if remainingBytes < 0 {
+		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", remainingBytes)
+	}
+	var replaced Upload
+	ownerBytes := min(remainingBytes, admission.MaxRequestBytes)
+	for other, err := range t.ScanUploads() {
+		switch {
+		case err != nil:
+			return err
+		case other.ID == upload.ID:
+			replaced = other
+		case other.Owner == upload.Owner:
+			ownerBytes += other.getReservedBytes()
+		}
+	}
+	// The quota is enforced as extents are registered. This spares sending bytes that cannot be saved.
+	return cmp.Or(t.checkQuota(upload.Owner, account{dataBytes: ownerBytes}), t.checkSpace(t.space, func(pool admission.Pool) error {
+		pool.Reserved.AddBytes(replaced.Policy, -replaced.getReservedBytes())
+		return pool.CheckUpload(upload.Policy, remainingBytes)
+	}))
+}
+
+// updateUpload admits a reservation again if it grows, or if the upload has lost it.
 func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 	upload, err := t.RequireUpload(command.GetRequest().GetToken(), t.caller.GetName())
 	if err != nil {
 		return err
 	}
-	reservedBytes := upload.RemainingBytes
-	upload.RemainingBytes = command.GetRequest().GetRemainingBytes()
-	if upload.RemainingBytes < 0 || upload.RemainingBytes > reservedBytes {
-		if err := t.admitUpload(upload, command.GetSpace()); err != nil {
+	remainingBytes := command.GetRequest().GetRemainingBytes()
+	if remainingBytes < 0 || remainingBytes > upload.getReservedBytes() {
+		if err := t.admitUpload(upload, remainingBytes); err != nil {
 			return err
 		}
 	}
-	t.recordHeartbeat(upload)
+	t.recordHeartbeat(upload, remainingBytes)
 	return nil
 }
 
-func (t *transaction) recordHeartbeat(upload Upload) {
+// consumeReservation takes the extents that the command has registered out of an upload's
+// reservation. What it adds beyond that, also through a file's own policy, must pass the admission rule.
+func (t *transaction) consumeReservation(upload Upload) error {
+	consumedBytes := min(upload.getReservedBytes(), t.insertedBytes)
+	if err := t.admitChange(t.space, admission.SumDemands(t.charges.space.live, admission.NewDemand(upload.Policy, -consumedBytes))); err != nil {
+		return err
+	}
+	t.recordHeartbeat(upload, upload.getReservedBytes()-consumedBytes)
+	return nil
+}
+
+func (t *transaction) recordHeartbeat(upload Upload, remainingBytes int64) {
+	upload.RemainingBytes = remainingBytes
 	upload.LastHeartbeat, upload.Superseded, upload.RootRemoved = t.time, false, false
 	t.setInterrupted(upload, false)
 }

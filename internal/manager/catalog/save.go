@@ -60,7 +60,6 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
-	t.recordHeartbeat(upload)
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
@@ -72,7 +71,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 		}
 		results[index] = result
 	}
-	if err := t.checkQuota(upload.Owner, t.usageDeltas[upload.Owner]); err != nil {
+	if err := t.consumeReservation(upload); err != nil {
 		return nil, err
 	}
 	return &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}, nil

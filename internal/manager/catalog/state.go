@@ -72,6 +72,9 @@ type state struct {
 	counters    Counters
 	depots      *DepotTable
 	depotUsage  []DepotUsage // at the depot's number minus one
+	ledger      ledger       // its maps are replaced, never modified
+	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
+	lastUnsettled Revision
 }
 
 // Revision returns the revision of the last applied log entry.
@@ -99,6 +102,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 		FileCount:     s.counters.Files,
 		FileBytes:     s.counters.Bytes,
 		ExtentCount:   s.counters.Extents,
+		Ledger:        s.ledger.encode(),
 	}
 }
 
@@ -117,6 +121,7 @@ func (r *reader) loadState() error {
 	r.settings = decodeSettings(record.GetSettings())
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
 	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}
+	r.ledger, r.lastUnsettled = decodeLedger(record.GetLedger()), r.revision
 	return r.loadDepots()
 }
 

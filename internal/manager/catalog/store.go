@@ -117,6 +117,9 @@ func (s *Store) reloadState() error {
 		return err
 	}
 	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
+	if err := s.addMissingLedger(); err != nil {
+		return err
+	}
 	if s.config.OnReplicasLoaded != nil {
 		for _, depot := range s.state.depots.List() {
 			s.config.OnReplicasLoaded(depot, s.state.GetDepotUsage(depot.Number).LastAdded)

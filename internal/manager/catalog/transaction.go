@@ -19,17 +19,19 @@ type transaction struct {
 	reader
 	batch    *pebble.Batch
 	caller   *pb.Caller
-	writeErr error // the first failed write, which commit returns
+	space    *pb.ClusterSpace // the proposer's estimate, if the command can take depot space
+	writeErr error            // the first failed write, which commit returns
 
 	ownsDepots       bool            // the depot table is already a private copy
 	knownDirectories map[string]bool // directories that ensureParents found or created
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage
-	usageDeltas       map[string]int64       // by owner
+	charges           charges
 	frees             map[DepotNumber][]byte // concatenated manage keys
 
-	changes []Change
+	insertedBytes int64 // the total length of the new extents
+	changes       []Change
 }
 
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
@@ -40,7 +42,6 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 		caller:            caller,
 		knownDirectories:  map[string]bool{},
 		changedDepotUsage: map[DepotNumber]DepotUsage{},
-		usageDeltas:       map[string]int64{},
 		frees:             map[DepotNumber][]byte{},
 	}
 	t.revision = revision
@@ -53,8 +54,9 @@ func (s *Store) commitTransaction(t *transaction) error {
 	t.flushDepotUsage()
 	t.flushFrees()
 	t.recordDiscardedRevisions(s.state.revision)
+	chargeErr := t.flushCharges()
 	t.setMessage(newKey(tableState), t.encodeRecord())
-	if err := cmp.Or(t.flushOwnerUsage(), wrapStorageError(t.writeErr)); err != nil {
+	if err := cmp.Or(chargeErr, wrapStorageError(t.writeErr)); err != nil {
 		return err
 	}
 	if err := t.batch.Commit(pebble.NoSync); err != nil {

@@ -32,6 +32,9 @@ func (r *reader) ScanUnsettled(after ExtentID) Scan[ExtentID] {
 	return scanRows(r, keys, func(suffix, _ []byte) (ExtentID, error) { return decodeExtentID(suffix), nil })
 }
 
+// GetLastUnsettledRevision returns a revision after which no extent has been added to the unsettled set, or changed in it.
+func (s *state) GetLastUnsettledRevision() Revision { return s.lastUnsettled }
+
 // updateUnsettled adds an extent to the unsettled set or removes it, as IsSettled decides.
 func (t *transaction) updateUnsettled(content *Content, extent Extent) {
 	if IsSettled(extent, content.Policy, t.depots) {
@@ -42,6 +45,7 @@ func (t *transaction) updateUnsettled(content *Content, extent Extent) {
 }
 
 func (t *transaction) markUnsettled(id ExtentID) {
+	t.lastUnsettled = t.revision
 	t.setRow(newKey(tableUnsettled).withExtent(id), nil)
 }
 

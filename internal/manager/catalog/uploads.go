@@ -152,7 +152,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	}
-	if err := cmp.Or(err, t.admitUpload(upload, command.GetSpace()), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
+	if err := cmp.Or(err, t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
 	t.writeUpload(upload)

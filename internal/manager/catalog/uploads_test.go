@@ -56,13 +56,13 @@ func TestReservationLastsUntilTheUploadIsInterrupted(t *testing.T) {
 func TestAdmissionCountsAnUploadThatFinishedAfterTheEstimate(t *testing.T) {
 	s, space := startSession(t), &pb.ClusterSpace{}
 	for _, depot := range s.GetView().Depots().List()[:3] {
-		space.Sites = append(space.Sites, &pb.ClusterSpace_Site{Site: string(depot.Site), FreeBytes: 3 * catalogtest.ExtentLength, ListedBytes: new(int64(0))})
+		space.Sites = append(space.Sites, &pb.ClusterSpace_Site{Site: string(depot.Site), FreeBytes: 3 * catalogtest.ExtentLength, CapacityBytes: 3 * catalogtest.ExtentLength})
 	}
 	s.mustSaveFile(catalogtest.NewFile("/first", 2))
 	s.closeUpload(false)
 	reserveBytes := func(byteCount int64) error {
-		command := &pb.OpenUploadCommand{Request: &pb.OpenUploadRequest{Root: []byte("/second"), RemainingBytes: byteCount}, Space: space, ManagerSites: 5}
-		_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+		command := &pb.OpenUploadCommand{Request: &pb.OpenUploadRequest{Root: []byte("/second"), RemainingBytes: byteCount}, ManagerSites: 5}
+		_, err := s.Propose(s.ctx, &pb.Command{Space: space, Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 		return err
 	}
 	requireErrorCode(t, connect.CodeResourceExhausted, reserveBytes(2*catalogtest.ExtentLength))

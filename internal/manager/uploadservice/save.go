@@ -34,7 +34,7 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 		return nil, err
 	}
 	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.estimateSpace(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
 	if err != nil {
 		return nil, err
 	}

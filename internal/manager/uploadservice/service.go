@@ -10,11 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/renewal"
-	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 )
@@ -65,8 +63,8 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites, Space: directory.space}
-	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites}
+	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: directory.space, Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +76,8 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 // UpdateUpload records a heartbeat and adjusts the reservation.
 func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error) {
 	directory := s.readDirectory()
-	command := &pb.UpdateUploadCommand{Request: request, Space: directory.space}
-	if _, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
+	command := &pb.UpdateUploadCommand{Request: request}
+	if _, err := s.catalog.Propose(ctx, &pb.Command{Space: directory.space, Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
 		return nil, err
 	}
 	return &pb.UpdateUploadResponse{Depots: directory.depots}, nil
@@ -89,6 +87,12 @@ func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequ
 func (s *Service) CloseUpload(ctx context.Context, request *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error) {
 	_, err := s.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: request}})
 	return &pb.CloseUploadResponse{}, err
+}
+
+func (s *Service) estimateSpace() *pb.ClusterSpace {
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	return s.resolver.EstimateSpace(view)
 }
 
 // directorySummary is what this manager knows about the depots.
@@ -102,26 +106,5 @@ func (s *Service) readDirectory() directorySummary {
 	view := s.catalog.OpenLocalView()
 	defer view.Close()
 	depots := s.resolver.ListDepots(view)
-	return directorySummary{settings: view.Settings(), depots: depots, space: estimateSpace(view, depots)}
-}
-
-func estimateSpace(view *catalog.View, depots []*pb.DepotInfo) *pb.ClusterSpace {
-	space, sites, listedBytes := &pb.ClusterSpace{}, map[string]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
-	for _, info := range depots {
-		name, usedBytes := info.GetDepot().GetSite(), view.GetDepotUsage(catalog.DepotNumber(info.GetDepot().GetNumber())).Bytes
-		if !info.GetOnline() || info.GetDraining() {
-			space.RepairBytes += usedBytes
-		}
-		if !placement.AcceptsReplicas(info, view.Settings().MinLease) {
-			continue
-		}
-		if sites[name] == nil {
-			sites[name] = &pb.ClusterSpace_Site{Site: name, ListedBytes: new(listedBytes[exnode.Site(name)])}
-			space.Sites = append(space.Sites, sites[name])
-		}
-		// The catalog knows of an upload that has just finished before the next heartbeat does.
-		sites[name].FreeBytes += max(0, min(info.GetFreeBytes(), info.GetCapacityBytes()-usedBytes))
-		sites[name].UsedBytes += usedBytes
-	}
-	return space
+	return directorySummary{settings: view.Settings(), depots: depots, space: s.resolver.EstimateSpace(view)}
 }

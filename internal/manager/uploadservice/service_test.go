@@ -47,7 +47,9 @@ func newFixture(t *testing.T) fixture {
 	}
 	depots := depotclient.New(transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleManager, "manager", "site-1")})
 	t.Cleanup(depots.Close)
-	f.token = f.MustOpenUpload(f.ctx, nil)
+	upload, err := f.OpenUpload(f.ctx, &pb.OpenUploadRequest{Root: []byte("/"), RemainingBytes: 1 << 20}, 1<<30)
+	require.NoError(t, err)
+	f.token = upload.GetToken()
 	f.service = New(Config{Catalog: f.Catalog, Depots: depots, Resolver: &renewal.Resolver{Directory: directory.New(slog.Default(), &identity.Revocations{}), Leases: lease.NewTable()}})
 	return f
 }
@@ -178,18 +180,4 @@ func TestOpenUploadCountsOnlyOnlineDepots(t *testing.T) {
 	_, err := f.service.OpenUpload(f.ctx, &pb.OpenUploadRequest{Root: []byte("/run")})
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
 	require.ErrorContains(t, err, "only 0 have a usable depot")
-}
-
-func TestDataOfAnOfflineDepotIsReservedForRepair(t *testing.T) {
-	f, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "alice")
-	f.AddSites(3)
-	f.SaveFiles(ctx, f.MustOpenUpload(ctx, nil), catalogtest.NewFile("/file", 1))
-	var depots []*pb.DepotInfo
-	for _, depot := range f.GetView().Depots().List() {
-		depots = append(depots, &pb.DepotInfo{Depot: depot.Encode(), Online: depot.Number > 1, CapacityBytes: 1000, FreeBytes: 1000, MaxLeaseNanos: int64(depot.MaxLease)})
-	}
-	space := estimateSpace(f.GetView(), depots)
-	require.EqualValues(t, catalogtest.ExtentLength, space.GetRepairBytes())
-	require.Len(t, space.GetSites(), 2)
-	require.EqualValues(t, 1000-catalogtest.ExtentLength, space.GetSites()[0].GetFreeBytes())
 }

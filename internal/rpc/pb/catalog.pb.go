@@ -27,6 +27,7 @@ type Command struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Caller    *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"` // unset if a manager acts on its own behalf
+	Space     *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`   // set if the command can take depot space; admission is skipped without it
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Configure
@@ -101,6 +102,13 @@ func (x *Command) GetRequestId() []byte {
 func (x *Command) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Command) GetSpace() *ClusterSpace {
+	if x != nil {
+		return x.Space
 	}
 	return nil
 }
@@ -1080,8 +1088,7 @@ func (x *DequeueFreesCommand) GetOrphanBatches() []*DequeueFreesCommand_Batch {
 // ClusterSpace is the proposer's estimate of the space for new replicas.
 type ClusterSpace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []*ClusterSpace_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`                                 // totals of the depots that accept new replicas
-	RepairBytes   int64                  `protobuf:"varint,2,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"` // listed on offline or draining depots, and yet to be copied
+	Sites         []*ClusterSpace_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"` // totals of the depots that accept new replicas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,17 +1130,9 @@ func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
 	return nil
 }
 
-func (x *ClusterSpace) GetRepairBytes() int64 {
-	if x != nil {
-		return x.RepairBytes
-	}
-	return 0
-}
-
 type OpenUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *OpenUploadRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Space         *ClusterSpace          `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
 	ManagerSites  uint32                 `protobuf:"varint,4,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1176,13 +1175,6 @@ func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
 	return nil
 }
 
-func (x *OpenUploadCommand) GetSpace() *ClusterSpace {
-	if x != nil {
-		return x.Space
-	}
-	return nil
-}
-
 func (x *OpenUploadCommand) GetManagerSites() uint32 {
 	if x != nil {
 		return x.ManagerSites
@@ -1193,7 +1185,6 @@ func (x *OpenUploadCommand) GetManagerSites() uint32 {
 type UpdateUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *UpdateUploadRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Space         *ClusterSpace          `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,13 +1222,6 @@ func (*UpdateUploadCommand) Descriptor() ([]byte, []int) {
 func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
 	if x != nil {
 		return x.Request
-	}
-	return nil
-}
-
-func (x *UpdateUploadCommand) GetSpace() *ClusterSpace {
-	if x != nil {
-		return x.Space
 	}
 	return nil
 }
@@ -1442,6 +1426,7 @@ type StateRecord struct {
 	FileCount     int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
 	FileBytes     int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
 	ExtentCount   int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	Ledger        *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1517,127 @@ func (x *StateRecord) GetExtentCount() int64 {
 	return 0
 }
 
+func (x *StateRecord) GetLedger() *Ledger {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+// Ledger sums the sizes of all contents by policy.
+type Ledger struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Live          *Demand                `protobuf:"bytes,1,opt,name=live,proto3" json:"live,omitempty"`
+	Trash         *Demand                `protobuf:"bytes,2,opt,name=trash,proto3" json:"trash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ledger) Reset() {
+	*x = Ledger{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ledger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ledger) ProtoMessage() {}
+
+func (x *Ledger) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
+func (*Ledger) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Ledger) GetLive() *Demand {
+	if x != nil {
+		return x.Live
+	}
+	return nil
+}
+
+func (x *Ledger) GetTrash() *Demand {
+	if x != nil {
+		return x.Trash
+	}
+	return nil
+}
+
+// ReplicaAddition is what one user's augments added to a content's policy.
+type ReplicaAddition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	PinnedSites   []string               `protobuf:"bytes,3,rep,name=pinned_sites,json=pinnedSites,proto3" json:"pinned_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaAddition) Reset() {
+	*x = ReplicaAddition{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaAddition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaAddition) ProtoMessage() {}
+
+func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
+func (*ReplicaAddition) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReplicaAddition) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ReplicaAddition) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *ReplicaAddition) GetPinnedSites() []string {
+	if x != nil {
+		return x.PinnedSites
+	}
+	return nil
+}
+
 type DepotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depot         *Depot                 `protobuf:"bytes,1,opt,name=depot,proto3" json:"depot,omitempty"`
@@ -1544,7 +1650,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1662,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1675,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -1613,7 +1719,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1731,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1744,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -1687,13 +1793,15 @@ type ContentRecord struct {
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	PolicyVersion uint64                 `protobuf:"varint,8,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	UploadId      uint64                 `protobuf:"varint,9,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
+	Trashed       bool                   `protobuf:"varint,21,opt,name=trashed,proto3" json:"trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1813,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1826,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -1784,6 +1892,20 @@ func (x *ContentRecord) GetUploadId() uint64 {
 	return 0
 }
 
+func (x *ContentRecord) GetAdditions() []*ReplicaAddition {
+	if x != nil {
+		return x.Additions
+	}
+	return nil
+}
+
+func (x *ContentRecord) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
+}
+
 type UploadRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1803,7 +1925,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1937,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1950,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -1918,7 +2040,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2052,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,20 +2083,21 @@ func (x *DequeueFreesCommand_Batch) GetRevision() uint64 {
 }
 
 type ClusterSpace_Site struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Site      string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	FreeBytes int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UsedBytes int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	CapacityBytes int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// What the proposer's catalog listed on all of the site's depots. The state machine
-	// corrects the figures above by what has been listed since.
-	ListedBytes   *int64 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3,oneof" json:"listed_bytes,omitempty"`
+	// corrects free_bytes by what has been listed since.
+	ListedBytes   int64 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	SlackBytes    int64 `protobuf:"varint,5,opt,name=slack_bytes,json=slackBytes,proto3" json:"slack_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2109,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,16 +2139,23 @@ func (x *ClusterSpace_Site) GetFreeBytes() int64 {
 	return 0
 }
 
-func (x *ClusterSpace_Site) GetUsedBytes() int64 {
+func (x *ClusterSpace_Site) GetCapacityBytes() int64 {
 	if x != nil {
-		return x.UsedBytes
+		return x.CapacityBytes
 	}
 	return 0
 }
 
 func (x *ClusterSpace_Site) GetListedBytes() int64 {
-	if x != nil && x.ListedBytes != nil {
-		return *x.ListedBytes
+	if x != nil {
+		return x.ListedBytes
+	}
+	return 0
+}
+
+func (x *ClusterSpace_Site) GetSlackBytes() int64 {
+	if x != nil {
+		return x.SlackBytes
 	}
 	return 0
 }
@@ -2041,7 +2171,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2183,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,11 +2225,12 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x9b\x0f\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xcb\x0f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
-	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x124\n" +
+	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x12.\n" +
+	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x124\n" +
 	"\tconfigure\x18\n" +
 	" \x01(\v2\x14.depotfs.v1.SettingsH\x00R\tconfigure\x12C\n" +
 	"\fadvance_time\x18\v \x01(\v2\x1e.depotfs.v1.AdvanceTimeCommandH\x00R\vadvanceTime\x12L\n" +
@@ -2167,25 +2298,22 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
 	"\x05Batch\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xfa\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xea\x01\n" +
 	"\fClusterSpace\x123\n" +
-	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x12!\n" +
-	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1a\x91\x01\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.ClusterSpace.SiteR\x05sites\x1a\xa4\x01\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
-	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12&\n" +
-	"\flisted_bytes\x18\x04 \x01(\x03H\x00R\vlistedBytes\x88\x01\x01B\x0f\n" +
-	"\r_listed_bytes\"\xa1\x01\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12!\n" +
+	"\flisted_bytes\x18\x04 \x01(\x03R\vlistedBytes\x12\x1f\n" +
+	"\vslack_bytes\x18\x05 \x01(\x03R\n" +
+	"slackBytes\"w\n" +
 	"\x11OpenUploadCommand\x127\n" +
-	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12.\n" +
-	"\x05space\x18\x05 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x12#\n" +
-	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x80\x01\n" +
+	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12#\n" +
+	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSitesJ\x04\b\x05\x10\x06\"V\n" +
 	"\x13UpdateUploadCommand\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12.\n" +
-	"\x05space\x18\x05 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\"\x9a\x02\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequestJ\x04\b\x05\x10\x06\"\x9a\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
@@ -2204,7 +2332,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fconfirmation\x18\x03 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x9f\x02\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xcb\x02\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -2215,7 +2343,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"file_count\x18\x06 \x01(\x03R\tfileCount\x12\x1d\n" +
 	"\n" +
 	"file_bytes\x18\a \x01(\x03R\tfileBytes\x12!\n" +
-	"\fextent_count\x18\b \x01(\x03R\vextentCount\"\x97\x01\n" +
+	"\fextent_count\x18\b \x01(\x03R\vextentCount\x12*\n" +
+	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\"Z\n" +
+	"\x06Ledger\x12&\n" +
+	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
+	"\x05trash\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05trash\"d\n" +
+	"\x0fReplicaAddition\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\x97\x01\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
@@ -2229,7 +2365,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\x9b\x02\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\"\xf0\x02\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2240,7 +2376,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"expiryTime\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12\x1b\n" +
-	"\tupload_id\x18\t \x01(\x04R\buploadId\"\x81\x03\n" +
+	"\tupload_id\x18\t \x01(\x04R\buploadId\x129\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\x12\x18\n" +
+	"\atrashed\x18\x15 \x01(\bR\atrashed\"\x81\x03\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2270,7 +2408,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -2288,110 +2426,116 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*SaveFilesCommand)(nil),          // 13: depotfs.v1.SaveFilesCommand
 	(*ConcatenateCommand)(nil),        // 14: depotfs.v1.ConcatenateCommand
 	(*StateRecord)(nil),               // 15: depotfs.v1.StateRecord
-	(*DepotRecord)(nil),               // 16: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),               // 17: depotfs.v1.EntryRecord
-	(*ContentRecord)(nil),             // 18: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 19: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 20: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 21: depotfs.v1.ClusterSpace.Site
-	(*Confirmation_Depot)(nil),        // 22: depotfs.v1.Confirmation.Depot
-	(*Settings)(nil),                  // 23: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 24: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 25: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 26: depotfs.v1.RemoveRequest
-	(*CloseUploadRequest)(nil),        // 27: depotfs.v1.CloseUploadRequest
-	(*MarkReplicasCommand)(nil),       // 28: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 29: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 30: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 31: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 32: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 33: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 34: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 35: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 36: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 37: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 38: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 39: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 40: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 41: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 42: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 43: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 44: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 45: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 46: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 47: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 48: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 49: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 50: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 51: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 52: depotfs.v1.ConcatenateRequest
-	(*Depot)(nil),                     // 53: depotfs.v1.Depot
-	(*Attributes)(nil),                // 54: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 55: depotfs.v1.Policy
+	(*Ledger)(nil),                    // 16: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),           // 17: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),               // 18: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),               // 19: depotfs.v1.EntryRecord
+	(*ContentRecord)(nil),             // 20: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 21: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 22: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 23: depotfs.v1.ClusterSpace.Site
+	(*Confirmation_Depot)(nil),        // 24: depotfs.v1.Confirmation.Depot
+	(*Settings)(nil),                  // 25: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 26: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 27: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 28: depotfs.v1.RemoveRequest
+	(*CloseUploadRequest)(nil),        // 29: depotfs.v1.CloseUploadRequest
+	(*MarkReplicasCommand)(nil),       // 30: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 31: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 32: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 33: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 34: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 35: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 36: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 37: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 38: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 39: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 40: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 41: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 42: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 43: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 44: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 45: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 46: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 47: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 48: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 49: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 50: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 51: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 52: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 53: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 54: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 55: depotfs.v1.Demand
+	(*Depot)(nil),                     // 56: depotfs.v1.Depot
+	(*Attributes)(nil),                // 57: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 58: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	23, // 1: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
-	3,  // 2: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
-	4,  // 3: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
-	5,  // 4: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	8,  // 5: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
-	7,  // 6: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	24, // 7: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	25, // 8: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	26, // 9: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	10, // 10: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	11, // 11: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	13, // 12: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	27, // 13: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	14, // 14: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	28, // 15: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	29, // 16: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	30, // 17: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	31, // 18: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	32, // 19: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	33, // 20: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	34, // 21: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	35, // 22: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	36, // 23: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	37, // 24: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	38, // 25: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	39, // 26: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	40, // 27: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	6,  // 28: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	41, // 29: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	42, // 30: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	43, // 31: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	44, // 32: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	45, // 33: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	46, // 34: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	47, // 35: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	34, // 36: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	16, // 37: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	20, // 38: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	20, // 39: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	21, // 40: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	48, // 41: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	9,  // 42: depotfs.v1.OpenUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	49, // 43: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	9,  // 44: depotfs.v1.UpdateUploadCommand.space:type_name -> depotfs.v1.ClusterSpace
-	22, // 45: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	50, // 46: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	51, // 47: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 48: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	52, // 49: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 50: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	23, // 51: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	53, // 52: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	54, // 53: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	55, // 54: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	50, // 55: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	55, // 56: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	9,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
+	25, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
+	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
+	5,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
+	8,  // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	7,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
+	26, // 8: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	27, // 9: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	28, // 10: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	10, // 11: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	11, // 12: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	13, // 13: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	29, // 14: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	14, // 15: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	30, // 16: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	31, // 17: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	32, // 18: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	33, // 19: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	34, // 20: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	35, // 21: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	36, // 22: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	37, // 23: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	38, // 24: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	39, // 25: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	40, // 26: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	41, // 27: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	42, // 28: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	6,  // 29: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	43, // 30: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	44, // 31: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	45, // 32: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	46, // 33: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	47, // 34: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	48, // 35: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	49, // 36: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	36, // 37: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	18, // 38: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	22, // 39: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	22, // 40: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	23, // 41: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	50, // 42: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	51, // 43: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	24, // 44: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	52, // 45: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	53, // 46: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	12, // 47: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	54, // 48: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	12, // 49: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	25, // 50: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	16, // 51: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	55, // 52: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	55, // 53: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	56, // 54: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	57, // 55: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	58, // 56: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	17, // 57: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	52, // 58: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	58, // 59: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2404,6 +2548,7 @@ func file_depotfs_v1_catalog_proto_init() {
 	file_depotfs_v1_group_proto_init()
 	file_depotfs_v1_maintenance_proto_init()
 	file_depotfs_v1_replicas_proto_init()
+	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_init()
 	file_depotfs_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{
@@ -2446,14 +2591,13 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
-	file_depotfs_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

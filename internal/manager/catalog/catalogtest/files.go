@@ -96,13 +96,21 @@ func (f *Fixture) AddSites(siteCount int) {
 	f.RegisterDepots(depots...)
 }
 
-// OpenUpload proposes an upload as if every site had siteFreeBytes free.
-func (f *Fixture) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest, siteFreeBytes int64) (*pb.OpenUploadResponse, error) {
-	command := &pb.OpenUploadCommand{Request: request, Space: &pb.ClusterSpace{}, ManagerSites: uint32(f.Log.SiteCount)}
-	for _, depot := range f.GetView().Depots().List() {
-		command.Space.Sites = append(command.Space.Sites, &pb.ClusterSpace_Site{Site: string(depot.Site), FreeBytes: siteFreeBytes})
+// NewSpace returns the estimate in which every site can hold siteCapacityBytes.
+func (f *Fixture) NewSpace(siteCapacityBytes int64) *pb.ClusterSpace {
+	view, space := f.OpenLocalView(), &pb.ClusterSpace{}
+	defer view.Close()
+	for site, listedBytes := range view.SumBytesBySite() {
+		space.Sites = append(space.Sites,
+			&pb.ClusterSpace_Site{Site: string(site), CapacityBytes: siteCapacityBytes, FreeBytes: siteCapacityBytes - listedBytes, ListedBytes: listedBytes})
 	}
-	result, err := f.Propose(ctx, &pb.Command{Operation: &pb.Command_OpenUpload{OpenUpload: command}})
+	return space
+}
+
+// OpenUpload proposes an upload as if every site could hold siteCapacityBytes.
+func (f *Fixture) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest, siteCapacityBytes int64) (*pb.OpenUploadResponse, error) {
+	command := &pb.OpenUploadCommand{Request: request, ManagerSites: uint32(f.Log.SiteCount)}
+	result, err := f.Propose(ctx, &pb.Command{Space: f.NewSpace(siteCapacityBytes), Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	return result.GetOpenUpload(), err
 }
 

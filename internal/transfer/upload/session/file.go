@@ -91,7 +91,7 @@ func (f *File) Add(batch Batch) error {
 		return err
 	}
 	f.registrations.Go(func() {
-		defer f.session.window.Release(submitted.weight)
+		defer f.releaseBatch(submitted)
 		err := f.waitUntilStored(submitted)
 		if err == nil {
 			f.waitForRegistrationPeriod()
@@ -133,7 +133,7 @@ func (f *File) Abort() {
 func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
 	defer f.cancel(nil)
 	last := cmp.Or(f.last, &submittedBatch{})
-	defer f.session.window.Release(last.weight)
+	defer f.releaseBatch(last)
 	if f.last != nil {
 		if err := f.waitUntilStored(last); err != nil {
 			f.recordError(err)
@@ -194,7 +194,12 @@ func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
 	return submitted, nil
 }
 
+// releaseBatch takes a batch that is registered or abandoned out of the window and the reservation.
+func (f *File) releaseBatch(batch *submittedBatch) {
+	f.session.reservation.placedBytes.Add(batch.byteCount)
+	f.session.window.Release(batch.weight)
+}
+
 func (f *File) waitUntilStored(batch *submittedBatch) error {
-	defer f.session.reservation.placedBytes.Add(batch.byteCount)
 	return f.scheduler.Wait(f.ctx, &batch.job)
 }

@@ -26,7 +26,7 @@ type reservation struct {
 	updateLock   *semaphore.Weighted // orders the requests that set the catalog's figure
 	claimedBytes atomic.Int64        // by calls of Reserve
 	grantedBytes atomic.Int64        // by the catalog
-	placedBytes  atomic.Int64        // stored on depots, or abandoned
+	placedBytes  atomic.Int64        // registered in the catalog, or abandoned
 }
 
 func (r *reservation) getRemainingBytes() int64 {

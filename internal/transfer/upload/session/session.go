@@ -5,6 +5,7 @@ package session
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,9 @@ import (
 
 // closeTimeout bounds CloseUpload. If that fails, the catalog ends the upload after its silence.
 const closeTimeout = 5 * time.Second
+
+// minConsideredCapacity keeps one tiny depot from making every extent tiny.
+const minConsideredCapacity = 4 << 20
 
 // Cluster is what the sessions of one client share.
 type Cluster struct {
@@ -122,17 +126,19 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 // readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
 func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
 	candidates := placement.ListCandidates(directory, s.minLease)
-	largestBySite := map[exnode.Site]int64{}
+	largestBySite, leastCapacity := map[exnode.Site]int64{}, int64(math.MaxInt64)
 	for _, candidate := range candidates {
+		leastCapacity = min(leastCapacity, max(candidate.CapacityBytes, minConsideredCapacity))
 		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
 	}
 	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
-		s.depotFreeBytes.Store(largest[len(largest)-s.Policy.MinReplicas])
+		s.depotFreeBytes.Store(min(largest[len(largest)-s.Policy.MinReplicas], leastCapacity))
 	}
 	return candidates
 }
 
-// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites.
+// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites,
+// but no more than the smallest depot's capacity, because a repair may have to use that depot.
 func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
 
 // GetInheritedPolicy returns the policy that the catalog gives a file that replaces one with policy replaced.

@@ -1,0 +1,35 @@
+package renewal
+
+import (
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// EstimateSpace describes the sites that accept new replicas, for the admission rule. It leaves out omittedDepots.
+func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.Depot) *pb.ClusterSpace {
+	space, sites, siteBytes := &pb.ClusterSpace{}, map[exnode.Site]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
+	for _, depot := range view.Depots().List() {
+		entry := r.Directory.Get(depot.ID)
+		if entry.IsOffline() || depot.Draining || !placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease) || slices.Contains(omittedDepots, depot) {
+			continue
+		}
+		// A depot that a new manager has not heard from adds its site, but no
+		// space. Without the site, the rule would keep room for too few losses.
+		site := sites[depot.Site]
+		if site == nil {
+			site = &pb.ClusterSpace_Site{Site: string(depot.Site), ListedBytes: siteBytes[depot.Site]}
+			sites[depot.Site], space.Sites = site, append(space.Sites, site)
+		}
+		// The catalog knows of new replicas before the next heartbeat does.
+		listedBytes := min(view.GetDepotUsage(depot.Number).Bytes, entry.CapacityBytes)
+		freeBytes := min(entry.FreeBytes, entry.CapacityBytes-listedBytes)
+		site.FreeBytes += freeBytes
+		site.CapacityBytes += listedBytes + freeBytes
+		site.SlackBytes += min(placement.GetExtentLimit(entry.CapacityBytes), listedBytes+freeBytes)
+	}
+	return space
+}
