@@ -69,7 +69,7 @@ func (c *depotCluster) measureRangeReads(ctx context.Context, d delivery, figure
 	if err != nil {
 		return err
 	}
-	figures.addValue("range read p50, ms", statistics.Percentile(latencies, 50).Seconds()*1000)
-	figures.addValue("range read p99, ms", statistics.Percentile(latencies, 99).Seconds()*1000)
+	figures.AddValue("range read p50, ms", statistics.Percentile(latencies, 50).Seconds()*1000)
+	figures.AddValue("range read p99, ms", statistics.Percentile(latencies, 99).Seconds()*1000)
 	return nil
 }

@@ -106,7 +106,7 @@ func (d delivery) runTransfers(ctx context.Context, target system, figures *repo
 		if err != nil {
 			return err
 		}
-		figures.addValue("put time, s", total.clients[0].elapsed.Seconds())
+		figures.AddValue("put time, s", total.clients[0].elapsed.Seconds())
 		figures.addSentBytes(total.clients[0])
 		figures.addTransfer("delivery", total, writtenFiles)
 		return nil
@@ -121,7 +121,7 @@ func (d delivery) runTransfers(ctx context.Context, target system, figures *repo
 		if _, err := runCommand(ctx, []string{"sync"}); err != nil {
 			return err
 		}
-		figures.addValue("sync after put, s", time.Since(startTime).Seconds())
+		figures.AddValue("sync after put, s", time.Since(startTime).Seconds())
 	}
 	get, err := d.runPhase(ctx, target, "get", getCommands)
 	if err != nil {

@@ -107,7 +107,7 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		}
 	}
 	for index, report := range reports {
-		report.printSummary(systems[index].Name())
+		report.PrintSummary(systems[index].Name())
 	}
 	return nil
 }

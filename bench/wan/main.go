@@ -1,11 +1,11 @@
 //go:build linux
 
-// Command wan runs a command in a private network namespace that emulates a
-// wide-area network. The addresses 192.0.2.1 to 192.0.2.64 are sites. Packets
-// between two of them cross a TUN device, where they are rate limited, delayed
-// and dropped, so the kernel's real TCP is measured. It needs iproute2.
+// Command wan runs a command in a private network namespace that emulates a wide-area network of
+// stock Linux hosts. The addresses 192.0.2.1 to 192.0.2.250 are sites. A packet between two of them
+// crosses the sender's uplink and the receiver's downlink, each with a rate, a drop-tail queue and
+// a delay, so the kernel's real TCP is measured. It needs iproute2.
 //
-//	go run ./bench/wan -rtt 80ms -loss 0.001 -mbit 500 COMMAND [ARGUMENT...]
+//	go run ./bench/wan -rtt 80ms -loss 0.001 -mbit 400 -site 5:40 -site 6:20:150ms COMMAND [ARGUMENT...]
 package main
 
 import (
@@ -16,31 +16,62 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	deviceName = "wan0"
-	siteCount  = 64
-)
+const siteCount = 250
+
+type options struct {
+	defaults   siteConfig
+	overrides  map[int]siteConfig // by the last byte of the address; zero fields take the defaults
+	lossRate   float64
+	queueDepth time.Duration
+	mtu        int
+	congestion string
+}
+
+// siteConfig describes one site's links. The round trip between two sites is the mean of their values.
+type siteConfig struct {
+	megabits  float64
+	roundTrip time.Duration
+}
 
 func main() {
-	var config linkConfig
-	flag.DurationVar(&config.roundTrip, "rtt", 80*time.Millisecond, "round-trip time between sites")
-	flag.Float64Var(&config.lossRate, "loss", 0, "fraction of packets lost in each direction")
-	flag.Float64Var(&config.megabits, "mbit", 500, "capacity of each site's uplink and downlink, in Mbit/s")
-	mtu := flag.Int("mtu", 9000, "largest packet, in bytes")
+	o := options{overrides: map[int]siteConfig{}}
+	flag.DurationVar(&o.defaults.roundTrip, "rtt", 80*time.Millisecond, "round-trip time between sites")
+	flag.Float64Var(&o.defaults.megabits, "mbit", 500, "capacity of each site's uplink and downlink, in Mbit/s")
+	flag.Func("site", "`N:MBIT[:RTT]` gives site N its own capacity and round-trip time; repeatable", o.parseOverride)
+	flag.Float64Var(&o.lossRate, "loss", 0, "fraction of packets lost in each direction")
+	flag.DurationVar(&o.queueDepth, "queue", 50*time.Millisecond, "depth of each link's queue")
+	flag.IntVar(&o.mtu, "mtu", 1500, "largest packet, in bytes")
+	flag.StringVar(&o.congestion, "congestion", "cubic", "TCP congestion control")
 	flag.Parse()
-	if err := runInNetwork(config, *mtu, flag.Args()); err != nil {
+	if err := runInNetwork(o, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "wan:", err)
 		os.Exit(1)
 	}
 }
 
-func runInNetwork(config linkConfig, mtu int, arguments []string) error {
+func (o options) parseOverride(text string) error {
+	numberText, rest, _ := strings.Cut(text, ":")
+	megabitsText, roundTripText, hasRoundTrip := strings.Cut(rest, ":")
+	number, err := strconv.Atoi(numberText)
+	if err != nil || number < 1 || number > siteCount {
+		return fmt.Errorf("site number is %q, expected 1 to %d", numberText, siteCount)
+	}
+	var site siteConfig
+	if site.megabits, err = strconv.ParseFloat(megabitsText, 64); err == nil && hasRoundTrip {
+		site.roundTrip, err = time.ParseDuration(roundTripText)
+	}
+	o.overrides[number] = site
+	return err
+}
+
+func runInNetwork(o options, arguments []string) error {
 	if len(arguments) == 0 {
 		return errors.New("expected a command to run")
 	}
@@ -49,58 +80,18 @@ func runInNetwork(config linkConfig, mtu int, arguments []string) error {
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		return fmt.Errorf(`create a network namespace (run as root or under "unshare -r"): %w`, err)
 	}
-	device, err := openDevice()
+	queues, err := openDevice()
 	if err != nil {
 		return fmt.Errorf("create a TUN device: %w", err)
 	}
-	if err := configureRoutes(mtu); err != nil {
+	if err := configureRoutes(o.mtu, o.congestion); err != nil {
 		return err
 	}
-	network := startNetwork(config, device)
+	network := startNetwork(o, queues)
 	defer network.printTraffic(os.Stderr)
 
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt) // the command needs the network while it cleans up
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	return command.Run()
-}
-
-func openDevice() (*os.File, error) {
-	request, err := unix.NewIfreq(deviceName)
-	if err != nil {
-		return nil, err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(descriptor), deviceName), unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
-}
-
-// configureRoutes sends traffic between sites to the device, although both addresses are local.
-func configureRoutes(mtu int) error {
-	var script strings.Builder
-	fmt.Fprintf(&script, `link set lo up
-link set %[1]s mtu %[2]d txqueuelen 10000 up
-route add 192.0.2.0/24 dev %[1]s table 100
-rule add pref 10 iif %[1]s lookup local
-rule add pref 30 to 192.0.2.0/24 lookup 100
-rule add pref 40 lookup local
-rule delete pref 0
-`, deviceName, mtu)
-	for site := 1; site <= siteCount; site++ {
-		fmt.Fprintf(&script, "address add 192.0.2.%[1]d/32 dev %[2]s\nrule add pref 20 from 192.0.2.%[1]d to 192.0.2.%[1]d lookup local\n", site, deviceName)
-	}
-	command := exec.Command("ip", "-batch", "-")
-	command.Stdin = strings.NewReader(script.String())
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("ip: %w: %s", err, output)
-	}
-	const settings = "/proc/sys/net/ipv4/conf/"
-	return errors.Join(
-		os.WriteFile(settings+"all/accept_local", []byte("1"), 0),
-		os.WriteFile(settings+"all/rp_filter", []byte("0"), 0),
-		os.WriteFile(settings+deviceName+"/rp_filter", []byte("0"), 0),
-	)
 }

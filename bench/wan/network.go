@@ -3,89 +3,125 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxQueueDelay is the depth of a link's drop-tail queue.
-	maxQueueDelay = 50 * time.Millisecond
-	// Offsets in an IPv4 header of the last byte of each address.
-	sourceSiteOffset, destinationSiteOffset = 15, 19
-)
+// maxBurstsInTransit bounds the memory of one link. It exceeds what 10 Gbit/s puts on a long one.
+const maxBurstsInTransit = 1 << 16
 
-type linkConfig struct {
-	roundTrip          time.Duration
-	lossRate, megabits float64
-}
-
-// link is one direction of one site's connection.
+// link is one direction of one site's connection: a drop-tail queue, a rate and a delay.
 type link struct {
+	megabits          float64
+	queueDepth, delay time.Duration
+	deliver           func(data burst, now time.Time)
+
+	mutex     sync.Mutex
 	idleAt    time.Time
-	byteCount atomic.Int64
+	byteCount int64
+	inTransit chan delayedBurst // created by the first burst
 }
 
-func (l *link) getQueueDelay(now time.Time) time.Duration { return max(0, l.idleAt.Sub(now)) }
-
-type packet struct {
-	data      []byte
+type delayedBurst struct {
+	burst
 	deliverAt time.Time
 }
 
-type network struct {
-	linkConfig
-	device             io.ReadWriter
-	uplinks, downlinks [256]link
-	// paths has a queue for each pair of sites, in which delivery times never decrease.
-	paths map[[2]byte]chan packet
+func (l *link) computeTransmitTime(byteCount int) time.Duration {
+	return time.Duration(float64(8*byteCount) / l.megabits * float64(time.Microsecond))
 }
 
-func startNetwork(config linkConfig, device io.ReadWriter) *network {
-	n := &network{linkConfig: config, device: device, paths: map[[2]byte]chan packet{}}
-	go func() {
-		buffer := make([]byte, 1<<16)
-		for length, err := device.Read(buffer); err == nil; length, err = device.Read(buffer) {
-			if isIPv4 := buffer[0]>>4 == 4; isIPv4 && rand.Float64() >= n.lossRate {
-				n.sendPacket(buffer[:length], time.Now())
+// enqueueBurst drops the packets that do not fit in the queue.
+func (l *link) enqueueBurst(data burst, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queueDelay, packetCount := max(0, l.idleAt.Sub(now)), data.countPackets()
+	if queueDelay >= l.queueDepth {
+		return
+	}
+	fittingCount := 1 + int((l.queueDepth-queueDelay)/max(1, l.computeTransmitTime(data.countWireBytes()/packetCount)))
+	data = data.slicePackets(0, min(fittingCount, packetCount))
+	if l.inTransit == nil {
+		l.inTransit = make(chan delayedBurst, maxBurstsInTransit)
+		go l.deliverBursts()
+	}
+	l.idleAt = now.Add(queueDelay + l.computeTransmitTime(data.countWireBytes()))
+	l.byteCount += int64(data.countWireBytes())
+	l.inTransit <- delayedBurst{data, l.idleAt.Add(l.delay)}
+}
+
+func (l *link) deliverBursts() {
+	for delayed := range l.inTransit {
+		time.Sleep(time.Until(delayed.deliverAt))
+		l.deliver(delayed.burst, delayed.deliverAt)
+	}
+}
+
+func (l *link) getByteCount() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.byteCount
+}
+
+// network joins every site's uplink to every site's downlink.
+type network struct {
+	lossRate           float64
+	uplinks, downlinks [256]*link
+}
+
+func startNetwork(o options, queues []int) *network {
+	n := &network{lossRate: o.lossRate}
+	for site := range n.uplinks {
+		newLink := func(deliver func(burst, time.Time)) *link {
+			return &link{
+				megabits: cmp.Or(o.overrides[site].megabits, o.defaults.megabits), queueDepth: o.queueDepth,
+				delay: cmp.Or(o.overrides[site].roundTrip, o.defaults.roundTrip) / 4, deliver: deliver,
 			}
 		}
-	}()
+		n.uplinks[site] = newLink(n.forwardBurst)
+		n.downlinks[site] = newLink(func(data burst, _ time.Time) {
+			_, _ = unix.Write(queues[site%len(queues)], data) // a failure is one more loss
+		})
+	}
+	for _, queue := range queues {
+		go n.readQueue(queue)
+	}
 	return n
 }
 
-func (n *network) sendPacket(data []byte, now time.Time) {
-	sites := [2]byte{data[sourceSiteOffset], data[destinationSiteOffset]}
-	uplink, downlink := &n.uplinks[sites[0]], &n.downlinks[sites[1]]
-	queueDelay := max(uplink.getQueueDelay(now), downlink.getQueueDelay(now))
-	if queueDelay > maxQueueDelay {
-		return
+func (n *network) readQueue(queue int) {
+	buffer := make(burst, ipOffset+1<<16)
+	for {
+		if length, err := unix.Read(queue, buffer); err == nil && buffer.isIPv4() {
+			n.uplinks[buffer[sourceSiteOffset]].enqueueBurst(slices.Clone(buffer[:length]), time.Now())
+		}
 	}
-	transmitTime := time.Duration(float64(8*len(data)) / n.megabits * float64(time.Microsecond))
-	for _, link := range []*link{uplink, downlink} {
-		link.idleAt = now.Add(link.getQueueDelay(now) + transmitTime)
-		link.byteCount.Add(int64(len(data)))
-	}
-	if n.paths[sites] == nil {
-		n.paths[sites] = make(chan packet, 1<<14)
-		go n.deliverPackets(n.paths[sites])
-	}
-	n.paths[sites] <- packet{data: slices.Clone(data), deliverAt: now.Add(queueDelay + transmitTime + n.roundTrip/2)}
 }
 
-func (n *network) deliverPackets(path <-chan packet) {
-	for packet := range path {
-		time.Sleep(time.Until(packet.deliverAt))
-		_, _ = n.device.Write(packet.data) // a failure is one more lost packet
+// forwardBurst loses each packet of a burst independently, and passes the others to their downlink.
+func (n *network) forwardBurst(data burst, now time.Time) {
+	first, packetCount := 0, data.countPackets()
+	for index := range packetCount + 1 {
+		if index < packetCount && rand.Float64() >= n.lossRate {
+			continue
+		}
+		if index > first {
+			n.downlinks[data[destinationSiteOffset]].enqueueBurst(data.slicePackets(first, index), now)
+		}
+		first = index + 1
 	}
 }
 
 func (n *network) printTraffic(output io.Writer) {
 	for site := range n.uplinks {
-		if sent, received := n.uplinks[site].byteCount.Load(), n.downlinks[site].byteCount.Load(); sent+received > 0 {
+		if sent, received := n.uplinks[site].getByteCount(), n.downlinks[site].getByteCount(); sent+received > 0 {
 			fmt.Fprintf(output, "wan: 192.0.2.%d sent %.1f MB and received %.1f MB\n", site, float64(sent)/1e6, float64(received)/1e6)
 		}
 	}
