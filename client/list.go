@@ -25,7 +25,7 @@ type ListOptions struct {
 	IncludeExtents bool
 	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
 	SkipLeaseWait bool
-	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
+	// Brief makes a listing faster. Regular files then have no Version, Policy, ExtentCount or extents.
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
@@ -37,6 +37,15 @@ type ListOptions struct {
 	Prefetch bool
 	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
 	FailOnMove bool
+	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested.
+	ResolveSymlinks bool
+}
+
+func (o ListOptions) toInternal() listing.Options {
+	return listing.Options{
+		Recursive: o.Recursive, IncludeExtents: o.IncludeExtents, SkipLeaseWait: o.SkipLeaseWait, Brief: o.Brief, IncludeRoot: o.IncludeRoot,
+		StartAfter: o.StartAfter, PageSize: o.PageSize, Prefetch: o.Prefetch, FailOnMove: o.FailOnMove, ResolveSymlinks: o.ResolveSymlinks,
+	}
 }
 
 // Stat returns the entry at remotePath, without extents.
@@ -70,7 +79,7 @@ func (c *Client) List(ctx context.Context, remotePath string, options ListOption
 			yield(Entry{}, err)
 			return
 		}
-		for entry, err := range (listing.Reader{Files: c.files}).List(ctx, root, listing.Options(options)) {
+		for entry, err := range (listing.Reader{Files: c.files}).List(ctx, root, options.toInternal()) {
 			if !yield(Entry(entry), classifyError(err)) {
 				return
 			}

@@ -42,7 +42,7 @@ const (
 // Attributes are the properties of a file that its writer chooses.
 type Attributes struct {
 	Type       FileType
-	Mode       fs.FileMode // permission bits
+	Mode       fs.FileMode // permission bits, and fs.ModeSticky
 	ModTime    time.Time
 	LinkTarget string            // for TypeSymlink
 	Metadata   map[string]string // opaque to depotfs
@@ -66,10 +66,15 @@ type File struct {
 	Attributes
 	Size        int64
 	Owner       string
+	Group       string // empty if the entry has none
 	Version     Version
 	Content     ContentID // zero unless Type is TypeFile
 	Policy      Policy
 	ExtentCount int64
+	// Unreadable means that the caller may not read this file, or may not list this directory.
+	Unreadable bool
+	// Tree is set for a directory that the caller may list.
+	Tree Tree
 }
 
 // Extent is a byte range of a file and the replicas that hold it.

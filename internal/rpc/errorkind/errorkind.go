@@ -44,6 +44,7 @@ var kindsByCode = map[connect.Code]error{
 	connect.CodePermissionDenied:   ErrPermission,
 	connect.CodeUnauthenticated:    ErrPermission,
 	connect.CodeFailedPrecondition: ErrPrecondition,
+	connect.CodeAlreadyExists:      ErrPrecondition,
 	connect.CodeResourceExhausted:  ErrRefused,
 	connect.CodeAborted:            ErrConflict,
 	connect.CodeUnavailable:        ErrUnavailable,

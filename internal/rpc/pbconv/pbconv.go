@@ -4,7 +4,6 @@ package pbconv
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -61,7 +60,7 @@ func DecodeReplicaState(state pb.ReplicaState) exnode.ReplicaState { return repl
 func EncodeAttributes(attributes exnode.Attributes) *pb.Attributes {
 	return &pb.Attributes{
 		Type:              EncodeFileType(attributes.Type),
-		Mode:              uint32(attributes.Mode.Perm()),
+		Mode:              EncodeMode(attributes.Mode),
 		ModTimeSeconds:    attributes.ModTime.Unix(),
 		ModTimeNanos:      uint32(attributes.ModTime.Nanosecond()),
 		LinkTarget:        []byte(attributes.LinkTarget),
@@ -74,7 +73,7 @@ func EncodeAttributes(attributes exnode.Attributes) *pb.Attributes {
 func DecodeAttributes(message *pb.Attributes) exnode.Attributes {
 	return exnode.Attributes{
 		Type:              fileTypes[message.GetType()],
-		Mode:              fs.FileMode(message.GetMode()).Perm(),
+		Mode:              DecodeMode(message.GetMode()),
 		ModTime:           time.Unix(message.GetModTimeSeconds(), int64(message.GetModTimeNanos())),
 		LinkTarget:        string(message.GetLinkTarget()),
 		Metadata:          decodeMetadata(message.GetMetadata()),
@@ -134,6 +133,9 @@ func DecodeFile(message *pb.File) exnode.File {
 		Content:     exnode.ContentID(message.GetContentId()),
 		Policy:      DecodePolicy(message.GetPolicy()),
 		ExtentCount: message.GetExtentCount(),
+		Group:       message.GetGroup(),
+		Unreadable:  message.GetUnreadable(),
+		Tree:        decodeTree(message.GetTree()),
 	}
 }
 

@@ -32,7 +32,7 @@ type Options struct {
 	IncludeExtents bool
 	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
 	SkipLeaseWait bool
-	// Brief makes a listing faster. Regular files then have no Owner, Version, Policy, ExtentCount or extents.
+	// Brief makes a listing faster. Regular files then have no Version, Policy, ExtentCount or extents.
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
@@ -44,6 +44,14 @@ type Options struct {
 	Prefetch bool
 	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
 	FailOnMove bool
+	// Include and Exclude are the patterns of package pattern. The manager omits what they do not select, except
+	// directories that may hold something selected. A caller must still filter, because this is only an optimization.
+	Include, Exclude []string
+	// ChangedAfter, if set, omits the children of every directory whose tree has not changed after that version.
+	ChangedAfter exnode.Version
+	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
+	// nothing, a last component that is a symlink is listed itself.
+	ResolveSymlinks bool
 }
 
 const firstPrefetchPageSize = 1024
@@ -69,9 +77,14 @@ func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Ent
 // entry at path if that is not a directory. An error ends the sequence.
 func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
+		if options.ResolveSymlinks {
+			r.listThroughSymlinks(ctx, path, options, yield)
+			return
+		}
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
+			Include: options.Include, Exclude: options.Exclude, ChangedAfter: uint64(options.ChangedAfter),
 		}
 		if options.Prefetch && options.PageSize == 0 {
 			request.Limit = firstPrefetchPageSize

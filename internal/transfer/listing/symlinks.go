@@ -1,0 +1,105 @@
+package listing
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxSymlinkCount is the number of symlinks that Linux follows in one path.
+const maxSymlinkCount = 40
+
+// ResolvePath returns the canonical path that remotePath stands for once the symlinks in it are followed, including
+// the last component if followsLast is set. The result need not exist. It takes one request, and one more for each symlink.
+func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast bool) (string, error) {
+	resolved, remaining := "/", splitPath(remotePath)
+	for symlinkCount := 0; len(remaining) > 0; {
+		// A ".." applies to what precedes it only after that has been resolved, so each prefix is looked up in order.
+		request, prefix := &pb.StatBatchRequest{}, resolved
+		for _, name := range remaining {
+			prefix = path.Join(prefix, name)
+			request.Paths = append(request.Paths, []byte(prefix))
+		}
+		response, err := r.Files.StatBatch(ctx, request)
+		if err != nil {
+			return "", err
+		}
+		for _, file := range response.GetFiles() {
+			name := remaining[0]
+			remaining = remaining[1:]
+			if file.GetAttributes().GetType() != pb.FileType_FILE_TYPE_SYMLINK || len(remaining) == 0 && !followsLast {
+				resolved = path.Join(resolved, name)
+				continue
+			}
+			if symlinkCount++; symlinkCount > maxSymlinkCount {
+				return "", connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
+			}
+			target := string(file.GetAttributes().GetLinkTarget())
+			if remaining = append(splitPath(target), remaining...); path.IsAbs(target) {
+				resolved = "/"
+			}
+			break
+		}
+	}
+	return resolved, nil
+}
+
+func splitPath(remotePath string) []string {
+	return strings.FieldsFunc(remotePath, func(character rune) bool { return character == '/' })
+}
+
+// ReplaceRoot returns the path below newRoot that corresponds to remotePath, which is at or below oldRoot.
+func ReplaceRoot(remotePath, oldRoot, newRoot string) string {
+	switch {
+	case oldRoot == newRoot:
+		return remotePath
+	case remotePath == oldRoot:
+		return newRoot
+	default:
+		return exnode.DirectoryPrefix(newRoot) + strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(oldRoot))
+	}
+}
+
+// listThroughSymlinks implements [Options.ResolveSymlinks]. A path without symlinks costs no further request.
+func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Options, yield func(Entry, error) bool) {
+	includesRoot := options.IncludeRoot
+	options.ResolveSymlinks, options.IncludeRoot = false, true
+	// listAs yields the entries of actualRoot, and reports whether it did. It yields nothing if the first result is rejected.
+	listAs := func(actualRoot string, isRejected func(Entry, error) bool) bool {
+		isFirst := true
+		for entry, err := range r.List(ctx, actualRoot, options) {
+			if isFirst && isRejected(entry, err) {
+				return false
+			}
+			isSkipped := isFirst && !includesRoot && entry.Type == exnode.TypeDirectory
+			if isFirst = false; err == nil {
+				entry.Path = ReplaceRoot(entry.Path, actualRoot, root)
+			}
+			if !isSkipped && !yield(entry, err) {
+				break
+			}
+		}
+		return true
+	}
+	isAbsent := func(_ Entry, err error) bool { return connect.CodeOf(err) == connect.CodeNotFound }
+	if listAs(root, func(entry Entry, err error) bool { return isAbsent(entry, err) || entry.Type == exnode.TypeSymlink }) {
+		return
+	}
+	options.Include, options.Exclude = nil, nil // a pattern may spell out root, which the manager will not see
+	for _, followsLast := range []bool{true, false} {
+		resolved, err := r.ResolvePath(ctx, root, followsLast)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		if listAs(resolved, func(entry Entry, err error) bool { return followsLast && isAbsent(entry, err) }) {
+			return
+		}
+	}
+}
