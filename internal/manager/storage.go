@@ -62,9 +62,14 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 		LogFileSystem:  c.newFileSystem(),
 		MembershipPath: c.MembershipPath,
 		StateMachine:   store,
-		Client:         c.Dialer.NewClient(identity.RoleManager),
-		Registerer:     registerer,
-		Logger:         c.logger,
+		GetPolicy: func() consensus.Policy {
+			view := store.OpenView()
+			defer view.Close()
+			return consensus.Policy{SiteCount: view.Settings().DefaultReplicas, RepairWindow: view.Settings().RepairWindow}
+		},
+		Client:     c.Dialer.NewClient(identity.RoleManager),
+		Registerer: registerer,
+		Logger:     c.logger,
 	}
 }
 

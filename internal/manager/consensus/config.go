@@ -36,10 +36,18 @@ const (
 	stallTicks = 30
 	// A peer is caught up if it has applied what this node had 1 to 2 times lagTicks ago.
 	lagTicks = 20
-	// A voter is replaced once it has not been caught up for replacementTicks. A standby
-	// already holds the whole state, so a needless replacement costs only two log entries.
+	// A voter is demoted once it has not been caught up for replacementTicks. A standby
+	// already holds the whole state, so a needless demotion costs only a few log entries.
 	replacementTicks = 100
 )
+
+// Policy holds the cluster's settings that shape the group.
+type Policy struct {
+	// SiteCount (k) is the number of sites that sync a change before it is acknowledged.
+	SiteCount int
+	// RepairWindow (W) is the time within which fewer than k sites fail.
+	RepairWindow time.Duration
+}
 
 // Config describes one member of a group.
 type Config struct {
@@ -52,6 +60,8 @@ type Config struct {
 	// a smaller group from forming a quorum of its own.
 	MembershipPath string
 	StateMachine   StateMachine
+	// GetPolicy must not block. Only a running node needs it.
+	GetPolicy func() Policy
 	// Client connects to the other managers. It must have no overall timeout.
 	Client *http.Client
 	// LogFileSystem defaults to the operating system's.

@@ -5,7 +5,7 @@
 //
 //   - A node does not trust its own disk at start, because the disk may be empty
 //     or an old copy. See recovery.go and session.go.
-//   - The leader keeps the voter set full from the standbys. See plan.go.
+//   - The leader replaces failed voters with standbys, or else shrinks the group. See plan.go.
 //   - An operator can rebuild a group that has lost its majority. See offline.go.
 //
 // One goroutine, the event loop in loop.go, owns all protocol state. Log writes,

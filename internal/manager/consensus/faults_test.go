@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-var faultSeedCount = flag.Uint64("fault-seeds", 3, "number of seeds for TestRandomFaults")
+var faultSeedCount = flag.Uint64("fault-seeds", 3, "number of seeds for the random fault tests")
 
 // historyChecker checks that clients observe one append-only list, and never
 // a shorter one than any client had observed before their call began.
@@ -118,33 +118,97 @@ func (f *faultInjector) repairAll() {
 	}
 }
 
+// runWithClients calls injectFaults under load, and then checks the history at every running member.
+func runWithClients(t *testing.T, group *testGroup, injectFaults func()) {
+	var checker historyChecker
+	var clients sync.WaitGroup
+	ctx, stopClients := context.WithCancel(t.Context())
+	defer clients.Wait()
+	defer stopClients()
+	for _, member := range group.members {
+		clients.Go(func() { checker.runClient(ctx, t, member) })
+	}
+	injectFaults()
+	stopClients()
+	clients.Wait()
+
+	for _, member := range group.listRunning() {
+		minLength := len(checker.getLongest())
+		member.commitCommand("final")
+		checker.checkObservation(t, minLength, member.disk.state.getState().Commands)
+	}
+	t.Logf("%d commands committed", len(checker.getLongest()))
+}
+
+// Without a standby, faults last long enough for the group to shrink and to grow again.
 func TestRandomFaults(t *testing.T) {
 	for seed := range *faultSeedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			voterCount := 3 + int(seed%3)
-			runGroup(t, voterCount+1, voterCount, func(t *testing.T, group *testGroup) {
-				var checker historyChecker
-				var clients sync.WaitGroup
-				ctx, stopClients := context.WithCancel(t.Context())
-				for _, member := range group.members {
-					clients.Go(func() { checker.runClient(ctx, t, member) })
-				}
-				injector := faultInjector{group: group, random: rand.New(rand.NewPCG(seed, 0)), oldDisks: map[*testMember]testDisk{}}
-				for range 50 {
-					time.Sleep(time.Duration(injector.random.Int64N(int64(2 * time.Second))))
-					injector.injectFault()
-				}
-				injector.repairAll()
-				stopClients()
-				clients.Wait()
+		for standbyCount, maxInterval := range []time.Duration{5 * time.Second, 2 * time.Second} {
+			t.Run(fmt.Sprintf("seed=%d,standbys=%d", seed, standbyCount), func(t *testing.T) {
+				t.Parallel()
+				voterCount := max(3+int(seed%3), 4-standbyCount)
+				runGroup(t, voterCount+standbyCount, voterCount, func(t *testing.T, group *testGroup) {
+					injector := faultInjector{group: group, random: rand.New(rand.NewPCG(seed, 0)), oldDisks: map[*testMember]testDisk{}}
+					runWithClients(t, group, func() {
+						for range 100 * time.Second / maxInterval {
+							time.Sleep(time.Duration(injector.random.Int64N(int64(maxInterval))))
+							injector.injectFault()
+						}
+						injector.repairAll()
+					})
+				})
+			})
+		}
+	}
+}
 
-				for _, member := range group.members {
-					minLength := len(checker.getLongest())
-					member.commitCommand("final")
-					checker.checkObservation(t, minLength, member.disk.state.getState().Commands)
-				}
-				t.Logf("%d commands committed", len(checker.getLongest()))
+// Each round loses one member for good, and then fails two of the others: by a restart, a lost disk or a one-way cut.
+func TestRandomFaultsOnTopOfPermanentLosses(t *testing.T) {
+	for seed := range *faultSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runGroup(t, 5, 5, func(t *testing.T, group *testGroup) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				runWithClients(t, group, func() {
+					for range 2 {
+						survivors := group.listRunning()
+						random.Shuffle(len(survivors), func(i, j int) { survivors[i], survivors[j] = survivors[j], survivors[i] })
+						survivors[0].cutPower()
+						failTemporarily(random, survivors[1])
+						requireRecovery(group)
+						failTemporarily(random, survivors[2])
+						failTemporarily(random, survivors[1+2*random.IntN(2)])
+						requireRecovery(group)
+					}
+				})
 			})
 		})
 	}
+}
+
+func failTemporarily(random *rand.Rand, member *testMember) {
+	address, network := member.config.Self.Address, member.group.network
+	switch random.IntN(4) {
+	case 0:
+		member.cutPower()
+		member.startProcess()
+	case 1:
+		member.restartWithDisk(newTestDisk())
+	case 2:
+		network.isBlocked.store(func(from, _ string) bool { return from == address })
+	default:
+		network.isBlocked.store(func(_, to string) bool { return to == address })
+	}
+}
+
+// requireRecovery heals the network after one voter replacement could have happened, and expects exactly the running members to vote.
+func requireRecovery(group *testGroup) {
+	time.Sleep(testOutage * 2 / 3)
+	group.healNetwork()
+	running := group.listRunning()
+	group.waitUntil("every running member is caught up", func(ctx context.Context) bool {
+		return !slices.ContainsFunc(running, func(member *testMember) bool { return member.getNode().ReadBarrier(ctx) != nil })
+	})
+	group.waitForVoters(running...)
+	time.Sleep(time.Second) // the leader confirms the membership
 }

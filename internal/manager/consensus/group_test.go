@@ -25,7 +25,8 @@ const (
 	testRoundTrip = 80 * time.Millisecond
 	testTimeout   = time.Minute
 	// testOutage is long enough for several elections and a voter replacement.
-	testOutage = 10 * time.Second
+	testOutage       = 10 * time.Second
+	testRepairWindow = 80 * time.Second
 )
 
 // testGroup runs real nodes on a simulated network and simulated disks.
@@ -68,6 +69,7 @@ func runGroup(t *testing.T, memberCount, voterCount int, scenario func(*testing.
 				Self:             Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
 				Directory:        filepath.Join(directory, name),
 				MembershipPath:   filepath.Join(directory, name+".json"),
+				GetPolicy:        func() Policy { return Policy{SiteCount: 3, RepairWindow: testRepairWindow} },
 				voterCount:       voterCount,
 				Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 				retainedLogBytes: 8 << 10,

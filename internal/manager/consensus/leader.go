@@ -57,6 +57,12 @@ func (l *eventLoop) maintainMembership() {
 		change, isNeeded = planVoterChange(members, l.config.voterCount)
 	}
 	if !isNeeded {
+		change, isNeeded = planShrink(members, l.config.GetPolicy())
+	}
+	if !isNeeded {
+		change, isNeeded = l.planConfirmation(members)
+	}
+	if !isNeeded {
 		return
 	}
 	if change.remove || !change.member.Voter {
@@ -74,6 +80,14 @@ func (l *eventLoop) maintainMembership() {
 	}
 	l.leader.changedMembershipIndex = index
 	l.config.Logger.Info("changing membership", "manager", change.member.Name, "voter", change.member.Voter, "remove", change.remove)
+}
+
+// planConfirmation repeats a new membership that has an even number of voters,
+// so that half of them can give a restarted member its floor. See computeFloor.
+func (l *eventLoop) planConfirmation(members []MemberStatus) (memberChange, bool) {
+	self := l.config.Self
+	self.Voter = true
+	return memberChange{member: self}, !l.newestMembership.GetIsConfirmed() && countVoters(members)%2 == 0
 }
 
 // takeRequestedChange dequeues requests until one alters the membership. A requester repeats its request until it takes effect.
@@ -104,8 +118,10 @@ func (l *eventLoop) findAddressChange() (memberChange, bool) {
 }
 
 func (l *eventLoop) proposeMemberChange(change memberChange) error {
-	members := encodeMembers(change.applyTo(l.node.Members()))
-	encoded, err := proto.Marshal(&pb.RaftMembership{GroupId: l.newestMembership.GetGroupId(), Members: members})
+	members := l.node.Members()
+	encoded, err := proto.Marshal(&pb.RaftMembership{
+		GroupId: l.newestMembership.GetGroupId(), Members: encodeMembers(change.applyTo(members)), IsConfirmed: !change.altersVoters(members),
+	})
 	if err != nil {
 		return err
 	}

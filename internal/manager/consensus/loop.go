@@ -184,7 +184,7 @@ func (l *eventLoop) learnFloor() {
 			statuses[peer.member.Name] = peer.status
 		}
 	}
-	if l.floor = computeFloor(l.node.Members(), statuses); l.floor == nil {
+	if l.floor = computeFloor(l.newestMembership, statuses); l.floor == nil {
 		return
 	}
 	// No log of an earlier epoch may lead, even if every voter has fallen back to one.

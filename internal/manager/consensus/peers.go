@@ -23,6 +23,7 @@ type peer struct {
 	heardTick       int
 	caughtUpTick    int
 	membershipIndex uint64
+	hearsThisNode   bool
 
 	heartbeatResponseTick int
 
@@ -163,10 +164,11 @@ func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
 		membership = &pb.RaftMembership{GroupId: membership.GetGroupId(), Index: membership.GetIndex()}
 	}
 	return &pb.RaftEnvelope{
-		SenderName:    l.config.Self.Name,
-		SenderAddress: l.config.Self.Address,
-		Session:       l.sessions.buildHeader(peerID),
-		Status:        l.buildPeerStatus(),
-		Membership:    membership,
+		SenderName:       l.config.Self.Name,
+		SenderAddress:    l.config.Self.Address,
+		Session:          l.sessions.buildHeader(peerID),
+		Status:           l.buildPeerStatus(),
+		Membership:       membership,
+		IsReceiverSilent: !peer.isLive(l.tick),
 	}
 }

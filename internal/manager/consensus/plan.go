@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -31,6 +32,11 @@ func (c memberChange) applyTo(members []Member) []Member {
 		return append(members, c.member)
 	}
 	return members
+}
+
+func (c memberChange) altersVoters(members []Member) bool {
+	index := findMember(members, c.member.Name)
+	return (index >= 0 && members[index].Voter) != (c.member.Voter && !c.remove)
 }
 
 // resolveRequest gives a requested change the member's current role, which only
@@ -68,7 +74,7 @@ func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool
 	for _, member := range members {
 		switch {
 		case !member.Voter:
-		case member.hasFailed:
+		case member.hasFailed():
 			failedVoters = append(failedVoters, member.Member)
 		case takenSites[member.Site] || vacancyCount == 0:
 			redundantVoters = append(redundantVoters, member.Member)
@@ -82,7 +88,7 @@ func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool
 		return memberChange{member: replaceable[0]}, true
 	}
 	for _, member := range members {
-		if vacancyCount == 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
+		if vacancyCount == 0 || member.Voter || member.hasFailed() || takenSites[member.Site] {
 			continue
 		}
 		if member.CaughtUp {
@@ -94,6 +100,35 @@ func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool
 		vacancyCount--
 	}
 	return memberChange{}, false
+}
+
+// planShrink returns the demotion of a failed voter that no standby replaces. A
+// restarted voter counts as failed until it has caught up, so a dead one that
+// kept its vote would turn later restarts into a lost majority.
+//
+// The group shrinks at once to k voters, and at least three. From an odd count it
+// shrinks by one more, which leaves the quorum's size unchanged, but only after
+// half a repair window: until then the voter's return may be what saves the majority.
+func planShrink(members []MemberStatus, policy Policy) (memberChange, bool) {
+	voterCount, minVoterCount := countVoters(members), max(policy.SiteCount, 3)
+	for _, member := range members {
+		isLost := time.Duration(member.failedTickCount)*tickInterval > policy.RepairWindow/2
+		keepsQuorumSize := (voterCount-1)/2 == minVoterCount/2
+		if member.Voter && member.hasFailed() && (voterCount > minVoterCount || (isLost && keepsQuorumSize)) {
+			member.Voter = false
+			return memberChange{member: member.Member}, true
+		}
+	}
+	return memberChange{}, false
+}
+
+func countVoters(members []MemberStatus) (count int) {
+	for _, member := range members {
+		if member.Voter {
+			count++
+		}
+	}
+	return count
 }
 
 // computeDurableIndexes returns a list whose element i is the highest committed

@@ -42,6 +42,7 @@ func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb
 		l.discardPromises(id)
 	}
 	if verdict.isCurrent {
+		peer.hearsThisNode = !envelope.GetIsReceiverSilent()
 		l.recordPeerStatus(peerID, peer, envelope.GetStatus())
 	}
 	for _, message := range messages {

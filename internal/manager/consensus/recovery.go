@@ -48,13 +48,17 @@ type recoveryFloor struct {
 
 // computeFloor returns the floor implied by statuses, which are keyed by member
 // name, include the caller's own, and were all produced after the caller
-// started. It returns nil unless they come from a majority of voters that have
-// a floor themselves, which intersects every past majority, or from all voters,
-// which is the only evidence available after the whole group has restarted.
-func computeFloor(members []Member, statuses map[string]*pb.RaftPeerStatus) *recoveryFloor {
+// started. It returns nil unless they come from one of these:
+//
+//   - A majority of voters that have a floor themselves, which intersects every
+//     majority of this membership and of the ones just before and after it.
+//   - Half of the voters, which intersects only this membership's majorities. So the
+//     membership must be confirmed, and be the last one in each of their logs.
+//   - All voters, which is the only evidence available after the whole group has restarted.
+func computeFloor(membership *pb.RaftMembership, statuses map[string]*pb.RaftPeerStatus) *recoveryFloor {
 	var floor recoveryFloor
-	var voterCount, reportingCount, trustedCount int
-	for _, member := range members {
+	var voterCount, reportingCount, trustedCount, settledCount int
+	for _, member := range decodeMembers(membership) {
 		status, isReporting := statuses[member.Name]
 		// Applied entries are committed, even if every voter has lost them. A standby's
 		// other entries may exist on no voter, and would then block every election.
@@ -71,8 +75,11 @@ func computeFloor(members []Member, statuses map[string]*pb.RaftPeerStatus) *rec
 		if status.GetHasFloor() {
 			trustedCount++
 		}
+		if membership.GetIsConfirmed() && status.GetLoggedMembershipIndex() == membership.GetIndex() {
+			settledCount++
+		}
 	}
-	if voterCount == 0 || (trustedCount <= voterCount/2 && reportingCount < voterCount) {
+	if voterCount == 0 || (2*trustedCount <= voterCount && 2*settledCount < voterCount && reportingCount < voterCount) {
 		return nil
 	}
 	return &floor

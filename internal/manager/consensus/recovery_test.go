@@ -11,9 +11,9 @@ import (
 
 func TestComputeFloor(t *testing.T) {
 	type statuses = map[string]*pb.RaftPeerStatus
-	members := []Member{{Name: "standby"}}
+	membership := &pb.RaftMembership{Index: 7, Members: []*pb.RaftMember{{Name: "standby"}}}
 	for _, name := range []string{"self", "a", "b", "c", "d"} {
-		members = append(members, Member{Name: name, Voter: true})
+		membership.Members = append(membership.Members, &pb.RaftMember{Name: name, Voter: true})
 	}
 	older, newer, newest := &pb.RaftPosition{Term: 2, Index: 90}, &pb.RaftPosition{Term: 3, Index: 50}, &pb.RaftPosition{Term: 3, Index: 51}
 	empty := &pb.RaftPeerStatus{}
@@ -29,9 +29,21 @@ func TestComputeFloor(t *testing.T) {
 		"all voters":            {statuses{"self": empty, "a": empty, "b": empty, "c": trusted, "d": restarted}, &recoveryFloor{4, newer}},
 		"only a standby's disk": {statuses{"self": empty, "a": empty, "b": empty, "c": empty, "d": empty, "standby": {Applied: newer, Last: newest}}, &recoveryFloor{0, newer}},
 	} {
-		require.Equal(t, test.expected, computeFloor(members, test.statuses), name)
+		require.Equal(t, test.expected, computeFloor(membership, test.statuses), name)
 	}
 	require.Nil(t, computeFloor(nil, statuses{"self": empty}))
+
+	settled := &pb.RaftPeerStatus{HasFloor: true, Term: 4, Last: older, LoggedMembershipIndex: 7}
+	changing := &pb.RaftPeerStatus{HasFloor: true, Term: 4, Last: older, LoggedMembershipIndex: 8}
+	twoSettled := statuses{"self": empty, "a": settled, "b": settled}
+	membership.IsConfirmed = true
+	require.Nil(t, computeFloor(membership, twoSettled), "two of five voters")
+	membership.Members = membership.GetMembers()[:5]
+	require.Equal(t, &recoveryFloor{4, older}, computeFloor(membership, twoSettled), "two of four voters")
+	require.Nil(t, computeFloor(membership, statuses{"self": empty, "a": settled, "b": changing}), "a later membership may be committed")
+	require.Nil(t, computeFloor(membership, statuses{"self": empty, "a": settled, "standby": settled}))
+	membership.IsConfirmed = false
+	require.Nil(t, computeFloor(membership, twoSettled), "a leader may have counted the previous membership")
 }
 
 func TestFloorRestrictsVotesAndLeaders(t *testing.T) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -47,7 +48,8 @@ func decodeEntry(logEntry *raftpb.Entry) (id requestID, entry Entry) {
 	return id, entry
 }
 
-// Propose replicates command and returns once this node has applied it.
+// Propose replicates command and returns once this node has applied it, and
+// k sites have synced it, or as many as have a working member.
 //
 // The command is proposed again after a leader change, so it can be applied
 // more than once, even after later commands. The state machine must recognize
@@ -57,10 +59,32 @@ func (n *Node) Propose(ctx context.Context, command []byte) (Result, error) {
 		return Result{}, fmt.Errorf("command has %d bytes, the maximum is %d", len(command), MaxCommandBytes)
 	}
 	for {
-		if result, err := n.proposeOnce(ctx, command); err != nil || result.Index > 0 {
+		if result, err := n.proposeOnce(ctx, command); err != nil {
 			return result, err
+		} else if result.Index > 0 {
+			return result, n.waitForWorkingSites(ctx, result.Index)
 		}
 	}
+}
+
+// hasSmallQuorum reports whether an entry can be committed at fewer than k sites.
+func (n *Node) hasSmallQuorum() bool {
+	return countVoters(n.Status().Members)/2+1 < n.config.GetPolicy().SiteCount
+}
+
+// waitForWorkingSites keeps a group that has shrunk from acknowledging an entry
+// that the loss of fewer than k disks would erase, while more disks are at hand.
+func (n *Node) waitForWorkingSites(ctx context.Context, index uint64) error {
+	for n.hasSmallQuorum() {
+		workingSiteCount := n.Status().CountSites(func(member MemberStatus) bool { return member.CaughtUp })
+		attemptCtx, cancel := context.WithTimeout(ctx, statusTicks*tickInterval)
+		err := n.WaitDurable(attemptCtx, index, min(workingSiteCount, n.config.GetPolicy().SiteCount))
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	return nil
 }
 
 // proposeOnce returns the zero Result if abandonProposals ends the wait.

@@ -27,12 +27,27 @@ type MemberStatus struct {
 	Member
 	// Live means that the member was heard from in the last 3 seconds.
 	Live bool
+	// Connected means that the member is live, and also hears from this node.
+	Connected bool
 	// CaughtUp means that the member is answering, and its state is at most about 2 seconds behind.
 	CaughtUp     bool
 	AppliedIndex uint64
 
-	// hasFailed means that the member has not been caught up for replacementTicks.
-	hasFailed bool
+	// failedTickCount is the time since the member was last caught up.
+	failedTickCount int
+}
+
+func (m MemberStatus) hasFailed() bool { return m.failedTickCount > replacementTicks }
+
+// CountSites returns the number of sites with a member that satisfies condition.
+func (s Status) CountSites(condition func(MemberStatus) bool) int {
+	sites := map[exnode.Site]bool{}
+	for _, member := range s.Members {
+		if condition(member) {
+			sites[member.Site] = true
+		}
+	}
+	return len(sites)
 }
 
 // Status returns the node's view of its group. The caller must not modify Members.
@@ -94,14 +109,15 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 	for i, member := range members {
 		statuses[i].Member = member
 		if member.Name == l.config.Self.Name {
-			statuses[i] = MemberStatus{Member: member, Live: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex()}
+			statuses[i] = MemberStatus{Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex()}
 		} else if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
 			statuses[i] = MemberStatus{
-				Member:       member,
-				Live:         peer.isLive(l.tick),
-				CaughtUp:     l.isCaughtUp(peer),
-				AppliedIndex: peer.status.GetApplied().GetIndex(),
-				hasFailed:    l.tick-peer.caughtUpTick > replacementTicks,
+				Member:          member,
+				Live:            peer.isLive(l.tick),
+				Connected:       peer.isLive(l.tick) && peer.hearsThisNode,
+				CaughtUp:        l.isCaughtUp(peer),
+				AppliedIndex:    peer.status.GetApplied().GetIndex(),
+				failedTickCount: l.tick - peer.caughtUpTick,
 			}
 		}
 	}
@@ -117,13 +133,7 @@ func (l *eventLoop) publishStatus() {
 		Recovering:   l.isRecovering(),
 		Members:      l.describeMembers(),
 	}
-	liveSites := map[exnode.Site]bool{}
-	for _, member := range status.Members {
-		if member.Live {
-			liveSites[member.Site] = true
-		}
-	}
-	status.liveSiteCount = len(liveSites)
+	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live })
 	if leader := l.peers[basic.Lead]; leader != nil {
 		status.Leader = leader.member.Name
 		status.liveSiteCount = max(status.liveSiteCount, int(leader.status.GetLiveSiteCount()))
@@ -151,8 +161,14 @@ func (l *eventLoop) publishLeadership() {
 }
 
 func (l *eventLoop) publishDurableIndexes(indexes []uint64) {
-	if !slices.Equal(indexes, l.node.durableIndexes.load()) {
-		l.node.durableIndexes.store(indexes)
+	if slices.Equal(indexes, l.node.durableIndexes.load()) {
+		return
+	}
+	l.node.durableIndexes.store(indexes)
+	if l.isLeader() && l.node.hasSmallQuorum() { // every proposal waits for these indexes
+		for _, peer := range l.peers {
+			peer.control.isDue = true
+		}
 	}
 }
 
@@ -161,6 +177,9 @@ func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 	if l.floor != nil {
 		status.HasFloor = true
 		status.Last = maxPosition(status.GetLast(), l.floor.position)
+	}
+	if !l.isRecovering() {
+		status.LoggedMembershipIndex = l.node.log.GetMembershipIndex()
 	}
 	if l.leadership.leaderID == l.selfID {
 		status.DurableIndexes = l.node.durableIndexes.load()

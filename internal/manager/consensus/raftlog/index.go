@@ -25,6 +25,8 @@ type entrySummary struct {
 	term       uint64
 	endOffset  int64              // cumulative size; only differences are meaningful
 	membership *pb.RaftMembership // nil unless the entry is a configuration change
+	// membershipIndex is the index of the last configuration change up to and including the entry.
+	membershipIndex uint64
 }
 
 // DecodeConfChange returns the change in a configuration entry and the membership that results from it.
@@ -45,6 +47,13 @@ func (x *entryIndex) getCheckpointIndex() uint64 { return x.checkpoint.GetPositi
 
 func (x *entryIndex) getLastIndex() uint64 { return x.getCheckpointIndex() + uint64(len(x.summaries)) }
 
+func (x *entryIndex) getMembershipIndex() uint64 {
+	if len(x.summaries) == 0 {
+		return x.checkpoint.GetMembership().GetIndex()
+	}
+	return x.summaries[len(x.summaries)-1].membershipIndex
+}
+
 // checkAppendIndex refuses an entry that would leave a gap or replace a compacted entry.
 func (x *entryIndex) checkAppendIndex(index uint64) error {
 	if index <= x.getCheckpointIndex() || index > x.getLastIndex()+1 {
@@ -59,7 +68,7 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 		return err
 	}
 	x.summaries = x.summaries[:entry.GetIndex()-x.getCheckpointIndex()-1]
-	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes}
+	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes, membershipIndex: x.getMembershipIndex()}
 	if count := len(x.summaries); count > 0 {
 		summary.endOffset += x.summaries[count-1].endOffset
 	}
@@ -67,6 +76,7 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 		if _, summary.membership, err = DecodeConfChange(entry); err != nil {
 			return err
 		}
+		summary.membershipIndex = entry.GetIndex()
 	}
 	x.summaries = append(x.summaries, summary)
 	return nil

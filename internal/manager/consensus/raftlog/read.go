@@ -41,6 +41,13 @@ func (l *Log) LastPosition() *pb.RaftPosition {
 	return &pb.RaftPosition{Term: term, Index: index}
 }
 
+// GetMembershipIndex returns the index of the last configuration change, committed or not.
+func (l *Log) GetMembershipIndex() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.index.getMembershipIndex()
+}
+
 // Term implements raft.Storage.
 func (l *Log) Term(index uint64) (uint64, error) {
 	l.mutex.Lock()

@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTwoVotersRestartAfterOneIsLostForGood(t *testing.T) {
+	runGroup(t, 5, 5, func(_ *testing.T, group *testGroup) {
+		members := group.members
+		members[0].cutPower()
+		members[1].commitCommand("acknowledged")
+		time.Sleep(testOutage)
+		members[1].restartWithDisk(members[1].disk.cloneSynced())
+		members[2].restartWithDisk(newTestDisk())
+		members[2].requireCommands("acknowledged")
+	})
+}
+
+func TestGroupSurvivesOneLossAndOneRestartInEachWindow(t *testing.T) {
+	forEachLostDisk(t, 5, 4, func(_ *testing.T, group *testGroup, disk testDisk) {
+		members, restarted := group.members, group.members[4]
+		var commands []string
+		for lostCount := 1; lostCount <= 3; lostCount++ {
+			commands = append(commands, members[lostCount-1].config.Self.Name)
+			restarted.commitCommand(commands[lostCount-1])
+			members[lostCount-1].cutPower()
+			if lostCount == 3 { // one of three voters is no evidence, so the group must shrink first
+				time.Sleep(testRepairWindow)
+			}
+			restarted.restartWithDisk(disk.cloneSynced())
+			restarted.requireCommands(commands...)
+			group.waitForVoters(members[lostCount:]...)
+			time.Sleep(time.Second)
+		}
+
+		for _, member := range members[:3] {
+			member.startProcess()
+		}
+		group.waitForVoters(members...)
+		members[0].requireCommands(commands...)
+	})
+}
+
+// The demoted members and the old disk all remember five voters, of which they would be a majority.
+func TestDemotedVotersDoNotFormQuorumWithLostDisk(t *testing.T) {
+	forEachLostDisk(t, 5, 2, func(_ *testing.T, group *testGroup, disk testDisk) {
+		members := group.members
+		group.isolateMembers(members[3:]...)
+		group.waitUntil("the group has shrunk", func(context.Context) bool { return countVoters(members[2].getNode().Status().Members) == 3 })
+		members[0].commitCommand("acknowledged")
+		members[2].cutPower()
+		group.isolateMembers(members[2:]...)
+		members[2].disk = disk
+		members[2].startProcess()
+		group.requireUnavailable(members[2:]...)
+
+		group.healNetwork()
+		group.waitForVoters(members...)
+		members[4].requireCommands("acknowledged")
+	})
+}
+
+func TestShrunkGroupAcknowledgesOnlyWhatSurvivesTwoLostDisks(t *testing.T) {
+	runGroup(t, 5, 5, func(_ *testing.T, group *testGroup) {
+		members := group.members
+		members[3].cutPower()
+		members[4].cutPower()
+		group.waitForVoters(members[:3]...)
+		time.Sleep(time.Second)
+		members[2].syncDelay.Store(int64(5 * testRoundTrip))
+		members[0].commitCommand("acknowledged")
+		members[2].cutPower()
+		members[0].restartWithDisk(newTestDisk())
+		members[1].restartWithDisk(newTestDisk())
+		members[2].startProcess()
+		members[0].requireCommands("acknowledged")
+	})
+}
+
+func TestMemberBehindOneWayCutIsDemotedAndPromotedAgain(t *testing.T) {
+	const leaderAddress, cutAddress = "manager-0:443", "manager-4:443"
+	for name, isBlocked := range map[string]func(from, to string) bool{
+		"inbound":  func(from, to string) bool { return from == leaderAddress && to == cutAddress },
+		"outbound": func(from, to string) bool { return from == cutAddress && to == leaderAddress },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGroup(t, 5, 5, func(t *testing.T, group *testGroup) {
+				members := group.members
+				group.network.isBlocked.store(isBlocked)
+				members[1].commitCommand("file")
+				group.waitForVoters(members[:4]...)
+				isConnected := func(member MemberStatus) bool { return member.Connected }
+				require.Equal(t, 4, members[0].getNode().Status().CountSites(isConnected))
+				require.Equal(t, 5, members[1].getNode().Status().CountSites(isConnected))
+
+				members[0].getNode().TransferLeadership(members[1].config.Self.Name)
+				group.waitForVoters(members...)
+				members[4].requireCommands("file")
+			})
+		})
+	}
+}
