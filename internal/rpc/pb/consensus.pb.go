@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DiskState tells whether a manager has room for a larger catalog.
+type DiskState int32
+
+const (
+	DiskState_DISK_STATE_UNSPECIFIED       DiskState = 0 // it has
+	DiskState_DISK_STATE_FILLED_BY_OTHERS  DiskState = 1 // free space is below its reserve, mostly because of other programs' files
+	DiskState_DISK_STATE_FILLED_BY_CATALOG DiskState = 2 // free space is below its reserve, mostly because of its own files
+)
+
+// Enum value maps for DiskState.
+var (
+	DiskState_name = map[int32]string{
+		0: "DISK_STATE_UNSPECIFIED",
+		1: "DISK_STATE_FILLED_BY_OTHERS",
+		2: "DISK_STATE_FILLED_BY_CATALOG",
+	}
+	DiskState_value = map[string]int32{
+		"DISK_STATE_UNSPECIFIED":       0,
+		"DISK_STATE_FILLED_BY_OTHERS":  1,
+		"DISK_STATE_FILLED_BY_CATALOG": 2,
+	}
+)
+
+func (x DiskState) Enum() *DiskState {
+	p := new(DiskState)
+	*p = x
+	return p
+}
+
+func (x DiskState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskState) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_consensus_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskState) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_consensus_proto_enumTypes[0]
+}
+
+func (x DiskState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskState.Descriptor instead.
+func (DiskState) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_consensus_proto_rawDescGZIP(), []int{0}
+}
+
 type RaftMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -399,7 +449,8 @@ type RaftPeerStatus struct {
 	LiveSiteCount  uint32   `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
 	// The index of the last membership in the sender's log, committed or not.
 	// Zero until that log has reached the sender's floor.
-	LoggedMembershipIndex uint64 `protobuf:"varint,7,opt,name=logged_membership_index,json=loggedMembershipIndex,proto3" json:"logged_membership_index,omitempty"`
+	LoggedMembershipIndex uint64    `protobuf:"varint,7,opt,name=logged_membership_index,json=loggedMembershipIndex,proto3" json:"logged_membership_index,omitempty"`
+	DiskState             DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -481,6 +532,13 @@ func (x *RaftPeerStatus) GetLoggedMembershipIndex() uint64 {
 		return x.LoggedMembershipIndex
 	}
 	return 0
+}
+
+func (x *RaftPeerStatus) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_DISK_STATE_UNSPECIFIED
 }
 
 // RaftMemberRequest asks the leader to add, update or remove a member.
@@ -737,7 +795,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xe2\x02\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x122\n" +
@@ -745,7 +803,9 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\thas_floor\x18\x04 \x01(\bR\bhasFloor\x12'\n" +
 	"\x0fdurable_indexes\x18\x05 \x03(\x04R\x0edurableIndexes\x12&\n" +
 	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\x126\n" +
-	"\x17logged_membership_index\x18\a \x01(\x04R\x15loggedMembershipIndex\"[\n" +
+	"\x17logged_membership_index\x18\a \x01(\x04R\x15loggedMembershipIndex\x124\n" +
+	"\n" +
+	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x8b\x03\n" +
@@ -767,7 +827,11 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.depotfs.v1.RaftCheckpointR\n" +
-	"checkpointB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"checkpoint*j\n" +
+	"\tDiskState\x12\x1a\n" +
+	"\x16DISK_STATE_UNSPECIFIED\x10\x00\x12\x1f\n" +
+	"\x1bDISK_STATE_FILLED_BY_OTHERS\x10\x01\x12 \n" +
+	"\x1cDISK_STATE_FILLED_BY_CATALOG\x10\x02B+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_consensus_proto_rawDescOnce sync.Once
@@ -781,39 +845,42 @@ func file_depotfs_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_consensus_proto_rawDescData
 }
 
+var file_depotfs_v1_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_depotfs_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_depotfs_v1_consensus_proto_goTypes = []any{
-	(*RaftMember)(nil),         // 0: depotfs.v1.RaftMember
-	(*RaftMembership)(nil),     // 1: depotfs.v1.RaftMembership
-	(*RaftMembershipFile)(nil), // 2: depotfs.v1.RaftMembershipFile
-	(*RaftPosition)(nil),       // 3: depotfs.v1.RaftPosition
-	(*RaftCheckpoint)(nil),     // 4: depotfs.v1.RaftCheckpoint
-	(*RaftSession)(nil),        // 5: depotfs.v1.RaftSession
-	(*RaftPeerStatus)(nil),     // 6: depotfs.v1.RaftPeerStatus
-	(*RaftMemberRequest)(nil),  // 7: depotfs.v1.RaftMemberRequest
-	(*RaftEnvelope)(nil),       // 8: depotfs.v1.RaftEnvelope
-	(*RaftSnapshotHeader)(nil), // 9: depotfs.v1.RaftSnapshotHeader
-	nil,                        // 10: depotfs.v1.RaftSession.ObservedIncarnationsEntry
+	(DiskState)(0),             // 0: depotfs.v1.DiskState
+	(*RaftMember)(nil),         // 1: depotfs.v1.RaftMember
+	(*RaftMembership)(nil),     // 2: depotfs.v1.RaftMembership
+	(*RaftMembershipFile)(nil), // 3: depotfs.v1.RaftMembershipFile
+	(*RaftPosition)(nil),       // 4: depotfs.v1.RaftPosition
+	(*RaftCheckpoint)(nil),     // 5: depotfs.v1.RaftCheckpoint
+	(*RaftSession)(nil),        // 6: depotfs.v1.RaftSession
+	(*RaftPeerStatus)(nil),     // 7: depotfs.v1.RaftPeerStatus
+	(*RaftMemberRequest)(nil),  // 8: depotfs.v1.RaftMemberRequest
+	(*RaftEnvelope)(nil),       // 9: depotfs.v1.RaftEnvelope
+	(*RaftSnapshotHeader)(nil), // 10: depotfs.v1.RaftSnapshotHeader
+	nil,                        // 11: depotfs.v1.RaftSession.ObservedIncarnationsEntry
 }
 var file_depotfs_v1_consensus_proto_depIdxs = []int32{
-	0,  // 0: depotfs.v1.RaftMembership.members:type_name -> depotfs.v1.RaftMember
-	1,  // 1: depotfs.v1.RaftMembershipFile.membership:type_name -> depotfs.v1.RaftMembership
-	3,  // 2: depotfs.v1.RaftCheckpoint.position:type_name -> depotfs.v1.RaftPosition
-	1,  // 3: depotfs.v1.RaftCheckpoint.membership:type_name -> depotfs.v1.RaftMembership
-	10, // 4: depotfs.v1.RaftSession.observed_incarnations:type_name -> depotfs.v1.RaftSession.ObservedIncarnationsEntry
-	3,  // 5: depotfs.v1.RaftPeerStatus.last:type_name -> depotfs.v1.RaftPosition
-	3,  // 6: depotfs.v1.RaftPeerStatus.applied:type_name -> depotfs.v1.RaftPosition
-	0,  // 7: depotfs.v1.RaftMemberRequest.member:type_name -> depotfs.v1.RaftMember
-	5,  // 8: depotfs.v1.RaftEnvelope.session:type_name -> depotfs.v1.RaftSession
-	6,  // 9: depotfs.v1.RaftEnvelope.status:type_name -> depotfs.v1.RaftPeerStatus
-	1,  // 10: depotfs.v1.RaftEnvelope.membership:type_name -> depotfs.v1.RaftMembership
-	7,  // 11: depotfs.v1.RaftEnvelope.member_requests:type_name -> depotfs.v1.RaftMemberRequest
-	4,  // 12: depotfs.v1.RaftSnapshotHeader.checkpoint:type_name -> depotfs.v1.RaftCheckpoint
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 0: depotfs.v1.RaftMembership.members:type_name -> depotfs.v1.RaftMember
+	2,  // 1: depotfs.v1.RaftMembershipFile.membership:type_name -> depotfs.v1.RaftMembership
+	4,  // 2: depotfs.v1.RaftCheckpoint.position:type_name -> depotfs.v1.RaftPosition
+	2,  // 3: depotfs.v1.RaftCheckpoint.membership:type_name -> depotfs.v1.RaftMembership
+	11, // 4: depotfs.v1.RaftSession.observed_incarnations:type_name -> depotfs.v1.RaftSession.ObservedIncarnationsEntry
+	4,  // 5: depotfs.v1.RaftPeerStatus.last:type_name -> depotfs.v1.RaftPosition
+	4,  // 6: depotfs.v1.RaftPeerStatus.applied:type_name -> depotfs.v1.RaftPosition
+	0,  // 7: depotfs.v1.RaftPeerStatus.disk_state:type_name -> depotfs.v1.DiskState
+	1,  // 8: depotfs.v1.RaftMemberRequest.member:type_name -> depotfs.v1.RaftMember
+	6,  // 9: depotfs.v1.RaftEnvelope.session:type_name -> depotfs.v1.RaftSession
+	7,  // 10: depotfs.v1.RaftEnvelope.status:type_name -> depotfs.v1.RaftPeerStatus
+	2,  // 11: depotfs.v1.RaftEnvelope.membership:type_name -> depotfs.v1.RaftMembership
+	8,  // 12: depotfs.v1.RaftEnvelope.member_requests:type_name -> depotfs.v1.RaftMemberRequest
+	5,  // 13: depotfs.v1.RaftSnapshotHeader.checkpoint:type_name -> depotfs.v1.RaftCheckpoint
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_consensus_proto_init() }
@@ -826,13 +893,14 @@ func file_depotfs_v1_consensus_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_consensus_proto_rawDesc), len(file_depotfs_v1_consensus_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_depotfs_v1_consensus_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_consensus_proto_depIdxs,
+		EnumInfos:         file_depotfs_v1_consensus_proto_enumTypes,
 		MessageInfos:      file_depotfs_v1_consensus_proto_msgTypes,
 	}.Build()
 	File_depotfs_v1_consensus_proto = out.File

@@ -36,8 +36,9 @@ type HeartbeatRequest struct {
 	ClusterDigest   []byte                 `protobuf:"bytes,10,opt,name=cluster_digest,json=clusterDigest,proto3" json:"cluster_digest,omitempty"` // from this manager's last ClusterInfo
 	UsedBytes       int64                  `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// The number of allocations recently found missing, truncated, corrupt or unreadable, and the time since the last of them.
-	DamagedAllocations int64 `protobuf:"varint,12,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"`
-	LastDamageAgeNanos int64 `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	DamagedAllocations int64  `protobuf:"varint,12,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"`
+	LastDamageAgeNanos int64  `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	Version            string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"` // of the depot's program
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -163,9 +164,17 @@ func (x *HeartbeatRequest) GetLastDamageAgeNanos() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // unset if cluster_digest is current
+	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // unset if cluster_digest is current
+	Problem       string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"` // why the cluster cannot use this depot; empty if it can
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +214,13 @@ func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
 		return x.Cluster
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // ClusterInfo is what a depot needs to know about its cluster.
@@ -273,7 +289,7 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\"\x82\x04\n" +
+	"depotfs.v1\"\x9c\x04\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -290,9 +306,11 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\v \x01(\x03R\tusedBytes\x12/\n" +
 	"\x13damaged_allocations\x18\f \x01(\x03R\x12damagedAllocations\x121\n" +
-	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\"F\n" +
+	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
-	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\"w\n" +
+	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\"w\n" +
 	"\vClusterInfo\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +

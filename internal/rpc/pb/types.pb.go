@@ -325,6 +325,9 @@ type DepotInfo struct {
 	UsedBytes              int64  `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	DamagedAllocations     int64  `protobuf:"varint,11,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"` // as in HeartbeatRequest
 	LastDamageAgeNanos     int64  `protobuf:"varint,12,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	NodeName               string `protobuf:"bytes,20,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Version                string `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"` // empty if the depot has not reported one
+	Problem                string `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"` // why a running depot cannot take uploads; empty if it can
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -441,6 +444,27 @@ func (x *DepotInfo) GetLastDamageAgeNanos() int64 {
 		return x.LastDamageAgeNanos
 	}
 	return 0
+}
+
+func (x *DepotInfo) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *DepotInfo) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *DepotInfo) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 type Attributes struct {
@@ -1171,7 +1195,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8d\x04\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xde\x04\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1187,7 +1211,10 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"used_bytes\x18\n" +
 	" \x01(\x03R\tusedBytes\x12/\n" +
 	"\x13damaged_allocations\x18\v \x01(\x03R\x12damagedAllocations\x121\n" +
-	"\x15last_damage_age_nanos\x18\f \x01(\x03R\x12lastDamageAgeNanosB\x1c\n" +
+	"\x15last_damage_age_nanos\x18\f \x01(\x03R\x12lastDamageAgeNanos\x12\x1b\n" +
+	"\tnode_name\x18\x14 \x01(\tR\bnodeName\x12\x18\n" +
+	"\aversion\x18\x15 \x01(\tR\aversion\x12\x18\n" +
+	"\aproblem\x18\x16 \x01(\tR\aproblemB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12(\n" +
