@@ -117,10 +117,11 @@ func measureNewProcess(t *trial) error {
 		if err := errors.Join(putErr, getErr, t.checkDownloads(source, 1)); err != nil {
 			return err
 		}
-		if index == 1 {
+		switch index {
+		case 1:
 			t.addFigure("put of 1 kB, round trips", putTime.Seconds()/roundTrip.Seconds())
 			t.addFigure("get of 1 kB, round trips", getTime.Seconds()/roundTrip.Seconds())
-		} else if index == 2 {
+		case 2:
 			t.addTransfer("put of 100 MiB", size, putTime, t.roofline.put)
 			t.addTransfer("get of 100 MiB", size, getTime, t.roofline.get)
 		}

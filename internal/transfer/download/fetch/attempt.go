@@ -86,7 +86,7 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	a.receivedBlocks++
 	if a.requests[itemIndex].task.acceptBlock(offset, block) {
 		a.duplicateBytes, a.job.idleTime = 0, 0
-		a.job.operation.hasTimedOut.Store(false)
+		a.job.operation.recordBytes()
 	} else {
 		a.duplicateBytes += len(block)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -246,6 +247,22 @@ func TestOutageShorterThanTheTimeoutIsSurvivedWithoutACatalog(t *testing.T) {
 		time.AfterFunc(testTimeout-3*time.Second, func() { f.SetBehavior(wideArea, f.Depots[1]) })
 		f.requireFetchWithin(1, testTimeout)
 	})
+}
+
+func TestWaitForDepotsIsReportedOnceAndPromptly(t *testing.T) {
+	for _, behavior := range []fetchtest.Behavior{{IsPaused: true}, {IsUnreachable: true}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.SetBehavior(behavior, f.Depots...)
+			startedAt, reasons := time.Now(), []error{}
+			ctx := WithWaitHandler(t.Context(), func(reason error) {
+				assert.Less(t, time.Since(startedAt), 4*time.Second)
+				reasons = append(reasons, reason)
+			})
+			f.fetcher.Fetch(ctx, []*Range{{Extent: f.extent, Buffer: make([]byte, 10)}})
+			require.Len(t, reasons, 1)
+			require.ErrorContains(t, reasons[0], "site-1: ")
+		})
+	}
 }
 
 func TestCancellationEndsAStalledFetch(t *testing.T) {

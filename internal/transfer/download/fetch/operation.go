@@ -12,6 +12,28 @@ type operation struct {
 	startedAt time.Time
 	// hasTimedOut means that a job waited for the whole timeout, and no byte has arrived since.
 	hasTimedOut atomic.Bool
+	// isWaiting means that a job has run out of replicas, and no byte has arrived since.
+	isWaiting atomic.Bool
+}
+
+// recordBytes ends a wait.
+func (o *operation) recordBytes() {
+	o.hasTimedOut.Store(false)
+	o.isWaiting.Store(false)
+}
+
+type waitHandlerKey struct{}
+
+// WithWaitHandler returns a context under which Fetch calls onWait with the reason each time that
+// an operation starts to wait for depots. onWait must not block.
+func WithWaitHandler(ctx context.Context, onWait func(reason error)) context.Context {
+	return context.WithValue(ctx, waitHandlerKey{}, onWait)
+}
+
+func (o *operation) reportWait(ctx context.Context, describe func() error) {
+	if onWait, ok := ctx.Value(waitHandlerKey{}).(func(error)); ok && !o.isWaiting.Swap(true) {
+		onWait(describe())
+	}
 }
 
 type operationKey struct{}

@@ -16,6 +16,8 @@ const (
 	minRetryInterval     = 50 * time.Millisecond
 	maxRetryInterval     = time.Second
 	maxConcurrentLookups = 16
+	// minReportedWait leaves time for one lookup, which finds replicas that have only moved.
+	minReportedWait = 500 * time.Millisecond
 	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
 	minTimeoutRetention = 20 * time.Second
 )
@@ -38,6 +40,9 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 			j.failTask(task, now)
 		}
 		return
+	}
+	if j.idleTime >= minReportedWait {
+		j.operation.reportWait(ctx, tasks[0].newMissingError)
 	}
 	if now.Before(j.nextRetryAt) {
 		return

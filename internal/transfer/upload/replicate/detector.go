@@ -69,6 +69,13 @@ func (d *FailureDetector) RecordUnconfirmed(depot exnode.Depot) {
 	d.markSlow(depot)
 }
 
+// recordFailedLink takes a receiver that another depot could not reach. Either may be the cause, so
+// the sender is avoided while there are alternatives, and the receiver must answer a probe.
+func (d *FailureDetector) recordFailedLink(sender, receiver exnode.Depot) {
+	d.markSlow(sender)
+	d.requireProbe(receiver)
+}
+
 // recordFailure suspects a depot, and reports whether it was usable until now.
 func (d *FailureDetector) recordFailure(depot exnode.Depot, cause error) (wasUsable bool) {
 	d.mutex.Lock()

@@ -121,7 +121,9 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 				depotErr = err
 			}
 		}
-		if depotErr != nil {
+		if t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable) {
+			s.config.Detector.recordFailedLink(t.getSender(hop), depot.Depot)
+		} else if depotErr != nil {
 			s.suspectDepot(depot.Depot, depotErr)
 		} else if unusedBytes[hop] == 0 {
 			s.config.Detector.recordSuccess(depot.ID)

@@ -35,6 +35,8 @@ type fault struct {
 	silence  time.Duration // before it answers anything
 	slowness time.Duration // added to each transfer, during which it reports progress
 	itemErr  error
+	// blocksOutbound makes every connection that the depot opens time out, as a firewall does.
+	blocksOutbound bool
 }
 
 var paused = fault{silence: 1000 * time.Hour}
@@ -110,6 +112,14 @@ func (f *fakeDepots) getFault(depot exnode.Depot) fault {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.faults[depot.ID]
+}
+
+// getLinkFault returns the fault that sender meets when it connects to receiver.
+func (f *fakeDepots) getLinkFault(sender, receiver exnode.Depot) fault {
+	if f.getFault(sender).blocksOutbound {
+		return paused
+	}
+	return f.getFault(receiver)
 }
 
 func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
@@ -203,7 +213,7 @@ func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) 
 	chain := append([]exnode.Depot{request.Target}, request.Next...)
 	hopErrors := slices.Repeat([]error{depotclient.ErrUnknown}, len(chain))
 	for hop, depot := range chain {
-		target, targetErr := f.connect(ctx, depot, request.StallTimeout)
+		target, targetErr := applyFault(ctx, f.getLinkFault(append([]exnode.Depot{request.Source}, chain...)[hop], depot), request.StallTimeout)
 		if err := sleep(ctx, transferTime+target.slowness); err != nil {
 			return nil, err
 		}

@@ -207,6 +207,26 @@ func TestCopyTriesEverySource(t *testing.T) {
 	})
 }
 
+func TestCopyAvoidsASourceThatCannotConnectOutward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots, digest := newFakeDepots(5, 1), exnode.ComputeDigest([]byte("data"))
+		scheduler := depots.startScheduler(t)
+		depots.setFault(fault{blocksOutbound: true}, 1)
+		var elapsed time.Duration
+		for range 100 {
+			extent := &Extent{Length: 4, Digest: digest}
+			for _, source := range depots.candidates[1:3] {
+				key := exnode.NewManageKey()
+				depots.writeAllocation(source.Depot, key.WriteKey(), digest)
+				extent.Sources = append(extent.Sources, exnode.Replica{Depot: source.Depot, ReadKey: key.ReadKey()})
+			}
+			elapsed += depots.mustRunJob(t, scheduler, &Job{Path: "/copy", Extents: []*Extent{extent}})
+			require.Empty(t, scheduler.ListSilentDepots(), "a healthy target is not blamed")
+		}
+		require.Less(t, elapsed, 100*3*transferTime+10*baseStallTimeout)
+	})
+}
+
 func TestJobsSucceedUnderRandomFaults(t *testing.T) {
 	faults := []fault{{}, {}, {}, {isDown: true}, paused, {slowness: 5 * time.Second}, {itemErr: depotclient.ErrNoSpace}}
 	for seed := range uint64(30) {

@@ -142,6 +142,14 @@ func (o *outcome) listWriteKeys() []exnode.WriteKey {
 	return keys
 }
 
+// getSender returns the depot from which a hop of a copy receives.
+func (t *transfer) getSender(hop int) exnode.Depot {
+	if hop == 0 {
+		return t.route.source
+	}
+	return t.chain.depots[hop-1].Depot
+}
+
 // findSource returns the index in extent.Sources of the replica that a copy reads.
 func (t *transfer) findSource(extent *Extent) int {
 	return slices.IndexFunc(extent.Sources, func(source exnode.Replica) bool { return source.Depot == t.route.source })
