@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -76,6 +77,9 @@ func (s controlService) Verify(ctx context.Context, request *pb.VerifyRequest, s
 	transfer := s.traffic.beginTransfer(ctx, request.Background, s.metrics.readBytes)
 	defer transfer.end()
 	stop := transfer.reportProgress(func(progress *pb.DepotProgress) { _ = stream.Send(&pb.VerifyResponse{Progress: progress}) })
+	if request.Idle {
+		defer platform.EnterIdleIOPriority()()
+	}
 	allocations, err := s.verifyAllocations(ids, time.Duration(request.MaxAgeNanos), transfer)
 	stop()
 	if err != nil {

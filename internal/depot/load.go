@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -35,7 +36,7 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	writer.Header().Set("Content-Type", binaryContentType)
 	for _, item := range items {
 		if load.writeItem(item) != nil {
-			break // the caller is gone
+			break // the caller is gone, or a read failed
 		}
 	}
 	// This takes effect only if the whole response is still buffered, and then saves the write of a final chunk.
@@ -78,8 +79,12 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 		if err != nil {
 			return err
 		}
-		// Unreadable bytes are sent as zeros. The reader finds this item corrupt and still gets the others.
-		count, _ := section.ReadAt(data, offset)
+		// Truncated bytes are sent as zeros, so the reader finds this item corrupt and still gets the others.
+		// An I/O error must not look like corruption, so it ends the response. A repeated request gets its outcome.
+		count, err := section.ReadAt(data, offset)
+		if err != nil && !errors.Is(err, depoterr.ErrCorrupt) {
+			return err
+		}
 		clear(data[count:])
 		if _, err := l.output.Write(data); err != nil {
 			return err

@@ -31,6 +31,7 @@ func (s *Server) registerMetrics() {
 	addGauge("used_bytes", "Capacity in use.", func(status Status) int64 { return status.UsedBytes })
 	addGauge("free_bytes", "Space available to new allocations.", func(status Status) int64 { return status.FreeBytes })
 	addGauge("allocations", "Allocations held.", func(status Status) int64 { return status.AllocationCount })
+	addGauge("damaged_allocations", "Allocations recently found missing, truncated, corrupt or unreadable.", func(status Status) int64 { return status.Damage.Count })
 	addGauge("active_transfers", "Recent peak number of concurrent user transfers.", func(status Status) int64 { return int64(status.ActiveTransfers) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "expired_allocations_total", Help: "Allocations whose lease ended."},
 		func() float64 { return float64(s.store.GetUsage().ExpiredCount) })

@@ -19,6 +19,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -36,6 +37,7 @@ type Config struct {
 	Revocations *identity.Revocations
 	Registerer  prometheus.Registerer // optional
 	Logger      *slog.Logger          // defaults to slog.Default()
+	FileSystem  disk.FileSystem       // defaults to disk.OS
 }
 
 // Server is one depot.
@@ -57,7 +59,9 @@ func Open(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	allocations, err := store.Open(store.Config{Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger})
+	allocations, err := store.Open(store.Config{
+		Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger, FileSystem: config.FileSystem,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -79,9 +83,18 @@ func (s *Server) registerRoutes() {
 	// A read key alone is enough to read.
 	s.mux.Handle("POST "+wire.LoadPath, newHandler(s.serveLoad))
 	s.mux.Handle("GET "+allocationPath, newHandler(s.serveGet))
+	s.mux.Handle("GET /healthz", newHandler(s.serveHealth))
 }
 
-// Handle adds an endpoint, such as health or metrics, to those that Serve serves.
+// serveHealth fails while the depot cannot confirm a lease. Anyone may call it, so only the log has the cause.
+func (s *Server) serveHealth(http.ResponseWriter, *http.Request) error {
+	if s.store.CheckHealth() != nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the depot cannot write to its data directory; see its log"))
+	}
+	return nil
+}
+
+// Handle adds an endpoint, such as metrics, to those that Serve serves.
 func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
 
 // Serve answers requests until ctx ends.
@@ -126,6 +139,7 @@ type Status struct {
 	AllocationCount int64
 	MaxLease        time.Duration
 	ActiveTransfers int // peak number of user transfers in the last few seconds
+	Damage          store.Damage
 }
 
 // GetStatus returns the current status. It does not wait for a disk write.
@@ -139,6 +153,7 @@ func (s *Server) GetStatus() Status {
 		AllocationCount: usage.AllocationCount,
 		MaxLease:        s.config.MaxLease,
 		ActiveTransfers: s.traffic.getRecentUserCount(),
+		Damage:          usage.Damage,
 	}
 }
 

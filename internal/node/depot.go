@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +57,9 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 		return err
 	}
 	defer server.Close()
-	server.Handle("GET /healthz", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	if err := n.updateDiskRecord(server.GetStatus().ID); err != nil {
+		n.logger.Warn("cannot record which disk the depot uses", "error", err) // a depot must start on a full disk
+	}
 	server.Handle("GET /metrics", transport.RequireRole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), identity.AllRoles...))
 
 	var sender sync.WaitGroup
@@ -80,8 +81,9 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 		GetStatus: func() directory.Status {
 			status := server.GetStatus()
 			return directory.Status{
-				CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
+				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
+				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
 			}
 		},
 		OnManagersChanged: func(addresses []string) {

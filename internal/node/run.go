@@ -30,6 +30,14 @@ func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) 
 		return err
 	}
 	defer lock.Close()
+	if config.Role == identity.RoleDepot {
+		// The port stays closed during the wait, so that requests and health checks fail at once.
+		if err := d.waitForDisk(ctx, config, logger); ctx.Err() != nil {
+			return nil //nolint:nilerr // An interrupt is the normal way to stop.
+		} else if err != nil {
+			return err
+		}
+	}
 	dialer, err := d.loadDialer(config)
 	if err != nil {
 		return err

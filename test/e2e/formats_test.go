@@ -76,7 +76,7 @@ func testStoredBackupRestores(t *testing.T, archivePath string) {
 
 // setNewerVersion imitates a later release, which may also add JSON fields.
 func setNewerVersion(content []byte) []byte {
-	content = regexp.MustCompile(`("(?:version|format|format_version)"):\s*1\b`).ReplaceAll(content, []byte(`"added": true, $1: 9`))
+	content = regexp.MustCompile(`("(?:version|format|format_version)"):\s*[12]\b`).ReplaceAll(content, []byte(`"added": true, $1: 9`))
 	return bytes.Replace(content, []byte("snapshot 1\n"), []byte("snapshot 9\n"), 1)
 }
 

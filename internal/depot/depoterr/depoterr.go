@@ -9,7 +9,7 @@ var (
 	ErrAbsent = errors.New("allocation is absent")
 	// ErrIncomplete means that the space is allocated but no bytes are stored.
 	ErrIncomplete = errors.New("allocation has no stored bytes")
-	// ErrCorrupt means that the bytes are unreadable or do not match their digest.
+	// ErrCorrupt means that the bytes are missing, are truncated or do not match their digest.
 	ErrCorrupt = errors.New("allocation is corrupt")
 	// ErrNoSpace means that the depot's capacity or its disk is exhausted.
 	ErrNoSpace = errors.New("depot has no space")

@@ -21,24 +21,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
-	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 // FileCount is the number of files, each of [Journal.GetSize] bytes.
 const FileCount = 2
 
-var fileNames = [FileCount]string{"journal.0", "journal.1"}
+// FileNames are the names of the files in the journal's directory.
+var FileNames = [FileCount]string{"journal.0", "journal.1"}
 
 // ErrNoSnapshot means that neither file has a committed snapshot.
 var ErrNoSnapshot = errors.New("neither journal file has a valid header")
 
 // Journal is not safe for concurrent use.
 type Journal struct {
-	files      [FileCount]*os.File
+	files      [FileCount]disk.File
 	size       int64 // of each file
 	active     int
 	generation uint64
@@ -47,22 +49,27 @@ type Journal struct {
 	end int64
 }
 
-// Open opens or creates the journal's files. The first write must be a Rewrite.
-func Open(directory string) (*Journal, error) {
-	journal := &Journal{}
-	var sizes [FileCount]int64
-	for index, name := range fileNames {
-		file, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE, 0o600)
-		if err == nil {
-			journal.files[index] = file
-			sizes[index], err = file.Seek(0, io.SeekEnd)
-		}
+// Open opens or durably creates the journal's files. The first write must be a Rewrite.
+func Open(fileSystem disk.FileSystem, directory string) (_ *Journal, err error) {
+	journal := &Journal{size: math.MaxInt64}
+	defer func() {
 		if err != nil {
 			journal.Close()
+		}
+	}()
+	for index, name := range FileNames {
+		if journal.files[index], err = fileSystem.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE); err != nil {
 			return nil, err
 		}
+		info, err := journal.files[index].Stat()
+		if err != nil {
+			return nil, err
+		}
+		journal.size = min(journal.size, info.Size)
 	}
-	journal.size = min(sizes[0], sizes[1])
+	if err := fileSystem.SyncDirectory(directory); err != nil {
+		return nil, err
+	}
 	return journal, nil
 }
 
@@ -82,10 +89,10 @@ func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, er
 		return 0, ErrNoSnapshot
 	}
 	// A process that was killed may have left the header unsynced, and the next Rewrite erases the other one.
-	if err := platform.SyncData(j.files[j.active]); err != nil {
+	if err := j.files[j.active].SyncData(); err != nil {
 		return 0, err
 	}
-	content, err := os.ReadFile(j.files[j.active].Name())
+	content, err := disk.ReadAll(j.files[j.active])
 	if err != nil {
 		return 0, err
 	}
@@ -93,7 +100,7 @@ func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, er
 }
 
 // readGeneration returns the generation of the snapshot that file has committed, or zero if it has none.
-func readGeneration(file *os.File) (uint64, error) {
+func readGeneration(file disk.File) (uint64, error) {
 	header := make([]byte, len(encodeHeader(0)))
 	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
@@ -103,7 +110,7 @@ func readGeneration(file *os.File) (uint64, error) {
 		return generation, nil
 	}
 	// The header was written and then damaged. Ignoring the file would undo every change since the previous snapshot.
-	content, err := os.ReadFile(file.Name())
+	content, err := disk.ReadAll(file)
 	return parseFrameGeneration(content[min(headerSize, len(content)):]), err
 }
 
@@ -143,7 +150,7 @@ func (j *Journal) Rewrite(payloads [][]byte) error {
 }
 
 // writeFrames returns the offset after the frames, or zero and an error.
-func (j *Journal) writeFrames(file *os.File, offset int64, payloads [][]byte) (int64, error) {
+func (j *Journal) writeFrames(file disk.File, offset int64, payloads [][]byte) (int64, error) {
 	var frame []byte
 	for _, payload := range payloads {
 		frame = appendFrame(frame[:0], j.generation, payload)
@@ -152,17 +159,17 @@ func (j *Journal) writeFrames(file *os.File, offset int64, payloads [][]byte) (i
 		}
 		offset += int64(len(frame))
 	}
-	if err := platform.SyncData(file); err != nil {
+	if err := file.SyncData(); err != nil {
 		return 0, err
 	}
 	return offset, nil
 }
 
-func writeHeader(file *os.File, header []byte) error {
+func writeHeader(file disk.File, header []byte) error {
 	if _, err := file.WriteAt(header, 0); err != nil {
 		return err
 	}
-	return platform.SyncData(file)
+	return file.SyncData()
 }
 
 // Resize durably sets the size of both files. It never cuts off a current frame,
@@ -179,8 +186,9 @@ func (j *Journal) Resize(size int64) error {
 	return nil
 }
 
-func resizeFile(file *os.File, size int64) error {
-	offset, err := file.Seek(0, io.SeekEnd)
+func resizeFile(file disk.File, size int64) error {
+	info, err := file.Stat()
+	offset := info.Size
 	if err != nil || offset == size {
 		return err
 	} else if offset > size {
@@ -194,19 +202,21 @@ func resizeFile(file *os.File, size int64) error {
 }
 
 // writeZeros durably fills file from offset to size. Real zeros, unlike fallocate, spare later appends a file system transaction.
-func writeZeros(file *os.File, offset, size int64) error {
+func writeZeros(file disk.File, offset, size int64) error {
 	zeros := make([]byte, min(size-offset, 256<<10))
 	for ; offset < size; offset += int64(len(zeros)) {
 		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset); err != nil {
 			return err
 		}
 	}
-	return platform.SyncData(file)
+	return file.SyncData()
 }
 
 // Close closes the files. Everything written is already durable.
 func (j *Journal) Close() {
 	for _, file := range j.files {
-		_ = file.Close()
+		if file != nil {
+			_ = file.Close()
+		}
 	}
 }

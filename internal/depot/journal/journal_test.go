@@ -14,12 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/base/platform/platformtest"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 const sectorSize = 512
 
 func createJournal(t *testing.T, directory string, snapshot ...[]byte) *Journal {
-	journal, err := Open(directory)
+	journal, err := Open(disk.OS, directory)
 	require.NoError(t, err)
 	t.Cleanup(journal.Close)
 	_, err = journal.Replay(nil)
@@ -34,7 +35,7 @@ func createJournal(t *testing.T, directory string, snapshot ...[]byte) *Journal 
 type diskImage [2][]byte
 
 func readImage(t *testing.T, directory string) (image diskImage) {
-	for index, name := range fileNames {
+	for index, name := range FileNames {
 		var err error
 		image[index], err = os.ReadFile(filepath.Join(directory, name))
 		require.NoError(t, err)
@@ -44,10 +45,10 @@ func readImage(t *testing.T, directory string) (image diskImage) {
 
 func replayImage(t *testing.T, image diskImage) (payloads []string, damagedCount int) {
 	directory := t.TempDir()
-	for index, name := range fileNames {
+	for index, name := range FileNames {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), image[index], 0o600))
 	}
-	journal, err := Open(directory)
+	journal, err := Open(disk.OS, directory)
 	require.NoError(t, err)
 	defer journal.Close()
 	damagedCount, err = journal.Replay(func(payload []byte) error {

@@ -103,7 +103,7 @@ func (b *Batch) openDestination(item *batchItem) io.Writer {
 	case item.err != nil:
 		return io.Discard
 	case item.kind == inOwnFile:
-		item.file = newFileWriter(b.store.directory.getDataPath(&item.entry), 0, &b.store.reserve)
+		item.file = newFileWriter(b.store.directory, b.store.directory.getDataPath(&item.entry), 0, &b.store.reserve)
 		b.fileCount++
 		return item.file
 	case b.segments == nil:

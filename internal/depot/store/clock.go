@@ -31,7 +31,7 @@ func (c leaseClock) toTime(t leaseTime) time.Time { return c.origin.Add(time.Dur
 type machineTime struct {
 	boot      platform.BootID
 	uptime    time.Duration
-	wallNanos int64
+	wallNanos int64 // stored for diagnosis; no lease depends on it
 }
 
 func readMachineTime() machineTime {
@@ -48,13 +48,12 @@ type clockStamp struct {
 // extrapolateTime returns the lease time at a later reading. It counts only time
 // that has certainly passed, because counting too much deletes data.
 func (s clockStamp) extrapolateTime(now machineTime) leaseTime {
-	elapsed := now.uptime - s.machine.uptime
 	if now.boot != s.machine.boot || now.boot == (platform.BootID{}) {
-		// Neither clock suffices alone: the wall clock may be wrong, and the uptime
-		// began before the stamp if the disk has moved to another machine.
-		elapsed = min(now.uptime, time.Duration(now.wallNanos-s.machine.wallNanos))
+		// No clock bounds the time since the stamp. The wall clock may be wrong, and if
+		// the disk has moved to another machine, that machine's uptime began earlier.
+		return s.lease
 	}
-	return s.lease + leaseTime(max(elapsed, 0))
+	return s.lease + leaseTime(max(now.uptime-s.machine.uptime, 0))
 }
 
 // runClockStamps saves the lease time periodically. Otherwise each reboot of an

@@ -33,16 +33,22 @@ func (s *Store) syncJournal() error {
 	s.mutex.Lock()
 	requiredCount := s.recordCount
 	s.mutex.Unlock()
-	if s.syncedCount.Load() < requiredCount {
-		s.journalMutex.Lock()
-		defer s.journalMutex.Unlock()
-		if s.syncedCount.Load() < requiredCount {
-			if err := s.writeJournal(false); err != nil {
-				return err
-			}
-		}
+	if err := s.syncRecords(requiredCount); err != nil {
+		return err
 	}
-	return s.directory.checkAttached()
+	return s.ensureMetadata()
+}
+
+func (s *Store) syncRecords(requiredCount uint64) error {
+	if s.syncedCount.Load() >= requiredCount {
+		return nil
+	}
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	if s.syncedCount.Load() >= requiredCount {
+		return nil
+	}
+	return s.writeJournal(false)
 }
 
 // writeJournal appends the unwritten records, or writes a snapshot if it must.

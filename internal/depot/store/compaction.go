@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"math"
 	"slices"
-
-	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
 // relocation is the move of one allocation out of a sparse segment.
@@ -30,11 +27,12 @@ func (s *Store) runCompaction(ctx context.Context) {
 }
 
 // planCompaction returns the allocations in some sparse segments, in the order of their bytes.
+// A corrupt one stays where it is until it is freed, because its file may yet be restored.
 func (s *Store) planCompaction() (relocations []relocation) {
 	s.mutex.Lock()
 	if isSelected := s.segments.sealSparse(); len(isSelected) > 0 {
 		for _, value := range s.index.all() {
-			if value.kind == inSegment && isSelected[value.number] {
+			if value.kind == inSegment && isSelected[value.number] && value.condition != corrupt {
 				relocations = append(relocations, relocation{entry: *value, origin: value.location})
 			}
 		}
@@ -46,45 +44,45 @@ func (s *Store) planCompaction() (relocations []relocation) {
 	return relocations
 }
 
+// relocateEntries moves the allocations that it can read, and fails if there is one that it cannot.
 func (s *Store) relocateEntries(relocations []relocation) error {
 	writer := newSegmentWriter(s, &s.compactionReserve)
 	defer writer.close()
-	if err := s.copyEntries(writer, relocations); err != nil {
+	copies, readErr := s.copyEntries(writer, relocations)
+	if err := writer.sync(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, moved := range relocations {
-		// The allocation may have been refreshed, removed or stored again meanwhile.
+	for _, moved := range copies {
+		// The allocation may have been refreshed, removed, found corrupt or stored again meanwhile.
 		if position, current := s.index.find(moved.id); current != nil && current.location == moved.origin {
-			moved.deadline, moved.verifiedAt = current.deadline, 0 // the copy is not verified
+			moved.deadline, moved.condition, moved.verifiedAt = current.deadline, current.condition, 0 // the copy is not verified
 			s.releaseSpaceLocked(current)
 			s.putLocked(position, moved.entry)
 		}
 	}
-	return nil
+	return readErr
 }
 
-// copyEntries writes and syncs a copy of each allocation, and sets its new location.
-func (s *Store) copyEntries(writer *segmentWriter, relocations []relocation) error {
+// copyEntries writes a copy of each allocation that it can read. It returns those with their new locations, and the first read error.
+func (s *Store) copyEntries(writer *segmentWriter, relocations []relocation) (copies []relocation, readErr error) {
 	reader := s.NewReader()
 	defer reader.Close()
 	var buffer []byte
-	for index := range relocations {
-		moved := &relocations[index].entry
-		buffer = append(buffer[:0], make([]byte, moved.getStoredSize())...)
-		content, err := reader.openEntry(moved)
+	for _, moved := range relocations {
+		buffer = slices.Grow(buffer[:0], int(moved.getStoredSize()))[:moved.getStoredSize()]
+		content, err := reader.openEntry(&moved.entry)
 		if err == nil {
-			_, err = dataFile{content.file}.ReadAt(buffer, content.offset)
+			_, err = content.data.ReadAt(buffer, 0)
 		}
-		// Unreadable bytes move as zeros. The allocation stays corrupt, and does not pin its segment.
-		if err != nil && !errors.Is(err, depoterr.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		moved.location = writer.getNextLocation()
-		if _, err := writer.Write(buffer); err != nil {
-			return err
+		if err == nil {
+			moved.location = writer.getNextLocation()
+			_, _ = writer.Write(buffer) // its errors surface when it is synced
+			copies = append(copies, moved)
+		} else if !errors.Is(err, errMoved) {
+			readErr = cmp.Or(readErr, err)
 		}
 	}
-	return writer.sync()
+	return copies, readErr
 }

@@ -1,24 +1,19 @@
 package store
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/jsonfile"
-	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 const (
-	// Format 2 only adds recordPut to the journal, so a directory of format 1 needs just a new manifest.
-	untaggedFormatVersion = 1
-	formatVersion         = 2
+	formatVersion = 2
 
 	manifestName    = "depot.json"
 	lockName        = "depot.lock"
@@ -36,59 +31,69 @@ type manifest struct {
 
 // dataDirectory knows the names of a store's files and holds the lock on them.
 type dataDirectory struct {
-	path     string
-	secret   exnode.DepotSecret // zero until the directory is initialised
-	lock     *flock.Flock
-	lockInfo fs.FileInfo
+	disk.FileSystem
+	path   string
+	secret exnode.DepotSecret // zero until the directory is initialised
+	lock   io.Closer
 }
 
-func lockDirectory(path string) (*dataDirectory, error) {
+// ReadID returns the ID of the depot in a directory. The error matches [fs.ErrNotExist] if it holds none.
+func ReadID(directory string) (exnode.DepotID, error) {
+	secret, err := (&dataDirectory{FileSystem: disk.OS, path: directory}).readSecret()
+	return secret.DepotID(), err
+}
+
+// acquire creates the subdirectories that are missing, and takes the lock.
+func (d *dataDirectory) acquire() (err error) {
 	for _, name := range []string{allocationsName, segmentsName} {
-		if err := os.MkdirAll(filepath.Join(path, name), 0o700); err != nil {
-			return nil, err
+		if err := d.MkdirAll(d.getPath(name)); err != nil {
+			return err
 		}
 	}
-	d := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockName))}
-	isLocked, err := d.lock.TryLock()
-	if !isLocked {
-		return nil, cmp.Or(err, errors.New("another depot process is using it"))
-	}
-	if d.lockInfo, err = os.Stat(d.lock.Path()); err == nil {
-		err = d.loadManifest()
-	}
-	if err != nil {
-		d.unlock()
-		return nil, err
-	}
-	return d, nil
+	d.unlock()
+	d.lock, err = d.Lock(d.getPath(lockName))
+	return err
 }
 
-func (d *dataDirectory) unlock() { _ = d.lock.Close() }
+func (d *dataDirectory) unlock() {
+	if d.lock != nil {
+		_ = d.lock.Close()
+		d.lock = nil
+	}
+}
 
-func (d *dataDirectory) loadManifest() error {
-	var content manifest
-	path := filepath.Join(d.path, manifestName)
-	err := cmp.Or(jsonfile.CheckVersion(path, "format", untaggedFormatVersion, formatVersion), jsonfile.Read(path, &content))
-	if errors.Is(err, fs.ErrNotExist) {
+func (d *dataDirectory) loadManifest() (err error) {
+	if d.secret, err = d.readSecret(); errors.Is(err, fs.ErrNotExist) {
 		return d.checkUnused()
-	} else if err != nil {
-		return err
 	}
-	if d.secret, err = exnode.ParseHex[exnode.DepotSecret](content.Secret); err != nil || d.secret.DepotID() != content.ID {
-		return fmt.Errorf("%s is damaged: its secret does not match ID %s", manifestName, content.ID)
+	return err
+}
+
+func (d *dataDirectory) readSecret() (none exnode.DepotSecret, _ error) {
+	data, err := disk.ReadFile(d, d.getPath(manifestName))
+	if err != nil {
+		return none, err
 	}
-	if content.Format < formatVersion {
-		return d.writeManifest() // an older binary would take the new records for damage
+	var content manifest
+	// A newer manifest is reported by its format, even if its other fields do not decode.
+	if err := json.Unmarshal(data, &content); err != nil && (content.Format == 0 || content.Format == formatVersion) {
+		return none, fmt.Errorf("%s is damaged: %w", manifestName, err)
+	} else if content.Format != formatVersion {
+		return none, fmt.Errorf(`%s: "format" is %d, expected %d`, manifestName, content.Format, formatVersion)
 	}
-	return nil
+	secret, err := exnode.ParseHex[exnode.DepotSecret](content.Secret)
+	if err != nil || secret.DepotID() != content.ID {
+		return none, fmt.Errorf("%s is damaged: its secret does not match ID %s", manifestName, content.ID)
+	}
+	return secret, nil
 }
 
 func (d *dataDirectory) writeManifest() error {
-	content := manifest{Format: formatVersion, ID: d.secret.DepotID(), Secret: exnode.FormatHex(d.secret)}
-	if err := jsonfile.Write(filepath.Join(d.path, manifestName), content); err != nil {
+	data, err := json.MarshalIndent(manifest{Format: formatVersion, ID: d.secret.DepotID(), Secret: exnode.FormatHex(d.secret)}, "", "  ")
+	if err != nil {
 		return err
 	}
-	return platform.SyncDirectory(d.path)
+	return disk.ReplaceFile(d, d.getPath(manifestName), append(data, '\n'))
 }
 
 // checkUnused keeps a new store from deleting, as unlisted, files that it did not write.
@@ -102,27 +107,16 @@ func (d *dataDirectory) checkUnused() error {
 
 func (d *dataDirectory) isInitialised() bool { return d.secret != exnode.DepotSecret{} }
 
+// initialise gives the directory its ID. The journal must be durable already.
 func (d *dataDirectory) initialise() error {
 	d.secret = exnode.NewDepotSecret()
-	// The journal's names must be durable before the manifest's.
-	if err := platform.SyncDirectory(d.path); err != nil {
-		return err
-	}
-	if err := platform.SyncDirectory(filepath.Join(d.path, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := d.SyncDirectory(d.getPath("..")); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return d.writeManifest()
 }
 
-// checkAttached fails if the directory was emptied or replaced under the
-// running store, whose writes to open files would then succeed and be lost.
-func (d *dataDirectory) checkAttached() error {
-	info, err := os.Stat(d.lock.Path())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, d.lockInfo) {
-		return fmt.Errorf("directory %s was emptied or replaced; restart the depot", d.path)
-	}
-	return err
-}
+func (d *dataDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 func (d *dataDirectory) getSegmentPath(number uint32) string {
 	return filepath.Join(d.path, segmentsName, fmt.Sprintf("%08x", number))
@@ -137,18 +131,16 @@ func (d *dataDirectory) getDataPath(value *entry) string {
 	return filepath.Join(d.path, allocationsName, fmt.Sprintf("%s.%x", value.id, value.number))
 }
 
-func (d *dataDirectory) syncSubdirectory(name string) error {
-	return platform.SyncDirectory(filepath.Join(d.path, name))
-}
+func (d *dataDirectory) syncSubdirectory(name string) error { return d.SyncDirectory(d.getPath(name)) }
 
 func (d *dataDirectory) listDataFiles() (paths []string, err error) {
-	for _, name := range []string{allocationsName, segmentsName} {
-		files, err := os.ReadDir(filepath.Join(d.path, name))
+	for _, subdirectory := range []string{allocationsName, segmentsName} {
+		names, err := d.ListNames(d.getPath(subdirectory))
 		if err != nil {
 			return nil, err
 		}
-		for _, file := range files {
-			paths = append(paths, filepath.Join(d.path, name, file.Name()))
+		for _, name := range names {
+			paths = append(paths, filepath.Join(d.path, subdirectory, name))
 		}
 	}
 	return paths, nil

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
@@ -22,7 +21,7 @@ const (
 
 // diskReserve makes writes fail as on a full disk while the file system still has free space. It is safe for concurrent use.
 type diskReserve struct {
-	directory string
+	directory *dataDirectory
 	fraction  float64 // of the reserve that the writes must leave free
 
 	mutex          sync.Mutex
@@ -33,7 +32,7 @@ type diskReserve struct {
 
 // readUsableBytes returns the free space beyond the reserve. A disk that cannot be queried has none.
 func (r *diskReserve) readUsableBytes() int64 {
-	freeBytes, totalBytes, _ := platform.GetDiskSpace(r.directory)
+	freeBytes, totalBytes, _ := r.directory.GetSpace(r.directory.path)
 	return max(0, freeBytes-int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve))))
 }
 

@@ -4,11 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 const (
@@ -25,9 +26,10 @@ type idPrefix [idPrefixSize]byte
 // can tell a lapsed lease from another loss. No allocation's state depends on it.
 type expiryLog struct {
 	// mutex is held from an allocation's expiry until it is added. It is taken before Store.mutex.
-	mutex     sync.Mutex
-	path      string
-	unwritten []byte // kept while the disk refuses writes
+	mutex      sync.Mutex
+	fileSystem disk.FileSystem
+	path       string
+	unwritten  []byte // kept while the disk refuses writes
 }
 
 // addLocked records ids. After a failure they are kept in memory, and the next call writes them.
@@ -48,21 +50,24 @@ func (l *expiryLog) addLocked(ids []exnode.AllocationID) error {
 
 func (l *expiryLog) appendToFile(prefixes []byte) error {
 	var offset int64
-	if info, err := os.Stat(l.path); err == nil {
-		offset = info.Size() - info.Size()%idPrefixSize // the last write may be torn
+	if info, err := l.fileSystem.Stat(l.path); err == nil {
+		offset = info.Size - info.Size%idPrefixSize // the last write may be torn
 	}
 	if offset >= expiryLogRotationSize {
-		if err := os.Rename(l.path, l.path+previousLogSuffix); err != nil {
+		if err := l.fileSystem.Rename(l.path, l.path+previousLogSuffix); err != nil {
 			return err
 		}
 		offset = 0
 	}
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := l.fileSystem.OpenFile(l.path, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteAt(prefixes, offset)
-	return errors.Join(err, platform.SyncData(file), file.Close())
+	if err := errors.Join(err, file.SyncData(), file.Close()); err != nil || offset > 0 {
+		return err
+	}
+	return l.fileSystem.SyncDirectory(filepath.Dir(l.path))
 }
 
 // findIDs reports, for each of ids, whether the log has it. It reads the whole log.
@@ -92,7 +97,7 @@ func (l *expiryLog) readPrefixes() ([]byte, error) {
 	defer l.mutex.Unlock()
 	prefixes := slices.Clone(l.unwritten)
 	for _, path := range []string{l.path, l.path + previousLogSuffix} {
-		content, err := os.ReadFile(path)
+		content, err := disk.ReadFile(l.fileSystem, path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

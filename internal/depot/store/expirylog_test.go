@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 func TestOnlyExpiredAllocationsAreFoundAcrossRestart(t *testing.T) {
@@ -27,7 +28,7 @@ func TestOnlyExpiredAllocationsAreFoundAcrossRestart(t *testing.T) {
 }
 
 func TestExpiryLogSurvivesFailedWritesAndIsBounded(t *testing.T) {
-	log := expiryLog{path: filepath.Join(t.TempDir(), "missing", expiryLogName)}
+	log := expiryLog{fileSystem: disk.OS, path: filepath.Join(t.TempDir(), "missing", expiryLogName)}
 	requireLogged := func(expected ...bool) {
 		t.Helper()
 		results, err := log.findIDs([]exnode.AllocationID{{1}, {2}, {3}})

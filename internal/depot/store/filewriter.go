@@ -3,7 +3,7 @@ package store
 import (
 	"os"
 
-	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 // writebackSize is the unit in which the kernel is told to write a file out while it is still growing.
@@ -11,20 +11,22 @@ const writebackSize = 4 << 20
 
 // fileWriter writes sequentially to a data file. It keeps its first error, even one from opening, for sync.
 type fileWriter struct {
-	file    *os.File
-	reserve *diskReserve
-	offset  int64
-	err     error
+	fileSystem disk.FileSystem
+	path       string
+	file       disk.File // nil if it could not be opened
+	reserve    *diskReserve
+	offset     int64
+	err        error
 }
 
 // newFileWriter creates the file if offset is zero.
-func newFileWriter(path string, offset int64, reserve *diskReserve) *fileWriter {
+func newFileWriter(fileSystem disk.FileSystem, path string, offset int64, reserve *diskReserve) *fileWriter {
 	flags := os.O_WRONLY
 	if offset == 0 {
 		flags |= os.O_CREATE | os.O_EXCL
 	}
-	file, err := os.OpenFile(path, flags, 0o600)
-	return &fileWriter{file: file, reserve: reserve, offset: offset, err: err}
+	file, err := fileSystem.OpenFile(path, flags)
+	return &fileWriter{fileSystem: fileSystem, path: path, file: file, reserve: reserve, offset: offset, err: err}
 }
 
 func (w *fileWriter) Write(data []byte) (count int, err error) {
@@ -37,7 +39,7 @@ func (w *fileWriter) Write(data []byte) (count int, err error) {
 	})
 	unitStart := w.offset - w.offset%writebackSize
 	if w.offset += int64(count); w.offset >= unitStart+writebackSize {
-		platform.StartWriteback(w.file, unitStart, writebackSize)
+		w.file.StartWriteback(unitStart, writebackSize)
 	}
 	return count, w.err
 }
@@ -46,16 +48,25 @@ func (w *fileWriter) sync() error {
 	if w.err != nil {
 		return w.err
 	}
-	return platform.SyncData(w.file)
+	return w.file.SyncData()
 }
 
-func (w *fileWriter) truncate(size int64) error { return w.file.Truncate(size) }
+func (w *fileWriter) truncate(size int64) error {
+	if w.file == nil {
+		return w.err
+	}
+	return w.file.Truncate(size)
+}
 
-func (w *fileWriter) close() { _ = w.file.Close() }
+func (w *fileWriter) close() {
+	if w.file != nil {
+		_ = w.file.Close()
+	}
+}
 
 // remove deletes the file. If that fails, the next Open does.
 func (w *fileWriter) remove() {
 	if w.file != nil {
-		_ = os.Remove(w.file.Name())
+		_ = w.fileSystem.Remove(w.path)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 const (
@@ -125,7 +126,7 @@ func TestRefusedBatchReturnsItsDiskSpace(t *testing.T) {
 }
 
 func TestDiskReserveCountsWritesInProgress(t *testing.T) {
-	reserve := &diskReserve{directory: platformtest.MountFileSystem(t, smallDiskSize), fraction: 1}
+	reserve := &diskReserve{directory: &dataDirectory{FileSystem: disk.OS, path: platformtest.MountFileSystem(t, smallDiskSize)}, fraction: 1}
 	writeNothing := func() error { return nil }
 	require.NoError(t, reserve.runWrite(smallDiskSize/2, func() error {
 		require.ErrorIs(t, reserve.runWrite(smallDiskSize/2, writeNothing), depoterr.ErrNoSpace)

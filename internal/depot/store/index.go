@@ -35,6 +35,7 @@ type entry struct {
 	tag        uint64 // chosen by the creator; zero for none
 	length     uint32 // zero marks a vacant slot
 	location
+	condition condition // not journaled
 }
 
 // getStoredSize returns the size of the bytes and their block hashes.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -97,7 +96,7 @@ func (s *Store) deleteGarbage() error {
 
 func (s *Store) deleteFiles(paths []string) {
 	for _, path := range paths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.directory.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Warn("cannot delete unused file", "error", err)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,8 +44,8 @@ func (s *Store) Allocate(items []AllocateItem, lease time.Duration) []Allocation
 }
 
 // Refresh extends leases, and returns a deadline that all allocations but the
-// absent ones reach. It reports the absent and incomplete ones to onException,
-// which must not use the store.
+// absent ones reach. It reports the absent, incomplete and corrupt ones to
+// onException, which must not use the store.
 func (s *Store) Refresh(ids []exnode.AllocationID, lease time.Duration, onException func(index int, err error)) (time.Time, error) {
 	extended := make([]slot, 0, len(ids))
 	s.mutex.Lock()
@@ -61,16 +62,21 @@ func (s *Store) Refresh(ids []exnode.AllocationID, lease time.Duration, onExcept
 	}
 	s.extendLocked(extended, deadline)
 	s.mutex.Unlock()
+	s.newFileChecker(time.Now().Add(refreshCheckTimeout)).checkIDs(ids, func(index int) { onException(index, depoterr.ErrCorrupt) })
 	return s.clock.toTime(deadline), s.syncJournal()
 }
 
-// Probe describes allocations, and returns once what it reports is durable.
+// Probe describes allocations, and returns once what it reports is durable. An allocation
+// is corrupt if its file is missing or truncated, or if it failed its last verification.
 func (s *Store) Probe(ids []exnode.AllocationID) ([]Allocation, error) {
 	allocations := s.Describe(ids)
+	s.newFileChecker(time.Time{}).checkIDs(ids, func(index int) {
+		allocations[index].Err = cmp.Or(allocations[index].Err, depoterr.ErrCorrupt)
+	})
 	return allocations, s.syncJournal()
 }
 
-// Describe is Probe without the promise of durability. It works on a disk that refuses writes.
+// Describe is Probe from the index alone, without the promise of durability. It works on a disk that refuses writes.
 func (s *Store) Describe(ids []exnode.AllocationID) []Allocation {
 	allocations := make([]Allocation, len(ids))
 	s.mutex.Lock()

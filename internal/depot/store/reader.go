@@ -1,34 +1,33 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
+	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 // Reader opens allocations one after another, and keeps a segment open between
 // those that share it. It is not safe for concurrent use.
 type Reader struct {
 	store   *Store
-	file    *os.File
+	file    disk.File
 	segment uint32 // the number of file, or zero if it is not a segment
 }
 
 // Content is an open allocation. It stays readable, even if the allocation is
 // freed, until its Reader opens another or is closed. Reads are not verified.
+// A read fails with depoterr.ErrCorrupt only if the file is truncated.
 type Content struct {
 	Length int64
 	Digest exnode.Digest
-	file   *os.File
-	offset int64
-
-	verifiedAt leaseTime
+	data   *dataFile
 }
 
 // NewReader returns a Reader, which the caller must close.
@@ -42,21 +41,26 @@ func (r *Reader) Close() {
 	r.file, r.segment = nil, 0
 }
 
-// Open opens a stored allocation.
+// Open opens a stored allocation. One whose last read failed is first read in
+// full, so that a lasting I/O error is reported here and not partway through a response.
 func (r *Reader) Open(id exnode.AllocationID) (Content, error) {
-	var missing location
+	content, err := r.openCurrent(id)
+	if err == nil && content.data.condition == unreadable {
+		err = content.verify(func(int) error { return nil })
+	}
+	return content, err
+}
+
+func (r *Reader) openCurrent(id exnode.AllocationID) (Content, error) {
 	for {
 		found, err := r.store.getStoredEntry(id)
 		if err != nil {
 			return Content{}, err
-		} else if found.location == missing {
-			return Content{}, fmt.Errorf("%w: its file is missing", depoterr.ErrCorrupt)
 		}
 		content, err := r.openEntry(&found)
-		if !errors.Is(err, fs.ErrNotExist) {
+		if err == nil || !errors.Is(err, errMoved) {
 			return content, err
 		}
-		missing = found.location // the allocation may have just been moved or removed
 	}
 }
 
@@ -76,37 +80,59 @@ func (s *Store) getStoredEntry(id exnode.AllocationID) (entry, error) {
 	return *found, nil
 }
 
+var errMoved = errors.New("allocation was moved or removed while it was being opened")
+
 func (r *Reader) openEntry(value *entry) (Content, error) {
 	if value.kind != inSegment || value.number != r.segment {
 		r.Close()
-		file, err := os.Open(r.store.directory.getDataPath(value))
+		file, err := r.store.directory.OpenFile(r.store.directory.getDataPath(value), os.O_RDONLY)
 		if err != nil {
-			return Content{}, err
+			return Content{}, r.store.recordOpenError(value, err)
 		}
 		if r.file = file; value.kind == inSegment {
 			r.segment = value.number
 		}
 	}
-	return Content{Length: int64(value.length), Digest: value.digest, file: r.file, offset: int64(value.offset), verifiedAt: value.verifiedAt}, nil
+	return Content{Length: int64(value.length), Digest: value.digest, data: &dataFile{entry: *value, store: r.store, file: r.file}}, nil
+}
+
+// recordOpenError records a failure to open the file of seen, and returns the error to report.
+func (s *Store) recordOpenError(seen *entry, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = cmp.Or(s.checkAttached(), errFileMissing); !errors.Is(err, errFileMissing) {
+			return err
+		}
+	}
+	if !s.recordReadError(seen, err) {
+		return errMoved
+	}
+	return err
 }
 
 // GetData returns a reader of length bytes at offset, a range that must lie within the allocation.
 func (c Content) GetData(offset, length int64) *io.SectionReader {
-	return io.NewSectionReader(dataFile{c.file}, c.offset+offset, length)
+	return io.NewSectionReader(c.data, offset, length)
 }
 
 // GetHashes returns a reader of the block hashes.
 func (c Content) GetHashes() *io.SectionReader {
-	return io.NewSectionReader(dataFile{c.file}, c.offset+c.Length, int64(exnode.CountBlocks(c.Length)*exnode.HashSize))
+	return io.NewSectionReader(c.data, c.Length, c.data.getStoredSize()-c.Length)
 }
 
-// dataFile reports a truncated or unreadable range as corruption.
-type dataFile struct{ file *os.File }
+// dataFile reads one allocation's bytes and hashes, and records failures in the index.
+type dataFile struct {
+	entry
+	store *Store
+	file  disk.File
+}
 
-func (f dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.file.ReadAt(buffer, offset)
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: read at offset %d: %s", depoterr.ErrCorrupt, offset, err.Error())
+func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.file.ReadAt(buffer, int64(f.offset)+offset)
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: its file ends before byte %d", depoterr.ErrCorrupt, offset+int64(len(buffer)))
+	}
+	if err != nil {
+		f.store.recordReadError(&f.entry, err)
 	}
 	return count, err
 }

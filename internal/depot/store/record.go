@@ -25,8 +25,7 @@ import (
 // entry was removed, so a later record can at worst reach an entry that should
 // already be gone.
 const (
-	recordUntaggedPut byte = 1 + iota // a put without its last field; read, but not written
-	recordExtend
+	recordExtend byte = 2 + iota
 	recordRemove
 	recordClock
 	recordPut
@@ -103,11 +102,8 @@ func (r *replayer) applyFrame(payload []byte) error {
 	input := &decoder{data: payload}
 	for len(input.data) > 0 {
 		switch recordType := input.readBytes(1)[0]; recordType {
-		case recordPut, recordUntaggedPut:
+		case recordPut:
 			position, value := slot(input.readUint32()), input.readEntry()
-			if recordType == recordPut {
-				value.tag = input.readUint64()
-			}
 			if position >= r.slotLimit || value.length == 0 || value.kind > inSegment {
 				return fmt.Errorf("invalid put record: slot %d, length %d, kind %d", position, value.length, value.kind)
 			}
@@ -163,6 +159,7 @@ func (d *decoder) readEntry() entry {
 		deadline: leaseTime(d.readUint64()),
 		length:   d.readUint32(),
 		location: location{number: d.readUint32(), offset: d.readUint32(), kind: locationKind(d.readBytes(1)[0])},
+		tag:      d.readUint64(),
 	}
 }
 

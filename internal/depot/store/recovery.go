@@ -1,8 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/suvela/depotfs/internal/depot/journal"
@@ -10,10 +11,15 @@ import (
 
 // recoverState loads or initialises the directory. It runs before the store is shared.
 func (s *Store) recoverState() (err error) {
-	if s.directory, err = lockDirectory(s.config.Directory); err != nil {
+	if err := s.directory.acquire(); err != nil {
 		return err
 	}
-	if s.journal, err = journal.Open(s.config.Directory); err != nil {
+	info, err := s.directory.Stat(s.config.Directory)
+	if err := cmp.Or(err, s.directory.loadManifest()); err != nil {
+		return err
+	}
+	s.directoryID = info.ID
+	if s.journal, err = journal.Open(s.directory, s.config.Directory); err != nil {
 		return err
 	}
 	if err := s.replayJournal(); err != nil {
@@ -27,10 +33,12 @@ func (s *Store) recoverState() (err error) {
 	if err := s.writeJournal(true); err != nil {
 		return err
 	}
-	if !s.directory.isInitialised() {
-		return s.directory.initialise()
+	if s.directory.isInitialised() {
+		err = s.scanDataFiles()
+	} else {
+		err = s.directory.initialise()
 	}
-	return s.scanDataFiles()
+	return cmp.Or(err, s.recordMetadataIDs())
 }
 
 func (s *Store) replayJournal() error {
@@ -38,9 +46,12 @@ func (s *Store) replayJournal() error {
 	// Even a journal that is discarded is replayed, so that the next generation supersedes it.
 	damagedCount, err := s.journal.Replay(replay.applyFrame)
 	s.clock = startLeaseClock(replay.stamp.extrapolateTime(s.readMachineTime()))
-	if !s.directory.isInitialised() {
+	switch hasSnapshot := !errors.Is(err, journal.ErrNoSnapshot); {
+	case err != nil && hasSnapshot:
+		return fmt.Errorf("replay journal: %w", err)
+	case !s.directory.isInitialised():
 		return nil
-	} else if err != nil {
+	case !hasSnapshot:
 		return fmt.Errorf("replay journal: %w; empty the directory to start a new depot", err)
 	}
 	if damagedCount > 0 {
@@ -59,8 +70,8 @@ func (s *Store) scanDataFiles() error {
 	for number, segment := range s.segments.byNumber {
 		path := s.directory.getSegmentPath(number)
 		isListed[path] = true
-		if info, err := os.Stat(path); err == nil { // a missing segment shows as corruption when it is read
-			segment.size = info.Size()
+		if info, err := s.directory.Stat(path); err == nil { // the file scan reports a missing segment
+			segment.size = info.Size
 		}
 	}
 	for _, value := range s.index.all() {

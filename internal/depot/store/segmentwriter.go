@@ -20,11 +20,34 @@ type segmentWriter struct {
 }
 
 func newSegmentWriter(store *Store, reserve *diskReserve) *segmentWriter {
-	store.mutex.Lock()
-	number, size := store.segments.acquire()
-	store.mutex.Unlock()
-	file := newFileWriter(store.directory.getSegmentPath(number), size, reserve)
+	number, size := store.acquireSegment()
+	file := newFileWriter(store.directory, store.directory.getSegmentPath(number), size, reserve)
 	return &segmentWriter{store: store, number: number, file: file, buffer: chunk.NewWriter(file), size: size, startSize: size}
+}
+
+// acquireSegment skips a segment that was deleted or truncated. An append would fail, or hide the damage behind a hole.
+func (s *Store) acquireSegment() (number uint32, size int64) {
+	for {
+		s.mutex.Lock()
+		number, size = s.segments.acquire()
+		s.mutex.Unlock()
+		if size == 0 {
+			return number, 0
+		}
+		if info, err := s.directory.Stat(s.directory.getSegmentPath(number)); err == nil && info.Size == size {
+			return number, size
+		}
+		s.releaseSegment(number, size, false)
+		s.requestFileScan()
+	}
+}
+
+func (s *Store) releaseSegment(number uint32, size int64, isSynced bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.segments.release(number, size, isSynced) {
+		wait.Notify(s.wakeMaintenance)
+	}
 }
 
 // getNextLocation returns where the next appended byte will be.
@@ -53,9 +76,5 @@ func (w *segmentWriter) close() {
 		w.size = w.startSize
 	}
 	w.file.close()
-	w.store.mutex.Lock()
-	defer w.store.mutex.Unlock()
-	if w.store.segments.release(w.number, w.size, w.isSynced) {
-		wait.Notify(w.store.wakeMaintenance)
-	}
+	w.store.releaseSegment(w.number, w.size, w.isSynced)
 }

@@ -16,7 +16,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +23,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/journal"
 )
 
@@ -40,16 +40,19 @@ const (
 
 // Config describes a store.
 type Config struct {
-	Directory string
-	Capacity  int64 // limit on the sum of the allocations' lengths
-	MaxLease  time.Duration
-	Logger    *slog.Logger // defaults to slog.Default()
+	Directory  string
+	Capacity   int64 // limit on the sum of the allocations' lengths
+	MaxLease   time.Duration
+	Logger     *slog.Logger    // defaults to slog.Default()
+	FileSystem disk.FileSystem // defaults to disk.OS
 }
 
 // Store is safe for concurrent use.
 type Store struct {
 	config          Config
 	directory       *dataDirectory
+	directoryID     disk.FileID
+	metadataIDs     atomic.Pointer[metadataIDs]
 	clock           leaseClock
 	readMachineTime func() machineTime
 	expiries        expiryLog
@@ -59,6 +62,7 @@ type Store struct {
 	// journalMutex serialises journal I/O. It is taken before mutex.
 	journalMutex sync.Mutex
 	journal      *journal.Journal
+	isClosed     bool
 	syncedCount  atomic.Uint64 // value of recordCount up to which records are durable
 
 	// mutex guards the fields below and is never held during I/O.
@@ -78,9 +82,11 @@ type Store struct {
 	garbage        []string              // paths to delete after the next sync
 	unloggedIDs    []exnode.AllocationID // expired since the last maintenance pass
 	expiredCount   int64
+	damage         Damage
 
 	wakeMaintenance chan struct{}
 	wakeCompaction  chan struct{}
+	wakeFileScan    chan struct{}
 	stopBackground  context.CancelFunc
 	background      sync.WaitGroup
 }
@@ -96,12 +102,15 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		return nil, fmt.Errorf("maximum lease is %v, expected a positive duration of at most %v", config.MaxLease, maxLeaseLimit)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.FileSystem = cmp.Or(config.FileSystem, disk.OS)
+	directory := &dataDirectory{FileSystem: config.FileSystem, path: config.Directory}
 	s := &Store{
-		config: config, readMachineTime: readMachineTime, expiries: expiryLog{path: filepath.Join(config.Directory, expiryLogName)},
-		reserve:           diskReserve{directory: config.Directory, fraction: 1},
-		compactionReserve: diskReserve{directory: config.Directory, fraction: compactionReserveFraction},
+		config: config, directory: directory, readMachineTime: readMachineTime,
+		expiries:          expiryLog{fileSystem: config.FileSystem, path: directory.getPath(expiryLogName)},
+		reserve:           diskReserve{directory: directory, fraction: 1},
+		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction},
 		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
-		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1),
+		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1), wakeFileScan: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1
 	s.fencedTags, _ = simplelru.NewLRU[uint64, struct{}](fencedTagCount, nil)
@@ -114,6 +123,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	s.background.Go(func() { s.runMaintenance(ctx) })
 	s.background.Go(func() { s.runCompaction(ctx) })
 	s.background.Go(func() { s.runClockStamps(ctx) })
+	s.background.Go(func() { s.runFileScans(ctx) })
 	return s, nil
 }
 
@@ -130,9 +140,8 @@ func (s *Store) closeFiles() {
 	if s.journal != nil {
 		s.journal.Close()
 	}
-	if s.directory != nil {
-		s.directory.unlock()
-	}
+	s.directory.unlock()
+	s.isClosed = true
 }
 
 // GetSecret returns the secret, and so the depot ID, that was created with the directory.
@@ -144,6 +153,7 @@ type Usage struct {
 	FreeBytes       int64 // also limited by the free space of the disk, less its reserve
 	AllocationCount int64
 	ExpiredCount    int64 // since Open
+	Damage          Damage
 }
 
 // GetUsage returns the current counters.
@@ -156,6 +166,7 @@ func (s *Store) GetUsage() Usage {
 		FreeBytes:       max(0, min(s.getFreeCapacityLocked(), diskFreeBytes)),
 		AllocationCount: int64(len(s.index.slots)),
 		ExpiredCount:    s.expiredCount,
+		Damage:          s.damage.getRecent(),
 	}
 }
 

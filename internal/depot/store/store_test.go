@@ -45,10 +45,11 @@ func TestLeaseTimeAcrossRestart(t *testing.T) {
 	}{
 		"restart, clock stepped forward":  {0, year, uptime + downtime},
 		"restart, clock stepped backward": {0, -year, uptime + downtime},
-		"reboot":                          {bootDuration, 0, lastWrite + bootDuration},
-		"reboot, clock stepped forward":   {bootDuration, year, lastWrite + bootDuration},
+		"reboot":                          {bootDuration, 0, lastWrite},
+		"reboot, clock stepped forward":   {bootDuration, year, lastWrite},
 		"reboot, clock stepped backward":  {bootDuration, -year, lastWrite},
-		"disk moved to a running machine": {year, 0, uptime + downtime},
+		"disk moved to a running machine": {year, 0, lastWrite},
+		"disk moved, clock ahead":         {year, 3 * time.Hour, lastWrite},
 	} {
 		runWithStore(t, func(t *testing.T, s *testStore) {
 			kept, expired := s.storeAllocations(1, 100, time.Hour), s.storeAllocations(1, 100, lastWrite)
@@ -98,9 +99,12 @@ func TestCompactionKeepsDamageVisible(t *testing.T) {
 		require.NoError(t, os.Truncate(path, offset+10))
 		require.NoError(t, s.Free(collectIDs(allocations[2:])))
 		time.Sleep(time.Second)
-		require.NoFileExists(t, path)
 		s.requireReadable(allocations[0])
 		s.requireReadError(depoterr.ErrCorrupt, allocations[1])
+		require.NoError(t, s.Free(collectIDs(allocations[1:2])))
+		time.Sleep(2 * retryInterval)
+		require.NoFileExists(t, path)
+		s.requireReadable(allocations[0])
 	})
 }
 
@@ -171,7 +175,7 @@ func TestOpenRefusesUnsafeDirectoriesAndDeletesNothing(t *testing.T) {
 	require.ErrorContains(t, err, "another depot process")
 	for _, test := range []struct{ name, replacement, expected string }{
 		{manifestName, "", "depot.json is missing"},
-		{manifestName, `{"format": 3}`, `"format" is 3, expected 1 or 2`},
+		{manifestName, `{"format": 3}`, `"format" is 3, expected 2`},
 		{"journal.1", "damaged", "neither journal file"},
 	} {
 		config := s.config

@@ -9,52 +9,51 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
-	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
-// Verify reads an allocation from disk, and returns depoterr.ErrCorrupt unless
-// its bytes and its block hashes match its digest. It calls onRead after each
-// read, and stops if that returns an error.
+// Verify reads an allocation from disk, and returns depoterr.ErrCorrupt if its
+// bytes or its block hashes do not match its digest. An I/O error is returned as it
+// is. Verify calls onRead after each read, and stops if that returns an error.
 //
 // It reads nothing if this process wrote or verified the allocation less than
 // maxAge ago, and its file has not been deleted, truncated or modified since.
 func (r *Reader) Verify(id exnode.AllocationID, maxAge time.Duration, onRead func(byteCount int) error) error {
-	content, err := r.Open(id)
+	content, err := r.openCurrent(id)
 	if err != nil {
 		return err
 	}
-	now := r.store.clock.getTime()
-	if age := time.Duration(now - content.verifiedAt); content.verifiedAt != 0 && age < maxAge && content.isUnchangedFor(age) {
+	verifiedAt := content.data.verifiedAt
+	if age := time.Duration(r.store.clock.getTime() - verifiedAt); verifiedAt != 0 && age < maxAge && content.data.isUnchangedFor(age) {
 		return nil
 	}
-	if err = content.verifyBytes(onRead); err == nil {
-		r.store.setVerifiedAt(id, now)
+	return content.verify(onRead)
+}
+
+// isUnchangedFor reports whether the file covers the allocation, and was last modified at least age ago.
+func (f *dataFile) isUnchangedFor(age time.Duration) bool {
+	info, err := f.file.Stat()
+	return err == nil && info.Size >= int64(f.offset)+f.getStoredSize() && clock.Wall().Sub(info.ModTime) >= age
+}
+
+// verify reads the allocation, and records the result in the index.
+func (c Content) verify(onRead func(byteCount int) error) error {
+	store := c.data.store
+	startedAt := store.clock.getTime()
+	err := c.verifyBytes(onRead)
+	if err == nil {
+		store.recordVerification(&c.data.entry, startedAt)
 	} else if errors.Is(err, depoterr.ErrCorrupt) {
-		r.store.setVerifiedAt(id, 0)
+		store.recordReadError(&c.data.entry, err)
 	}
 	return err
 }
 
-func (s *Store) setVerifiedAt(id exnode.AllocationID, verifiedAt leaseTime) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, found := s.index.find(id); found != nil {
-		found.verifiedAt = verifiedAt
-	}
-}
-
-// isUnchangedFor reports whether the file covers the allocation, and was last modified at least age ago.
-func (c Content) isUnchangedFor(age time.Duration) bool {
-	info, err := c.file.Stat()
-	return err == nil && info.Size() >= c.offset+c.Length+c.GetHashes().Size() && clock.Wall().Sub(info.ModTime()) >= age
-}
-
 func (c Content) verifyBytes(onRead func(byteCount int) error) error {
-	storedSize := c.Length + c.GetHashes().Size()
-	platform.DropCache(c.file, c.offset, storedSize)
-	input := chunk.NewReader(io.NewSectionReader(dataFile{c.file}, c.offset, storedSize))
+	storedSize := c.data.getStoredSize()
+	c.data.file.DropCache(int64(c.data.offset), storedSize)
+	input := chunk.NewReader(io.NewSectionReader(c.data, 0, storedSize))
 	defer input.Release()
 	var hashes exnode.BlockHashes
 	for remaining := c.Length; remaining > 0; {

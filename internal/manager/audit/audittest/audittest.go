@@ -76,6 +76,7 @@ func (c *Cluster) SendHeartbeat(number catalog.DepotNumber) {
 	service := directory.Service{Directory: c.Resolver.Directory, ListManagers: func() []string { return nil }}
 	_, err := service.Heartbeat(transport.WithPeer(c.t.Context(), identity.Identity{Role: identity.RoleDepot, Site: depot.Site}), &pb.HeartbeatRequest{
 		DepotSecret: secret[:], Address: depot.Address, CapacityBytes: status.CapacityBytes, FreeBytes: status.FreeBytes, MaxLeaseNanos: int64(status.MaxLease),
+		DamagedAllocations: status.Damage.Count,
 	})
 	require.NoError(c.t, err)
 }
