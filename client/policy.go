@@ -75,7 +75,8 @@ func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb
 
 	// The dry run keeps a tree from being changed in part when a later page would be refused.
 	var progress PolicyProgress
-	err := c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}, func(page *pb.ChangePolicyResponse) {
+	dryRun := &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, DryRun: true}
+	err := c.submitPolicyPages(ctx, dryRun, func(page *pb.ChangePolicyResponse) {
 		progress.TotalFiles += page.GetFiles()
 		progress.TotalBytes += page.GetBytes()
 		options.OnProgress(progress)
@@ -85,12 +86,15 @@ func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb
 	}
 	var result PolicyResult
 	wait := &pb.WaitForPolicyRequest{Path: []byte(remotePath), Change: change}
-	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change}, func(page *pb.ChangePolicyResponse) {
+	err = c.submitPolicyPages(ctx, &pb.ChangePolicyRequest{Path: []byte(remotePath), Change: change, Cost: dryRun.GetCost()}, func(page *pb.ChangePolicyResponse) {
 		wait.Revision = cmp.Or(wait.Revision, page.GetRevision())
 		progress.Files += page.GetFiles()
 		result.Files, result.Bytes = progress.Files, result.Bytes+page.GetBytes()
 		options.OnProgress(progress)
 	})
+	if err != nil && progress.Files > 0 {
+		err = fmt.Errorf("%d of %d files have the new policy, and the others were not changed: %w", progress.Files, progress.TotalFiles, err)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -109,7 +113,7 @@ func (c *Client) submitPolicyPages(ctx context.Context, request *pb.ChangePolicy
 			return classifyError(err)
 		}
 		onPage(page)
-		request.Cursor, request.AddedBytes = page.GetNextCursor(), page.GetAddedBytes()
+		request.Cursor, request.Cost = page.GetNextCursor(), page.GetCost()
 	}
 	return nil
 }

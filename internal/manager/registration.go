@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -19,7 +20,9 @@ const (
 
 // runDepotRegistration copies new and changed depots from the directory to the
 // catalog until ctx ends. Every manager does, since a depot may reach only some.
+// The leader also has the catalog forget the depots that are gone.
 func (m *manager) runDepotRegistration(ctx context.Context) {
+	var goneDepots []uint32
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,6 +30,7 @@ func (m *manager) runDepotRegistration(ctx context.Context) {
 		case <-m.resolver.Directory.Arrivals():
 			time.Sleep(registrationDelay)
 		case <-time.After(registrationRetryInterval):
+			goneDepots = m.forgetDepots(ctx, goneDepots)
 		}
 		view := m.catalog.OpenLocalView()
 		records := listUnregisteredDepots(m.resolver.Directory.ListOnline(), view.Depots())
@@ -45,9 +49,35 @@ func listUnregisteredDepots(entries []directory.Entry, table *catalog.DepotTable
 	var records []*pb.DepotRecord
 	for _, entry := range entries {
 		registered, _ := table.GetByID(entry.ID)
-		if registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease || registered.NodeName != entry.NodeName {
+		if registered.Forgotten || registered.Depot != entry.Depot || registered.MaxLease != entry.MaxLease || registered.NodeName != entry.NodeName {
 			records = append(records, catalog.Depot{Depot: entry.Depot, MaxLease: entry.MaxLease, NodeName: entry.NodeName}.EncodeRecord())
 		}
 	}
 	return records
+}
+
+// forgetDepots forgets the depots that are gone now and were in previous, and returns those that are gone now.
+// The delay lets the command that drains a depot see that it has finished.
+func (m *manager) forgetDepots(ctx context.Context, previous []uint32) (gone []uint32) {
+	view := m.catalog.OpenLocalView()
+	isHeld, err := view.IsHeld()
+	command := &pb.ForgetDepotsCommand{}
+	for _, depot := range view.Depots().List() {
+		entry := m.resolver.Directory.Get(depot.ID)
+		isRemoved := depot.Draining && entry.IsOffline() || m.resolver.Directory.IsRevoked(depot.NodeName)
+		// A held catalog may need what such a depot holds, although it lists none of it.
+		hasExpired := entry.IsOffline() && time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow) && !isHeld && err == nil
+		if (isRemoved || hasExpired) && view.GetDepotUsage(depot.Number).Replicas == 0 {
+			if gone = append(gone, uint32(depot.Number)); slices.Contains(previous, uint32(depot.Number)) {
+				command.DepotNumbers = append(command.DepotNumbers, uint32(depot.Number))
+			}
+		}
+	}
+	view.Close()
+	if len(command.GetDepotNumbers()) > 0 && m.catalog.IsLeader() {
+		if _, err := m.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ForgetDepots{ForgetDepots: command}}); err != nil && ctx.Err() == nil {
+			slog.Warn("forgetting depots failed", "depot_count", len(command.GetDepotNumbers()), "error", err)
+		}
+	}
+	return gone
 }

@@ -133,12 +133,12 @@ func (p Pool) findPinnedSite(name exnode.Site) (SiteSpace, error) {
 	return p.Sites[index], nil
 }
 
+// checkPin accepts a site that is down, because a replaced file inherits its pins and another site stands in.
 func (p Pool) checkPin(name exnode.Site, pinnedBytes int64) error {
-	site, err := p.findPinnedSite(name)
-	if err == nil && pinnedBytes > site.CapacityBytes {
-		err = fmt.Errorf("too little space: %s would be pinned to site %s, which can hold %s", formatSize(pinnedBytes), name, formatSize(site.CapacityBytes))
+	if site, err := p.findPinnedSite(name); err == nil && pinnedBytes > getRepairBytes(site) {
+		return fmt.Errorf("too little space: %s would be pinned to site %s, which can hold %s", formatSize(pinnedBytes), name, formatSize(getRepairBytes(site)))
 	}
-	return err
+	return nil
 }
 
 // checkTargets requires room for all data at its target count, with no site lost.

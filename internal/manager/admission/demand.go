@@ -108,3 +108,15 @@ func (d Demand) countReplicatedBytes(getReplicas func(Class) int) (byteCount flo
 
 // multiply rounds its result. That forbids a fused multiply-add, whose result would depend on the CPU.
 func multiply(byteCount float64, replicas int) float64 { return float64(byteCount * float64(replicas)) }
+
+// Negate returns the change that undoes d.
+func (d Demand) Negate() Demand {
+	var negated Demand
+	for class, byteCount := range d.Classes {
+		addEntry(&negated.Classes, class, -byteCount)
+	}
+	for site, byteCount := range d.Pins {
+		addEntry(&negated.Pins, site, -byteCount)
+	}
+	return negated
+}

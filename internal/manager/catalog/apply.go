@@ -69,6 +69,9 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.reassessExtents(operation.ReassessExtents)
 	case *pb.Command_SetDraining:
 		return &pb.CommandResult{}, t.setDraining(operation.SetDraining)
+	case *pb.Command_ForgetDepots:
+		t.forgetDepots(operation.ForgetDepots)
+		return &pb.CommandResult{}, nil
 	case *pb.Command_AddPrincipal:
 		return &pb.CommandResult{}, t.addPrincipal(operation.AddPrincipal)
 	case *pb.Command_CreateToken:

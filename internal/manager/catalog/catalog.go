@@ -68,8 +68,8 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if length := len(command.GetRequestId()); length > maxRequestIDLength {
 		return nil, reject(connect.CodeInvalidArgument, "request_id has %d bytes, the limit is %d", length, maxRequestIDLength)
 	}
-	if peer := transport.GetPeer(ctx); peer.Role != "" {
-		command.Caller = &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin}
+	if caller := GetCaller(ctx); caller != nil {
+		command.Caller = caller
 	}
 	encoded, err := proto.Marshal(command)
 	if err != nil {
@@ -126,4 +126,13 @@ func (c *Catalog) IsLeader() bool { return c.log.IsLeader() }
 
 func wrapUnavailable(err error) error {
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("catalog: %w", err))
+}
+
+// GetCaller returns the peer of a request, or nil if a manager acts on its own behalf.
+func GetCaller(ctx context.Context) *pb.Caller {
+	peer := transport.GetPeer(ctx)
+	if peer.Role == "" {
+		return nil
+	}
+	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin}
 }

@@ -78,6 +78,7 @@ func (t *transaction) flushDepotUsage() {
 	copy(usages, t.depotUsage)
 	for number, usage := range t.changedDepotUsage {
 		usages[number-1] = usage
+		t.rememberDepot(number)
 		t.setRow(newKey(tableDepotUsage).withDepot(number), usage.encode())
 	}
 	t.depotUsage = usages

@@ -21,6 +21,8 @@ type Depot struct {
 	MaxLease time.Duration // L
 	Draining bool
 	NodeName string // in its certificate
+	// Forgotten means that the depot is gone and lists no replica. Its row stays, so that its number is not reused.
+	Forgotten bool
 }
 
 // Encode converts the depot's identity to a message.
@@ -30,17 +32,18 @@ func (d Depot) Encode() *pb.Depot {
 
 // EncodeRecord converts the whole row to a message.
 func (d Depot) EncodeRecord() *pb.DepotRecord {
-	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName}
+	return &pb.DepotRecord{Depot: d.Encode(), MaxLeaseNanos: int64(d.MaxLease), Draining: d.Draining, NodeName: d.NodeName, Forgotten: d.Forgotten}
 }
 
 func decodeDepotRecord(record *pb.DepotRecord) (Depot, error) {
 	depot, err := pbconv.DecodeDepot(record.GetDepot())
 	return Depot{
-		Depot:    depot,
-		Number:   DepotNumber(record.GetDepot().GetNumber()),
-		MaxLease: time.Duration(record.GetMaxLeaseNanos()),
-		Draining: record.GetDraining(),
-		NodeName: record.GetNodeName(),
+		Depot:     depot,
+		Number:    DepotNumber(record.GetDepot().GetNumber()),
+		MaxLease:  time.Duration(record.GetMaxLeaseNanos()),
+		Draining:  record.GetDraining(),
+		NodeName:  record.GetNodeName(),
+		Forgotten: record.GetForgotten(),
 	}, err
 }
 
@@ -53,8 +56,14 @@ type DepotTable struct {
 
 func newDepotTable() *DepotTable { return &DepotTable{numbers: map[exnode.DepotID]DepotNumber{}} }
 
-// List returns the depots in order of number. The caller must not modify the slice.
-func (t *DepotTable) List() []Depot { return t.rows }
+// List returns the depots that are not forgotten, in order of number. The caller must not modify the slice.
+func (t *DepotTable) List() []Depot {
+	isForgotten := func(depot Depot) bool { return depot.Forgotten }
+	if !slices.ContainsFunc(t.rows, isForgotten) {
+		return t.rows
+	}
+	return slices.DeleteFunc(slices.Clone(t.rows), isForgotten)
+}
 
 // Get returns the depot with the given number.
 func (t *DepotTable) Get(number DepotNumber) (Depot, bool) {
@@ -123,6 +132,26 @@ func (t *transaction) registerDepots(command *pb.RegisterDepotsCommand) error {
 		}
 	}
 	return nil
+}
+
+// forgetDepots also drops the depots' clean-up work. What they still hold expires with its leases.
+func (t *transaction) forgetDepots(command *pb.ForgetDepotsCommand) {
+	for _, number := range command.GetDepotNumbers() {
+		if depot, found := t.depots.Get(DepotNumber(number)); found && t.GetDepotUsage(depot.Number).Replicas == 0 {
+			depot.Forgotten = true
+			t.writeDepot(depot)
+			t.deleteRange(withPrefix(newKey(tableFreeQueue).withDepot(depot.Number)))
+			t.deleteRange(withPrefix(newKey(tableOrphanQueue).withDepot(depot.Number)))
+		}
+	}
+}
+
+// rememberDepot undoes forgetDepots for a depot on which a late command lists a replica, so that the replica is renewed.
+func (t *transaction) rememberDepot(number DepotNumber) {
+	if depot, _ := t.depots.Get(number); depot.Forgotten {
+		depot.Forgotten = false
+		t.writeDepot(depot)
+	}
 }
 
 // writeDepot replaces a row of the depot table, or appends the next one.

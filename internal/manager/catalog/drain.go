@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -24,14 +26,24 @@ func (t *DepotTable) Select(selection *pb.DepotSelection) ([]Depot, error) {
 	}
 }
 
+// setDraining lets an admin drain any depot, and a depot itself. If the command has
+// an estimate of the space without the depots, the admitted data must fit into it.
 func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
-	if !t.caller.GetAdmin() {
+	depots, err := t.depots.Select(request.GetDepots())
+	if !t.caller.GetAdmin() && (err != nil || slices.ContainsFunc(depots, func(depot Depot) bool { return depot.NodeName != t.caller.GetName() })) {
 		return reject(connect.CodePermissionDenied, "%s is not an admin and cannot drain depots", t.caller.GetName())
 	}
-	depots, err := t.depots.Select(request.GetDepots())
+	if err != nil {
+		return err
+	}
 	for _, depot := range depots {
 		depot.Draining = request.GetDraining()
 		t.writeDepot(depot)
 	}
-	return err
+	return t.checkSpace(t.space, func(pool admission.Pool) error {
+		if err := pool.CheckSites(); err != nil {
+			return fmt.Errorf("the other depots cannot take over: %w", err)
+		}
+		return nil
+	})
 }

@@ -34,8 +34,15 @@ func (r *reader) ReadPoolWithTrash(space *pb.ClusterSpace) (admission.Pool, erro
 
 func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, error) {
 	pool, listedBytes := admission.Pool{DefaultReplicas: r.settings.DefaultReplicas, Stored: r.ledger.live}, r.SumBytesBySite()
+	isUsable := map[exnode.Site]bool{} // a concurrent drain may have taken a site since the estimate
+	for _, depot := range r.depots.List() {
+		isUsable[depot.Site] = isUsable[depot.Site] || !depot.Draining
+	}
 	for _, estimate := range space.GetSites() {
 		site := exnode.Site(estimate.GetSite())
+		if !isUsable[site] {
+			continue
+		}
 		addedBytes := max(0, listedBytes[site]-estimate.GetListedBytes())
 		pool.Sites = append(pool.Sites, admission.SiteSpace{
 			Site: site, CapacityBytes: estimate.GetCapacityBytes(), FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), SlackBytes: estimate.GetSlackBytes(),

@@ -7,9 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -23,25 +21,18 @@ func (s *Service) ChangePolicy(ctx context.Context, request *pb.ChangePolicyRequ
 	if err := checkTrimmedSites(view.Depots().List(), request.GetChange()); err != nil {
 		return nil, err
 	}
-	command := &pb.ChangePolicyCommand{Request: request}
-	freeBytes, err := s.describeSites(view, command)
-	if err != nil {
+	if err := s.checkDirectoryKnown(view); err != nil {
 		return nil, err
 	}
-	planned, _, err := view.PlanPolicyChange(command)
-	neededBytes := planned.GetAddedBytes()
-	if !request.GetDryRun() {
-		neededBytes -= request.GetAddedBytes() // earlier pages are already being copied
-	}
-	if err == nil && neededBytes > freeBytes {
-		return nil, connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("the new replicas need %v, but only %v is free", units.Size(neededBytes), units.Size(freeBytes)))
+	command, space := &pb.ChangePolicyCommand{Request: request}, s.config.Resolver.EstimateSpace(view)
+	for _, site := range space.GetSites() {
+		command.OnlineSites = append(command.OnlineSites, site.GetSite())
 	}
 	if request.GetDryRun() {
+		planned, _, err := view.PlanPolicyChange(command, catalog.GetCaller(ctx), space)
 		return planned, err
 	}
-	// A failed plan is proposed too: only the catalog knows whether this is the retry of a change that succeeded.
-	result, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ChangePolicy{ChangePolicy: command}})
+	result, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: space, Operation: &pb.Command_ChangePolicy{ChangePolicy: command}})
 	return result.GetChangePolicy(), err
 }
 
@@ -58,18 +49,12 @@ func checkTrimmedSites(depots []catalog.Depot, change *pb.PolicyChange) error {
 	return nil
 }
 
-// describeSites fills in the online sites of command, and returns the free bytes that can take new replicas.
-func (s *Service) describeSites(view *catalog.View, command *pb.ChangePolicyCommand) (freeBytes int64, err error) {
-	for index, info := range s.config.Resolver.ListDepots(view) {
-		if entry := s.config.Resolver.Directory.Get(view.Depots().List()[index].ID); !entry.Online && !entry.IsOffline() {
-			return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager has just started and has no heartbeat from %s", info.GetDepot().GetAddress()))
-		}
-		if placement.AcceptsReplicas(info, view.Settings().MinLease) {
-			freeBytes += info.GetFreeBytes()
-			command.OnlineSites = append(command.OnlineSites, info.GetDepot().GetSite())
+// checkDirectoryKnown fails while a depot is neither online nor offline, so that the client retries.
+func (s *Service) checkDirectoryKnown(view *catalog.View) error {
+	for _, depot := range view.Depots().List() {
+		if entry := s.config.Resolver.Directory.Get(depot.ID); !entry.Online && !entry.IsOffline() {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the manager has just started and has no heartbeat from %s", depot.Address))
 		}
 	}
-	slices.Sort(command.OnlineSites)
-	command.OnlineSites = slices.Compact(command.OnlineSites)
-	return freeBytes, nil
+	return nil
 }

@@ -39,24 +39,3 @@ func (s *Service) ReportReplicas(_ context.Context, request *pb.ReportReplicasRe
 	}
 	return &pb.ReportReplicasResponse{}, nil
 }
-
-// SetDraining starts or stops draining depots.
-func (s *Service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
-	_, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: request}})
-	return &pb.SetDrainingResponse{}, err
-}
-
-// GetDrainProgress counts the replicas that are listed on depots.
-func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
-	view, err := s.config.Catalog.OpenView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	depots, err := view.Depots().Select(request.GetDepots())
-	response := &pb.GetDrainProgressResponse{}
-	for _, depot := range depots {
-		response.Replicas += view.GetDepotUsage(depot.Number).Replicas
-	}
-	return response, err
-}

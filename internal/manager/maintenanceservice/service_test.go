@@ -96,12 +96,13 @@ func TestAugmentThatCannotFitChangesNothing(t *testing.T) {
 	for number := range c.Depots {
 		c.SendHeartbeat(number)
 	}
-	revision := c.Catalog.GetView().Revision()
 
 	_, err := service.ChangePolicy(t.Context(), &pb.ChangePolicyRequest{Path: []byte("/run"), Change: &pb.PolicyChange{Replicas: 5}})
 
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-	require.Equal(t, revision, c.Catalog.GetView().Revision())
+	content, err := c.Catalog.GetView().RequireContent(c.ListExtents("/run/a")[0].Content)
+	require.NoError(t, err)
+	require.Equal(t, 3, content.Policy.TargetReplicas)
 }
 
 func TestDrainingNeedsAnAdmin(t *testing.T) {

@@ -29,6 +29,8 @@ func (s *Service) WaitForPolicy(ctx context.Context, request *pb.WaitForPolicyRe
 		resolver: s.config.Resolver,
 		rootPath: string(request.GetPath()),
 		change:   catalog.DecodePolicyChange(request.GetChange()),
+		request:  request,
+		caller:   catalog.GetCaller(ctx),
 		revision: catalog.Revision(request.GetRevision()),
 		response: &pb.WaitForPolicyResponse{NextCursor: request.GetCursor()},
 	}
@@ -56,10 +58,13 @@ type policyWait struct {
 	resolver *renewal.Resolver
 	rootPath string
 	change   catalog.PolicyChange
+	request  *pb.WaitForPolicyRequest
+	caller   *pb.Caller
 	revision catalog.Revision // at which the change began
 	response *pb.WaitForPolicyResponse
 
 	view       *catalog.View
+	editor     catalog.PolicyEditor
 	unfinished *placement.Request // the copies needed by the extent at the cursor; nil if the page merely ended
 }
 
@@ -68,7 +73,7 @@ func (w *policyWait) advanceCursor(view *catalog.View, explainBlocking bool) err
 	if err != nil {
 		return err
 	}
-	w.view, w.unfinished = view, nil
+	w.view, w.editor, w.unfinished = view, view.NewPolicyEditor(w.caller, w.request.GetChange()), nil
 	cursor := w.response.GetNextCursor()
 	w.response.NextCursor, err = walkPage(view, view.ScanFiles(root, string(cursor.GetPath())), cursor, w)
 	if explainBlocking && w.unfinished != nil {
@@ -80,7 +85,7 @@ func (w *policyWait) advanceCursor(view *catalog.View, explainBlocking bool) err
 
 func (w *policyWait) visitFile(file catalog.File, _ bool) (bool, error) {
 	switch {
-	case w.change.IsInEffect(file.Policy):
+	case w.editor.IsInEffect(file):
 		w.response.Version = max(w.response.GetVersion(), uint64(file.Version))
 		return true, nil
 	case file.Path != w.rootPath && file.EntryRevision > w.revision:
@@ -105,7 +110,9 @@ func (w *policyWait) visitExtent(file *catalog.File, extent catalog.Extent) bool
 	var isFinished bool
 	if w.change.IsTrim {
 		isFinished = len(replicas) <= file.Policy.TargetReplicas &&
-			!slices.ContainsFunc(replicas, func(replica exnode.Replica) bool { return slices.Contains(w.change.Sites, replica.Depot.Site) })
+			!slices.ContainsFunc(replicas, func(replica exnode.Replica) bool {
+				return slices.Contains(w.change.Sites, replica.Depot.Site) && slices.Contains(file.Policy.ExcludedSites, replica.Depot.Site)
+			})
 	} else {
 		needed.PinnedSites = exnode.SubtractSites(w.change.Sites, health.Sites)
 		needed.Count = max(needed.Count, len(needed.PinnedSites))

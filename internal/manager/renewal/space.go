@@ -13,8 +13,7 @@ import (
 func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.Depot) *pb.ClusterSpace {
 	space, sites, siteBytes := &pb.ClusterSpace{}, map[exnode.Site]*pb.ClusterSpace_Site{}, view.SumBytesBySite()
 	for _, depot := range view.Depots().List() {
-		entry := r.Directory.Get(depot.ID)
-		if entry.IsOffline() || depot.Draining || !placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease) || slices.Contains(omittedDepots, depot) {
+		if !r.AddsSpace(view, depot) || slices.Contains(omittedDepots, depot) {
 			continue
 		}
 		// A depot that a new manager has not heard from adds its site, but no
@@ -25,6 +24,7 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 			sites[depot.Site], space.Sites = site, append(space.Sites, site)
 		}
 		// The catalog knows of new replicas before the next heartbeat does.
+		entry := r.Directory.Get(depot.ID)
 		listedBytes := min(view.GetDepotUsage(depot.Number).Bytes, entry.CapacityBytes)
 		freeBytes := min(entry.FreeBytes, entry.CapacityBytes-listedBytes)
 		site.FreeBytes += freeBytes
@@ -32,4 +32,9 @@ func (r *Resolver) EstimateSpace(view *catalog.View, omittedDepots ...catalog.De
 		site.SlackBytes += min(placement.GetExtentLimit(entry.CapacityBytes), listedBytes+freeBytes)
 	}
 	return space
+}
+
+// AddsSpace reports whether EstimateSpace counts a depot.
+func (r *Resolver) AddsSpace(view *catalog.View, depot catalog.Depot) bool {
+	return !r.Directory.Get(depot.ID).IsOffline() && !depot.Draining && placement.IsLeaseSufficient(depot.MaxLease, view.Settings().MinLease)
 }

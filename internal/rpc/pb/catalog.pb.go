@@ -50,6 +50,7 @@ type Command struct {
 	//	*Command_ChangePolicy
 	//	*Command_ReassessExtents
 	//	*Command_SetDraining
+	//	*Command_ForgetDepots
 	//	*Command_AddPrincipal
 	//	*Command_CreateToken
 	//	*Command_Enroll
@@ -300,6 +301,15 @@ func (x *Command) GetSetDraining() *SetDrainingRequest {
 	return nil
 }
 
+func (x *Command) GetForgetDepots() *ForgetDepotsCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ForgetDepots); ok {
+			return x.ForgetDepots
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddPrincipal() *Principal {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_AddPrincipal); ok {
@@ -447,6 +457,10 @@ type Command_SetDraining struct {
 	SetDraining *SetDrainingRequest `protobuf:"bytes,45,opt,name=set_draining,json=setDraining,proto3,oneof"`
 }
 
+type Command_ForgetDepots struct {
+	ForgetDepots *ForgetDepotsCommand `protobuf:"bytes,46,opt,name=forget_depots,json=forgetDepots,proto3,oneof"`
+}
+
 type Command_AddPrincipal struct {
 	AddPrincipal *Principal `protobuf:"bytes,60,opt,name=add_principal,json=addPrincipal,proto3,oneof"`
 }
@@ -514,6 +528,8 @@ func (*Command_ChangePolicy) isCommand_Operation() {}
 func (*Command_ReassessExtents) isCommand_Operation() {}
 
 func (*Command_SetDraining) isCommand_Operation() {}
+
+func (*Command_ForgetDepots) isCommand_Operation() {}
 
 func (*Command_AddPrincipal) isCommand_Operation() {}
 
@@ -898,6 +914,51 @@ func (x *RegisterDepotsCommand) GetDepots() []*DepotRecord {
 	return nil
 }
 
+// ForgetDepotsCommand hides those of the depots that list no replica, until they register again.
+type ForgetDepotsCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DepotNumbers  []uint32               `protobuf:"varint,1,rep,packed,name=depot_numbers,json=depotNumbers,proto3" json:"depot_numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetDepotsCommand) Reset() {
+	*x = ForgetDepotsCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetDepotsCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetDepotsCommand) ProtoMessage() {}
+
+func (x *ForgetDepotsCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetDepotsCommand.ProtoReflect.Descriptor instead.
+func (*ForgetDepotsCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForgetDepotsCommand) GetDepotNumbers() []uint32 {
+	if x != nil {
+		return x.DepotNumbers
+	}
+	return nil
+}
+
 // CollectGarbageCommand deletes one batch of the extents of removed contents.
 type CollectGarbageCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +969,7 @@ type CollectGarbageCommand struct {
 
 func (x *CollectGarbageCommand) Reset() {
 	*x = CollectGarbageCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[5]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *CollectGarbageCommand) String() string {
 func (*CollectGarbageCommand) ProtoMessage() {}
 
 func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[5]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *CollectGarbageCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageCommand.ProtoReflect.Descriptor instead.
 func (*CollectGarbageCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CollectGarbageCommand) GetContents() []uint64 {
@@ -952,7 +1013,7 @@ type CollectGarbageResult struct {
 
 func (x *CollectGarbageResult) Reset() {
 	*x = CollectGarbageResult{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1025,7 @@ func (x *CollectGarbageResult) String() string {
 func (*CollectGarbageResult) ProtoMessage() {}
 
 func (x *CollectGarbageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[6]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1038,7 @@ func (x *CollectGarbageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResult.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectGarbageResult) GetCompletedContents() uint32 {
@@ -997,7 +1058,7 @@ type ExpireFilesCommand struct {
 
 func (x *ExpireFilesCommand) Reset() {
 	*x = ExpireFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1070,7 @@ func (x *ExpireFilesCommand) String() string {
 func (*ExpireFilesCommand) ProtoMessage() {}
 
 func (x *ExpireFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[7]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1083,7 @@ func (x *ExpireFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireFilesCommand.ProtoReflect.Descriptor instead.
 func (*ExpireFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireFilesCommand) GetContents() []uint64 {
@@ -1043,7 +1104,7 @@ type DequeueFreesCommand struct {
 
 func (x *DequeueFreesCommand) Reset() {
 	*x = DequeueFreesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1116,7 @@ func (x *DequeueFreesCommand) String() string {
 func (*DequeueFreesCommand) ProtoMessage() {}
 
 func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[8]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1129,7 @@ func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
@@ -1095,7 +1156,7 @@ type ClusterSpace struct {
 
 func (x *ClusterSpace) Reset() {
 	*x = ClusterSpace{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1168,7 @@ func (x *ClusterSpace) String() string {
 func (*ClusterSpace) ProtoMessage() {}
 
 func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1181,7 @@ func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace.ProtoReflect.Descriptor instead.
 func (*ClusterSpace) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
@@ -1133,6 +1194,7 @@ func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
 type OpenUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *OpenUploadRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Format1Space  []byte                 `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`  // only in log entries of catalog format 1
 	ManagerSites  uint32                 `protobuf:"varint,4,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1140,7 +1202,7 @@ type OpenUploadCommand struct {
 
 func (x *OpenUploadCommand) Reset() {
 	*x = OpenUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1214,7 @@ func (x *OpenUploadCommand) String() string {
 func (*OpenUploadCommand) ProtoMessage() {}
 
 func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,12 +1227,19 @@ func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadCommand.ProtoReflect.Descriptor instead.
 func (*OpenUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *OpenUploadCommand) GetFormat1Space() []byte {
+	if x != nil {
+		return x.Format1Space
 	}
 	return nil
 }
@@ -1185,13 +1254,14 @@ func (x *OpenUploadCommand) GetManagerSites() uint32 {
 type UpdateUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *UpdateUploadRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Format1Space  []byte                 `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateUploadCommand) Reset() {
 	*x = UpdateUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1273,7 @@ func (x *UpdateUploadCommand) String() string {
 func (*UpdateUploadCommand) ProtoMessage() {}
 
 func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,12 +1286,19 @@ func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUploadCommand.ProtoReflect.Descriptor instead.
 func (*UpdateUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *UpdateUploadCommand) GetFormat1Space() []byte {
+	if x != nil {
+		return x.Format1Space
 	}
 	return nil
 }
@@ -1241,7 +1318,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1330,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1343,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Confirmation) GetDepots() []*Confirmation_Depot {
@@ -1315,7 +1392,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1404,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1417,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -1374,7 +1451,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1463,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1476,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -1433,7 +1510,7 @@ type StateRecord struct {
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1522,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1535,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -1535,7 +1612,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1624,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1637,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ledger) GetLive() *Demand {
@@ -1589,7 +1666,7 @@ type ReplicaAddition struct {
 
 func (x *ReplicaAddition) Reset() {
 	*x = ReplicaAddition{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1678,7 @@ func (x *ReplicaAddition) String() string {
 func (*ReplicaAddition) ProtoMessage() {}
 
 func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1691,7 @@ func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
 func (*ReplicaAddition) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaAddition) GetUser() string {
@@ -1644,13 +1721,14 @@ type DepotRecord struct {
 	MaxLeaseNanos int64                  `protobuf:"varint,2,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
 	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	NodeName      string                 `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // in its certificate; empty until a heartbeat has supplied it
+	Forgotten     bool                   `protobuf:"varint,10,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1740,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1753,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -1706,6 +1784,13 @@ func (x *DepotRecord) GetNodeName() string {
 	return ""
 }
 
+func (x *DepotRecord) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
 type EntryRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attributes    *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
@@ -1719,7 +1804,7 @@ type EntryRecord struct {
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1816,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1829,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -1801,7 +1886,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1898,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1911,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -1925,7 +2010,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2022,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2035,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -2040,7 +2125,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2137,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2150,7 @@ func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand_Batch.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand_Batch) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{8, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *DequeueFreesCommand_Batch) GetDepotNumber() uint32 {
@@ -2097,7 +2182,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2194,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2207,7 @@ func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace_Site.ProtoReflect.Descriptor instead.
 func (*ClusterSpace_Site) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ClusterSpace_Site) GetSite() string {
@@ -2171,7 +2256,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2268,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2281,7 @@ func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
 func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Confirmation_Depot) GetNumber() uint32 {
@@ -2225,7 +2310,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xcb\x0f\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x93\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -2253,7 +2338,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
 	"\rchange_policy\x18+ \x01(\v2\x1f.depotfs.v1.ChangePolicyCommandH\x00R\fchangePolicy\x12O\n" +
 	"\x10reassess_extents\x18, \x01(\v2\".depotfs.v1.ReassessExtentsCommandH\x00R\x0freassessExtents\x12C\n" +
-	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12<\n" +
+	"\fset_draining\x18- \x01(\v2\x1e.depotfs.v1.SetDrainingRequestH\x00R\vsetDraining\x12F\n" +
+	"\rforget_depots\x18. \x01(\v2\x1f.depotfs.v1.ForgetDepotsCommandH\x00R\fforgetDepots\x12<\n" +
 	"\radd_principal\x18< \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\faddPrincipal\x12C\n" +
 	"\fcreate_token\x18= \x01(\v2\x1e.depotfs.v1.CreateTokenRequestH\x00R\vcreateToken\x123\n" +
 	"\x06enroll\x18> \x01(\v2\x19.depotfs.v1.EnrollCommandH\x00R\x06enroll\x12O\n" +
@@ -2286,7 +2372,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
-	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\"3\n" +
+	"\x06depots\x18\x01 \x03(\v2\x17.depotfs.v1.DepotRecordR\x06depots\":\n" +
+	"\x13ForgetDepotsCommand\x12#\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"3\n" +
 	"\x15CollectGarbageCommand\x12\x1a\n" +
 	"\bcontents\x18\x01 \x03(\x04R\bcontents\"E\n" +
 	"\x14CollectGarbageResult\x12-\n" +
@@ -2308,12 +2396,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12!\n" +
 	"\flisted_bytes\x18\x04 \x01(\x03R\vlistedBytes\x12\x1f\n" +
 	"\vslack_bytes\x18\x05 \x01(\x03R\n" +
-	"slackBytes\"w\n" +
+	"slackBytes\"\x96\x01\n" +
 	"\x11OpenUploadCommand\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12#\n" +
-	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSitesJ\x04\b\x05\x10\x06\"V\n" +
+	"\rformat1_space\x18\x05 \x01(\fR\fformat1Space\x12#\n" +
+	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"u\n" +
 	"\x13UpdateUploadCommand\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequestJ\x04\b\x05\x10\x06\"\x9a\x02\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12#\n" +
+	"\rformat1_space\x18\x05 \x01(\fR\fformat1Space\"\x9a\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
@@ -2351,12 +2441,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fReplicaAddition\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12!\n" +
-	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\x97\x01\n" +
+	"\fpinned_sites\x18\x03 \x03(\tR\vpinnedSites\"\xb5\x01\n" +
 	"\vDepotRecord\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x02 \x01(\x03R\rmaxLeaseNanos\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
-	"\tnode_name\x18\x04 \x01(\tR\bnodeName\"\xaa\x01\n" +
+	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
+	"\tforgotten\x18\n" +
+	" \x01(\bR\tforgotten\"\xaa\x01\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -2408,134 +2500,136 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
 	(*Caller)(nil),                    // 2: depotfs.v1.Caller
 	(*AdvanceTimeCommand)(nil),        // 3: depotfs.v1.AdvanceTimeCommand
 	(*RegisterDepotsCommand)(nil),     // 4: depotfs.v1.RegisterDepotsCommand
-	(*CollectGarbageCommand)(nil),     // 5: depotfs.v1.CollectGarbageCommand
-	(*CollectGarbageResult)(nil),      // 6: depotfs.v1.CollectGarbageResult
-	(*ExpireFilesCommand)(nil),        // 7: depotfs.v1.ExpireFilesCommand
-	(*DequeueFreesCommand)(nil),       // 8: depotfs.v1.DequeueFreesCommand
-	(*ClusterSpace)(nil),              // 9: depotfs.v1.ClusterSpace
-	(*OpenUploadCommand)(nil),         // 10: depotfs.v1.OpenUploadCommand
-	(*UpdateUploadCommand)(nil),       // 11: depotfs.v1.UpdateUploadCommand
-	(*Confirmation)(nil),              // 12: depotfs.v1.Confirmation
-	(*SaveFilesCommand)(nil),          // 13: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),        // 14: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),               // 15: depotfs.v1.StateRecord
-	(*Ledger)(nil),                    // 16: depotfs.v1.Ledger
-	(*ReplicaAddition)(nil),           // 17: depotfs.v1.ReplicaAddition
-	(*DepotRecord)(nil),               // 18: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),               // 19: depotfs.v1.EntryRecord
-	(*ContentRecord)(nil),             // 20: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 21: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 22: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 23: depotfs.v1.ClusterSpace.Site
-	(*Confirmation_Depot)(nil),        // 24: depotfs.v1.Confirmation.Depot
-	(*Settings)(nil),                  // 25: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 26: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 27: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 28: depotfs.v1.RemoveRequest
-	(*CloseUploadRequest)(nil),        // 29: depotfs.v1.CloseUploadRequest
-	(*MarkReplicasCommand)(nil),       // 30: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 31: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 32: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 33: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 34: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 35: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 36: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 37: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 38: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 39: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 40: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 41: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 42: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 43: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 44: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 45: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 46: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 47: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 48: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 49: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 50: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 51: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 52: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 53: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 54: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 55: depotfs.v1.Demand
-	(*Depot)(nil),                     // 56: depotfs.v1.Depot
-	(*Attributes)(nil),                // 57: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 58: depotfs.v1.Policy
+	(*ForgetDepotsCommand)(nil),       // 5: depotfs.v1.ForgetDepotsCommand
+	(*CollectGarbageCommand)(nil),     // 6: depotfs.v1.CollectGarbageCommand
+	(*CollectGarbageResult)(nil),      // 7: depotfs.v1.CollectGarbageResult
+	(*ExpireFilesCommand)(nil),        // 8: depotfs.v1.ExpireFilesCommand
+	(*DequeueFreesCommand)(nil),       // 9: depotfs.v1.DequeueFreesCommand
+	(*ClusterSpace)(nil),              // 10: depotfs.v1.ClusterSpace
+	(*OpenUploadCommand)(nil),         // 11: depotfs.v1.OpenUploadCommand
+	(*UpdateUploadCommand)(nil),       // 12: depotfs.v1.UpdateUploadCommand
+	(*Confirmation)(nil),              // 13: depotfs.v1.Confirmation
+	(*SaveFilesCommand)(nil),          // 14: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),        // 15: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),               // 16: depotfs.v1.StateRecord
+	(*Ledger)(nil),                    // 17: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),           // 18: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),               // 19: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),               // 20: depotfs.v1.EntryRecord
+	(*ContentRecord)(nil),             // 21: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 22: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 23: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 24: depotfs.v1.ClusterSpace.Site
+	(*Confirmation_Depot)(nil),        // 25: depotfs.v1.Confirmation.Depot
+	(*Settings)(nil),                  // 26: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 27: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 28: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 29: depotfs.v1.RemoveRequest
+	(*CloseUploadRequest)(nil),        // 30: depotfs.v1.CloseUploadRequest
+	(*MarkReplicasCommand)(nil),       // 31: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 32: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 33: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 34: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 35: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 36: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 37: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 38: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 39: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 40: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 41: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 42: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 43: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 44: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 45: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 46: depotfs.v1.RemoveResponse
+	(*OpenUploadResponse)(nil),        // 47: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 48: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 49: depotfs.v1.ConcatenateResponse
+	(*ChangePolicyResponse)(nil),      // 50: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 51: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 52: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 53: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 54: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 55: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 56: depotfs.v1.Demand
+	(*Depot)(nil),                     // 57: depotfs.v1.Depot
+	(*Attributes)(nil),                // 58: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 59: depotfs.v1.Policy
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	9,  // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	25, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	10, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
+	26, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
-	5,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	8,  // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
-	7,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	26, // 8: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	27, // 9: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	28, // 10: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	10, // 11: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	11, // 12: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	13, // 13: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	29, // 14: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	14, // 15: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	30, // 16: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	31, // 17: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	32, // 18: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	33, // 19: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	34, // 20: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	35, // 21: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	36, // 22: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	37, // 23: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	38, // 24: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	39, // 25: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	40, // 26: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	41, // 27: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	42, // 28: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	6,  // 29: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	43, // 30: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	44, // 31: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	45, // 32: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	46, // 33: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	47, // 34: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	48, // 35: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	49, // 36: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	36, // 37: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	18, // 38: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	22, // 39: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	22, // 40: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	23, // 41: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	50, // 42: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	51, // 43: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	24, // 44: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	52, // 45: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	53, // 46: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	12, // 47: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	54, // 48: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	12, // 49: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	25, // 50: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	16, // 51: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	55, // 52: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	55, // 53: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	56, // 54: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	57, // 55: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	58, // 56: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	17, // 57: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	52, // 58: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	58, // 59: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
+	9,  // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
+	27, // 8: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	28, // 9: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	29, // 10: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	11, // 11: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	12, // 12: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	14, // 13: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	30, // 14: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	15, // 15: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	31, // 16: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	32, // 17: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	33, // 18: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	34, // 19: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	35, // 20: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	36, // 21: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,  // 22: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	37, // 23: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	38, // 24: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	39, // 25: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	40, // 26: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	41, // 27: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	42, // 28: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	43, // 29: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	7,  // 30: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	44, // 31: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	45, // 32: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	46, // 33: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	47, // 34: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	48, // 35: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	49, // 36: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	50, // 37: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	37, // 38: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	19, // 39: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	23, // 40: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	23, // 41: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	24, // 42: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	51, // 43: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	52, // 44: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	25, // 45: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	53, // 46: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	54, // 47: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	13, // 48: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	55, // 49: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	13, // 50: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	26, // 51: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	17, // 52: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	56, // 53: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	56, // 54: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	57, // 55: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	58, // 56: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	59, // 57: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	18, // 58: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	53, // 59: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	59, // 60: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2572,6 +2666,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_ChangePolicy)(nil),
 		(*Command_ReassessExtents)(nil),
 		(*Command_SetDraining)(nil),
+		(*Command_ForgetDepots)(nil),
 		(*Command_AddPrincipal)(nil),
 		(*Command_CreateToken)(nil),
 		(*Command_Enroll)(nil),
@@ -2597,7 +2692,7 @@ func file_depotfs_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

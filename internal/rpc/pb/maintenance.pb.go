@@ -82,6 +82,7 @@ type GetStatusResponse struct {
 	DamagedFiles           []*DamagedFile         `protobuf:"bytes,13,rep,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`                                          // the worst few, in order
 	DamagedFileCount       int64                  `protobuf:"varint,14,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"` // the catalog was restored or recovered, and frees nothing
+	Repair                 *RepairStatus          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -219,6 +220,13 @@ func (x *GetStatusResponse) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetRepair() *RepairStatus {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
 }
 
 type DamagedFile struct {
@@ -1012,13 +1020,15 @@ func (x *PolicyChange) GetIfVersion() uint64 {
 }
 
 type ChangePolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Change        *PolicyChange          `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
-	Cursor        *ExtentCursor          `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	DryRun        bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`             // only check that the change would be accepted
-	AddedBytes    int64                  `protobuf:"varint,6,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"` // from the response for the previous page
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RequestId         []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path              []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Change            *PolicyChange          `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	Cursor            *ExtentCursor          `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	DryRun            bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`                                    // only check that the change would be accepted
+	Format1AddedBytes int64                  `protobuf:"varint,6,opt,name=format1_added_bytes,json=format1AddedBytes,proto3" json:"format1_added_bytes,omitempty"` // only in log entries of catalog format 1
+	// In a dry run, the cost of the previous pages; otherwise that of this page and the following ones.
+	Cost          *PolicyCost `protobuf:"bytes,7,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,18 +1098,25 @@ func (x *ChangePolicyRequest) GetDryRun() bool {
 	return false
 }
 
-func (x *ChangePolicyRequest) GetAddedBytes() int64 {
+func (x *ChangePolicyRequest) GetFormat1AddedBytes() int64 {
 	if x != nil {
-		return x.AddedBytes
+		return x.Format1AddedBytes
 	}
 	return 0
+}
+
+func (x *ChangePolicyRequest) GetCost() *PolicyCost {
+	if x != nil {
+		return x.Cost
+	}
+	return nil
 }
 
 type ChangePolicyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         int64                  `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	AddedBytes    int64                  `protobuf:"varint,3,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"` // of new replicas, in this page and the previous ones
+	Cost          *PolicyCost            `protobuf:"bytes,6,opt,name=cost,proto3" json:"cost,omitempty"` // for the next request
 	Revision      uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	NextCursor    *ExtentCursor          `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // unset on the last page
 	unknownFields protoimpl.UnknownFields
@@ -1150,11 +1167,11 @@ func (x *ChangePolicyResponse) GetBytes() int64 {
 	return 0
 }
 
-func (x *ChangePolicyResponse) GetAddedBytes() int64 {
+func (x *ChangePolicyResponse) GetCost() *PolicyCost {
 	if x != nil {
-		return x.AddedBytes
+		return x.Cost
 	}
-	return 0
+	return nil
 }
 
 func (x *ChangePolicyResponse) GetRevision() uint64 {
@@ -1511,6 +1528,7 @@ func (x *GetDrainProgressRequest) GetDepots() *DepotSelection {
 type GetDrainProgressResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      int64                  `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"` // still listed on the depots
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`       // their total length
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,15 +1570,22 @@ func (x *GetDrainProgressResponse) GetReplicas() int64 {
 	return 0
 }
 
+func (x *GetDrainProgressResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_depotfs_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1cdepotfs/v1/maintenance.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\x92\x05\n" +
+	"allowStale\"\xc4\x05\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1578,7 +1603,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x19min_lease_remaining_nanos\x18\f \x01(\x03H\x00R\x16minLeaseRemainingNanos\x88\x01\x01\x12<\n" +
 	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12,\n" +
 	"\x12damaged_file_count\x18\x0e \x01(\x03R\x10damagedFileCount\x12\x12\n" +
-	"\x04held\x18\x14 \x01(\bR\x04heldB\x1c\n" +
+	"\x04held\x18\x14 \x01(\bR\x04held\x120\n" +
+	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repairB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
@@ -1640,24 +1666,23 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12\"\n" +
 	"\n" +
 	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
-	"\v_if_version\"\xe6\x01\n" +
+	"\v_if_version\"\xa1\x02\n" +
 	"\x13ChangePolicyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x120\n" +
 	"\x06change\x18\x03 \x01(\v2\x18.depotfs.v1.PolicyChangeR\x06change\x120\n" +
 	"\x06cursor\x18\x04 \x01(\v2\x18.depotfs.v1.ExtentCursorR\x06cursor\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x1f\n" +
-	"\vadded_bytes\x18\x06 \x01(\x03R\n" +
-	"addedBytes\"\xba\x01\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12.\n" +
+	"\x13format1_added_bytes\x18\x06 \x01(\x03R\x11format1AddedBytes\x12*\n" +
+	"\x04cost\x18\a \x01(\v2\x16.depotfs.v1.PolicyCostR\x04cost\"\xcb\x01\n" +
 	"\x14ChangePolicyResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x03R\x05files\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
-	"\vadded_bytes\x18\x03 \x01(\x03R\n" +
-	"addedBytes\x12\x1a\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12*\n" +
+	"\x04cost\x18\x06 \x01(\v2\x16.depotfs.v1.PolicyCostR\x04cost\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x129\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x18.depotfs.v1.ExtentCursorR\n" +
-	"nextCursor\"\xaa\x01\n" +
+	"nextCursorJ\x04\b\x03\x10\x04\"\xaa\x01\n" +
 	"\x14WaitForPolicyRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x120\n" +
 	"\x06change\x18\x02 \x01(\v2\x18.depotfs.v1.PolicyChangeR\x06change\x12\x1a\n" +
@@ -1680,9 +1705,10 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x15\n" +
 	"\x13SetDrainingResponse\"M\n" +
 	"\x17GetDrainProgressRequest\x122\n" +
-	"\x06depots\x18\x01 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\"6\n" +
+	"\x06depots\x18\x01 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\"L\n" +
 	"\x18GetDrainProgressResponse\x12\x1a\n" +
-	"\breplicas\x18\x01 \x01(\x03R\breplicas2\xf9\x05\n" +
+	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes2\xf9\x05\n" +
 	"\x12MaintenanceService\x12H\n" +
 	"\tGetStatus\x12\x1c.depotfs.v1.GetStatusRequest\x1a\x1d.depotfs.v1.GetStatusResponse\x12K\n" +
 	"\n" +
@@ -1734,53 +1760,58 @@ var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetDrainProgressRequest)(nil),  // 22: depotfs.v1.GetDrainProgressRequest
 	(*GetDrainProgressResponse)(nil), // 23: depotfs.v1.GetDrainProgressResponse
 	(*Settings)(nil),                 // 24: depotfs.v1.Settings
-	(*DepotInfo)(nil),                // 25: depotfs.v1.DepotInfo
-	(*Depot)(nil),                    // 26: depotfs.v1.Depot
+	(*RepairStatus)(nil),             // 25: depotfs.v1.RepairStatus
+	(*DepotInfo)(nil),                // 26: depotfs.v1.DepotInfo
+	(*Depot)(nil),                    // 27: depotfs.v1.Depot
+	(*PolicyCost)(nil),               // 28: depotfs.v1.PolicyCost
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
 	24, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	25, // 2: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	24, // 3: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
-	5,  // 4: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 5: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	5,  // 6: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	8,  // 7: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
-	9,  // 8: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
-	26, // 9: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
-	12, // 10: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	14, // 11: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 12: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 13: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	14, // 14: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 15: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 16: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 17: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	19, // 18: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	19, // 19: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 20: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 21: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	6,  // 22: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	6,  // 23: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	11, // 24: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	15, // 25: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	17, // 26: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	20, // 27: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	22, // 28: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 29: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 30: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	7,  // 31: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	7,  // 32: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	13, // 33: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	16, // 34: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	18, // 35: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	21, // 36: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	23, // 37: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
+	26, // 3: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	24, // 4: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	5,  // 5: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	10, // 6: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	5,  // 7: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	8,  // 8: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
+	9,  // 9: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
+	27, // 10: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	12, // 11: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	14, // 12: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 13: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	28, // 14: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
+	28, // 15: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
+	5,  // 16: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	14, // 17: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	5,  // 18: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	5,  // 19: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	10, // 20: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	19, // 21: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	19, // 22: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 23: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 24: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	6,  // 25: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	6,  // 26: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	11, // 27: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	15, // 28: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	17, // 29: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	20, // 30: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	22, // 31: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 32: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 33: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	7,  // 34: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	7,  // 35: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	13, // 36: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	16, // 37: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	18, // 38: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	21, // 39: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	23, // 40: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -1788,6 +1819,7 @@ func file_depotfs_v1_maintenance_proto_init() {
 	if File_depotfs_v1_maintenance_proto != nil {
 		return
 	}
+	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_maintenance_proto_msgTypes[1].OneofWrappers = []any{}
 	file_depotfs_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}

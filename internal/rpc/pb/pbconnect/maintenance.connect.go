@@ -78,7 +78,7 @@ type MaintenanceServiceClient interface {
 	// WaitForPolicy waits briefly for the replicas to follow a change. It fails
 	// with aborted if a later change has superseded it.
 	WaitForPolicy(context.Context, *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error)
-	// SetDraining needs the admin role.
+	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	GetDrainProgress(context.Context, *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error)
 }
@@ -261,7 +261,7 @@ type MaintenanceServiceHandler interface {
 	// WaitForPolicy waits briefly for the replicas to follow a change. It fails
 	// with aborted if a later change has superseded it.
 	WaitForPolicy(context.Context, *pb.WaitForPolicyRequest) (*pb.WaitForPolicyResponse, error)
-	// SetDraining needs the admin role.
+	// SetDraining needs the admin role. It fails with resource_exhausted if the other depots lack room.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	GetDrainProgress(context.Context, *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error)
 }

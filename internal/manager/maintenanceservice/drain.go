@@ -1,0 +1,52 @@
+package maintenanceservice
+
+import (
+	"context"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// SetDraining starts or stops draining depots.
+func (s *Service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	command := &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: request}}
+	var err error
+	if request.GetDraining() {
+		if command.Space, err = s.estimateSpaceWithout(ctx, request.GetDepots()); err != nil {
+			return nil, err
+		}
+	}
+	_, err = s.config.Catalog.Propose(ctx, command)
+	return &pb.SetDrainingResponse{}, err
+}
+
+// estimateSpaceWithout returns nil if the selected depots add no space, because draining them then needs no admission.
+func (s *Service) estimateSpaceWithout(ctx context.Context, selection *pb.DepotSelection) (*pb.ClusterSpace, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	depots, _ := view.Depots().Select(selection) // the catalog rejects an empty selection
+	if !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return s.config.Resolver.AddsSpace(view, depot) }) {
+		return nil, nil
+	}
+	return s.config.Resolver.EstimateSpace(view, depots...), s.checkDirectoryKnown(view)
+}
+
+// GetDrainProgress counts the replicas that are listed on depots.
+func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProgressRequest) (*pb.GetDrainProgressResponse, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	depots, err := view.Depots().Select(request.GetDepots())
+	response := &pb.GetDrainProgressResponse{}
+	for _, depot := range depots {
+		usage := view.GetDepotUsage(depot.Number)
+		response.Replicas, response.Bytes = response.GetReplicas()+usage.Replicas, response.GetBytes()+usage.Bytes
+	}
+	return response, err
+}
