@@ -20,7 +20,6 @@ import (
 	"context"
 
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/link/streams"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -58,7 +57,7 @@ func New(config Config) (*Client, error) {
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
-	c := &Client{config: config, dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
+	c := &Client{config: config, dialer: config.newDialer(credentials)}
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
@@ -66,7 +65,7 @@ func New(config Config) (*Client, error) {
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.depots = depotclient.New(c.dialer)
-	streamOptions := streams.Options{MaxStreams: config.MaxStreams, MeasureRoundTrip: c.dialer.MeasureRoundTrip}
+	streamOptions := config.newStreamOptions(c.dialer)
 	c.downloads = download.NewEngine(download.Config{
 		Streams: streamOptions,
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,

@@ -72,11 +72,13 @@ type Client struct {
 
 // New returns a client that connects through dialer.
 func New(dialer transport.Dialer) *Client {
-	return &Client{
+	client := &Client{
 		control: dialer.NewClient(identity.RoleDepot),
 		loads:   dialer.NewClient(identity.RoleDepot),
 		stores:  newConnectionPool(dialer.NewTransport(identity.RoleDepot)),
 	}
+	dialer.Limit.AddPool(client.stores.closeIdle)
+	return client
 }
 
 // Close closes the idle connections.

@@ -29,6 +29,8 @@ type Dialer struct {
 	Credentials *identity.Credentials
 	// SourceAddress, if valid, is the address that connections are made from.
 	SourceAddress netip.Addr
+	// Limit, if set, bounds the connections.
+	Limit *ConnectionLimit
 }
 
 // NewTransport returns an HTTP/1.1 transport, with a connection pool of its
@@ -40,7 +42,7 @@ func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return d.Credentials.Certificate(), nil
 	}
-	return &http.Transport{
+	transport := &http.Transport{
 		DialContext:         d.dialTCP,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
@@ -48,6 +50,8 @@ func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
 		MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
 		DisableCompression:  true,
 	}
+	d.Limit.AddPool(transport.CloseIdleConnections)
+	return transport
 }
 
 // NewClient returns an HTTP client on a new transport. It does not follow redirects.
@@ -68,7 +72,9 @@ func (d Dialer) newNetDialer() *net.Dialer {
 
 func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := d.newNetDialer()
-	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, network, address) }))
+	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) {
+		return d.Limit.dialWithinLimit(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
+	}))
 }
 
 func newTLSConfig() *tls.Config {
