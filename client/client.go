@@ -4,6 +4,11 @@
 // classified with [errors.Is] and the Err variables of this package, and with
 // [errors.As] and [MissingExtentsError].
 //
+// # Symlinks
+//
+// The calls that read or maintain a file or tree, such as Open, Get and Verify, follow the symlinks in their
+// argument. Stat, List, Move and Remove act on exactly the path that they are given; see [Client.ResolvePath].
+//
 // # Conditions
 //
 // A change is made conditional by fields of its options, which mean the same in every call. The
@@ -38,6 +43,7 @@ type Client struct {
 	managers         *managerclient.Client
 	files            pbconnect.FileServiceClient
 	maintenance      pbconnect.MaintenanceServiceClient
+	uploadService    pbconnect.UploadServiceClient
 	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
 	depots           *depotclient.Client
@@ -61,6 +67,7 @@ func New(config Config) (*Client, error) {
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
+	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient)
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
@@ -71,7 +78,7 @@ func New(config Config) (*Client, error) {
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	c.uploads = upload.NewEngine(session.Cluster{
-		Uploads: managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient),
+		Uploads: c.uploadService,
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	}, streamOptions)
 	return c, nil

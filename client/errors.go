@@ -32,6 +32,8 @@ type (
 	MissingExtent = exnode.MissingExtent
 	// MissingExtentsError names the extents that a download could not read. It is returned as a pointer.
 	MissingExtentsError = exnode.MissingExtentsError
+	// UnfinishedError names the uploads that have not finished a tree that was read. It is returned as a pointer.
+	UnfinishedError = exnode.UnfinishedError
 )
 
 // classifyError gives an RPC error its kind. Every exported method returns through it.

@@ -29,6 +29,9 @@ type GetOptions struct {
 	// everything is delivered and no upload has been open for Linger.
 	Follow bool
 	Linger time.Duration
+	// Partial accepts a tree that an upload has not finished. Otherwise Get delivers what is saved, and then
+	// fails with [ErrConflict] and an [UnfinishedError].
+	Partial bool
 	// SkipSync returns without waiting for the disk, which mostly speeds up small files
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong
 	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
@@ -38,7 +41,7 @@ type GetOptions struct {
 }
 
 func (o GetOptions) toInternal() download.Options {
-	options := download.Options{Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, SkipSync: o.SkipSync}
+	options := download.Options{Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, Partial: o.Partial, SkipSync: o.SkipSync}
 	if o.OnProgress != nil {
 		options.OnProgress = func(progress download.Progress) { o.OnProgress(GetProgress(progress)) }
 	}
@@ -81,7 +84,8 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 
 // Export writes the portable exNode of a file or tree. It contains read keys:
 // whoever holds it can download the data with [GetExNode], for as long as the
-// replicas that it lists exist.
+// replicas that it lists exist. If the error is an [UnfinishedError], the output is
+// valid, and holds what an upload has saved so far.
 func (c *Client) Export(ctx context.Context, remotePath string, output io.Writer) (GetResult, error) {
 	remotePath, err := cleanPath(remotePath)
 	if err != nil {

@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
+
+// maxNamedOmissions bounds the error of a listing that meets many private directories.
+const maxNamedOmissions = 10
 
 // Entry is an [exnode.File] and those of its extents that arrived with it.
 type Entry struct {
@@ -58,6 +62,24 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 	return Entry(entry), classifyError(err)
 }
 
+// ResolvePath returns the canonical path that remotePath stands for once every symlink in it is followed. The result need not exist.
+func (c *Client) ResolvePath(ctx context.Context, remotePath string) (string, error) {
+	return c.resolvePath(ctx, remotePath, true)
+}
+
+// ResolveParent is [Client.ResolvePath], but does not follow the last component.
+func (c *Client) ResolveParent(ctx context.Context, remotePath string) (string, error) {
+	return c.resolvePath(ctx, remotePath, false)
+}
+
+func (c *Client) resolvePath(ctx context.Context, remotePath string, followsLast bool) (string, error) {
+	if _, err := cleanPath(remotePath); err != nil {
+		return "", err
+	}
+	resolved, err := listing.Reader{Files: c.files}.ResolvePath(ctx, remotePath, followsLast)
+	return resolved, classifyError(err)
+}
+
 // StatRange is Stat, but includes the extents of length bytes at offset, or the first extents if length
 // is not positive. After [Client.OpenEntry], a read of them needs no further request to a manager.
 func (c *Client) StatRange(ctx context.Context, remotePath string, offset, length int64) (Entry, error) {
@@ -71,7 +93,8 @@ func (c *Client) StatRange(ctx context.Context, remotePath string, offset, lengt
 
 // List yields the entries of a directory, or the entry at remotePath if that is
 // not a directory. Paths are in byte order, with a directory sorted as if it
-// ended in "/". An error ends the sequence.
+// ended in "/". An error ends the sequence. If a recursive listing meets a directory that the
+// caller may not list, it yields all the rest and then ends with [ErrPermission].
 func (c *Client) List(ctx context.Context, remotePath string, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		root, err := cleanPath(remotePath)
@@ -79,10 +102,17 @@ func (c *Client) List(ctx context.Context, remotePath string, options ListOption
 			yield(Entry{}, err)
 			return
 		}
+		var omissions []error
 		for entry, err := range (listing.Reader{Files: c.files}).List(ctx, root, options.toInternal()) {
-			if !yield(Entry(entry), classifyError(err)) {
+			if !yield(Entry(entry), classifyError(err)) || err != nil {
 				return
 			}
+			if options.Recursive && entry.Unreadable && entry.Type == exnode.TypeDirectory && len(omissions) < maxNamedOmissions {
+				omissions = append(omissions, listing.NewUnreadableError(entry.File))
+			}
+		}
+		if len(omissions) > 0 {
+			yield(Entry{}, classifyError(errors.Join(omissions...)))
 		}
 	}
 }
@@ -130,10 +160,10 @@ func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
 	})
 }
 
-// walkTree calls walk with the canonical form of remotePath. Every operation that reads a tree
+// walkTree calls walk with the canonical path that remotePath resolves to. Every operation that reads a tree
 // in pages goes through it or through FailOnMove, so that none succeeds on a part of the tree.
 func walkTree[Result any](ctx context.Context, c *Client, remotePath string, walk func(root string) (Result, error)) (result Result, err error) {
-	root, err := cleanPath(remotePath)
+	root, err := c.ResolvePath(ctx, remotePath)
 	if err != nil {
 		return result, err
 	}

@@ -64,6 +64,10 @@ type RemoveOptions struct {
 	ExpectedType exnode.FileType
 	// IfVersion is a condition; see the package documentation. It must not be version zero.
 	IfVersion *exnode.Version
+	// Purge bypasses the trash, so that the space is freed at once and nothing can be restored.
+	Purge bool
+	// DryRun checks and counts the removal, but changes nothing.
+	DryRun bool
 }
 
 // Remove deletes a file or tree, and returns the number of entries removed.
@@ -82,6 +86,7 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 		return c.files.Remove(ctx, &pb.RemoveRequest{
 			RequestId: requestID, Path: []byte(remotePath), Cursor: cursor,
 			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion),
+			Purge: options.Purge, DryRun: options.DryRun,
 		})
 	})
 }

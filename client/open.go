@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
@@ -35,6 +37,11 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 // fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
 func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
 	entry, err := c.StatRange(ctx, remotePath, offset, length)
+	if errors.Is(err, ErrNotFound) || entry.Type == exnode.TypeSymlink {
+		if remotePath, err = c.ResolvePath(ctx, remotePath); err == nil {
+			entry, err = c.StatRange(ctx, remotePath, offset, length)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +50,9 @@ func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, lengt
 
 // OpenEntry is Open for exactly the content that Stat or List described. It sends no request.
 func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
+	if entry.Unreadable {
+		return nil, classifyError(listing.NewUnreadableError(entry.File))
+	}
 	reader, err := c.downloads.NewReader(ctx, listing.Entry(entry))
 	if err != nil {
 		return nil, classifyError(err)

@@ -29,7 +29,7 @@ func TestUsageErrors(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"pt":                           `did you mean`,
 		"cluster restart":              `unknown command "restart"`,
-		"rm":                           "accepts 1 arg",
+		"rm":                           "at least 1 arg",
 		"get /file -":                  "depotfs cat",
 		"ls --unknown":                 "unknown flag",
 		"ls --timeout soon":            "invalid duration",

@@ -31,7 +31,7 @@ const exitCodeHelp = `Exit codes:
   3  not found
   4  refused: too little space or quota, or too few sites
   5  extents are missing
-  6  conflict: version mismatch, a trim below k, or a concurrent change
+  6  conflict: version mismatch, a trim below k, a concurrent change, or an unfinished tree
   7  the catalog is unavailable; a change may or may not have taken effect`
 
 // usageError is a mistake in the command line.
@@ -84,6 +84,9 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 	exitCode := getExitCode(err)
 	for line := range strings.SplitSeq(err.Error(), "\n") {
 		fmt.Fprintln(a.stderr, "depotfs:", terminal.EscapeText(line))
+	}
+	if errors.As(err, new(*client.UnfinishedError)) {
+		fmt.Fprintln(a.stderr, `depotfs: "get --follow" waits for the rest, "--partial" accepts what is saved, and "uploads ls" shows the upload`)
 	}
 	if exitCode == exitUsage {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun %q for details.\n", command.UseLine(), command.CommandPath()+" --help")

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -13,7 +15,8 @@ import (
 )
 
 func (a *app) newExportCommand() *cobra.Command {
-	return &cobra.Command{
+	var isPartial bool
+	command := &cobra.Command{
 		Use:   "export REMOTE FILE",
 		Short: "Write the portable exNode of a file or tree",
 		Long: `Write the portable exNode of a file or tree to FILE, or with "-" to standard output.
@@ -25,14 +28,23 @@ data with "get --exnode", without an account or a manager, while those replicas 
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			if arguments[1] == "-" {
 				_, err := c.Export(ctx, arguments[0], a.stdout)
-				return err
+				return ignoreUnfinished(err, isPartial)
 			}
-			return a.exportToFile(ctx, c, arguments[0], arguments[1])
+			return a.exportToFile(ctx, c, arguments[0], arguments[1], isPartial)
 		}),
 	}
+	command.Flags().BoolVar(&isPartial, "partial", false, "succeed even if an upload has not finished the tree")
+	return command
 }
 
-func (a *app) exportToFile(ctx context.Context, c *client.Client, remotePath, outputPath string) error {
+func ignoreUnfinished(err error, isIgnored bool) error {
+	if isIgnored && errors.As(err, new(*client.UnfinishedError)) {
+		return nil
+	}
+	return err
+}
+
+func (a *app) exportToFile(ctx context.Context, c *client.Client, remotePath, outputPath string, isPartial bool) error {
 	if info, err := os.Lstat(outputPath); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf(`%s exists and is not a regular file; use "-" for standard output`, outputPath)
 	}
@@ -42,8 +54,8 @@ func (a *app) exportToFile(ctx context.Context, c *client.Client, remotePath, ou
 	}
 	defer output.Cleanup() //nolint:errcheck // it only removes the temporary file after another error
 	result, err := c.Export(ctx, remotePath, output)
-	if err == nil {
-		err = output.CloseAtomicallyReplace()
+	if ignoreUnfinished(err, true) == nil {
+		err = cmp.Or(output.CloseAtomicallyReplace(), ignoreUnfinished(err, isPartial))
 	}
 	if err != nil {
 		return err

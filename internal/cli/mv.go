@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,11 +24,15 @@ func (a *app) newMoveCommand() *cobra.Command {
 		Long: `Rename a file or tree. No data is copied.
 
 FROM moves into TO if TO ends in "/", or if FROM is a file and TO a directory.
-A large tree moves in batches; repeat an interrupted mv to complete it.`,
+The move is atomic. A file replaces a file, which goes to the trash. A directory
+replaces only an empty directory.`,
 		Example: "  depotfs mv /scratch/run /runs/42\n  depotfs mv /runs/42 /archive/",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			source := arguments[0]
+			source, err := c.ResolveParent(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
 			destination, err := resolveMoveDestination(ctx, c, source, arguments[1])
 			if err != nil {
 				return err
@@ -43,12 +46,15 @@ A large tree moves in batches; repeat an interrupted mv to complete it.`,
 	}
 }
 
-// resolveMoveDestination returns the exact new path of source. A directory is not moved into an
-// existing directory implicitly, because a repeated, interrupted move would then split the tree.
-func resolveMoveDestination(ctx context.Context, c *client.Client, source, destination string) (string, error) {
-	child := path.Join(destination, path.Base(path.Clean(source)))
-	if strings.HasSuffix(destination, "/") {
-		return child, nil
+// resolveMoveDestination returns the exact new path of source. A directory is not moved into an existing
+// directory implicitly, so that two racing commands cannot nest one run inside the other.
+func resolveMoveDestination(ctx context.Context, c *client.Client, source, argument string) (string, error) {
+	if isDirectoryArgument(argument) {
+		return c.ResolveParent(ctx, argument+"/"+path.Base(source))
+	}
+	destination, err := c.ResolveParent(ctx, argument)
+	if err != nil {
+		return "", err
 	}
 	destinationEntry, err := c.Stat(ctx, destination)
 	if errors.Is(err, client.ErrNotFound) {
@@ -61,5 +67,5 @@ func resolveMoveDestination(ctx context.Context, c *client.Client, source, desti
 	if err != nil || sourceEntry.Type == exnode.TypeDirectory {
 		return destination, err
 	}
-	return child, nil
+	return path.Join(destination, path.Base(source)), nil
 }

@@ -98,6 +98,10 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newUsageCommand(),
 		a.newMoveCommand(),
 		a.newRemoveCommand(),
+		a.newTrashCommand(),
+		a.newChmodCommand(),
+		a.newChownCommand(),
+		a.newUploadsCommand(),
 	)
 	addCommandGroup(root, "Replicas and health",
 		a.newStatusCommand(),

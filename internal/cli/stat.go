@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -15,25 +17,42 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
+
+// pathReport is the JSON form of a remote path.
+type pathReport struct {
+	Path string `json:"path"`
+	// PathBase64 is set if the path is not UTF-8, which a JSON string cannot hold.
+	PathBase64 []byte `json:"path_base64,omitempty"`
+}
+
+func newPathReport(remotePath string) pathReport {
+	if utf8.ValidString(remotePath) {
+		return pathReport{Path: remotePath}
+	}
+	return pathReport{Path: remotePath, PathBase64: []byte(remotePath)}
+}
 
 // entryReport is the JSON form of an entry, without its extents.
 type entryReport struct {
-	Path string `json:"path"`
-	// PathBase64 is set if the path is not UTF-8, which a JSON string cannot hold.
-	PathBase64       []byte          `json:"path_base64,omitempty"`
-	Type             exnode.FileType `json:"type"`
-	Size             int64           `json:"size"`
-	Version          exnode.Version  `json:"version"`
-	Owner            string          `json:"owner"`
-	Mode             string          `json:"mode"`
-	ModTime          string          `json:"mod_time"`
-	LinkTarget       string          `json:"link_target,omitempty"`
-	MinReplicas      int             `json:"min_replicas"`
-	TargetReplicas   int             `json:"target_replicas"`
-	PinnedSites      []exnode.Site   `json:"pinned_sites,omitempty"`
-	ExcludedSites    []exnode.Site   `json:"excluded_sites,omitempty"`
-	RetentionSeconds float64         `json:"retention_remaining_seconds,omitempty"`
+	pathReport
+	Type             exnode.FileType         `json:"type"`
+	Size             int64                   `json:"size"`
+	Version          exnode.Version          `json:"version"`
+	Owner            string                  `json:"owner"`
+	Group            string                  `json:"group,omitempty"`
+	Mode             string                  `json:"mode"`
+	ModTime          string                  `json:"mod_time"`
+	LinkTarget       string                  `json:"link_target,omitempty"`
+	MinReplicas      int                     `json:"min_replicas"`
+	TargetReplicas   int                     `json:"target_replicas"`
+	PinnedSites      []exnode.Site           `json:"pinned_sites,omitempty"`
+	ExcludedSites    []exnode.Site           `json:"excluded_sites,omitempty"`
+	RetentionSeconds float64                 `json:"retention_remaining_seconds,omitempty"`
+	Unreadable       bool                    `json:"unreadable,omitempty"`
+	Unfinished       []exnode.UnfinishedMark `json:"unfinished,omitempty"`
 }
 
 type extentReport struct {
@@ -53,16 +72,13 @@ type replicaReport struct {
 }
 
 func newEntryReport(file exnode.File) entryReport {
-	report := entryReport{
-		Path: file.Path, Type: file.Type, Size: file.Size, Version: file.Version, Owner: file.Owner,
-		Mode: fmt.Sprintf("%04o", file.Mode.Perm()), ModTime: file.ModTime.UTC().Format(time.RFC3339Nano), LinkTarget: file.LinkTarget,
+	return entryReport{
+		pathReport: newPathReport(file.Path), Type: file.Type, Size: file.Size, Version: file.Version, Owner: file.Owner,
+		Mode: fmt.Sprintf("%04o", pbconv.EncodeMode(file.Mode)), ModTime: file.ModTime.UTC().Format(time.RFC3339Nano), LinkTarget: file.LinkTarget,
 		MinReplicas: file.Policy.MinReplicas, TargetReplicas: file.Policy.TargetReplicas,
 		PinnedSites: file.Policy.PinnedSites, ExcludedSites: file.Policy.ExcludedSites, RetentionSeconds: file.Policy.Retention.Seconds(),
+		Group: file.Group, Unreadable: file.Unreadable, Unfinished: file.Tree.Unfinished,
 	}
-	if !utf8.ValidString(file.Path) {
-		report.PathBase64 = []byte(file.Path)
-	}
-	return report
 }
 
 func newExtentReport(extent exnode.Extent) extentReport {
@@ -92,9 +108,9 @@ func (a *app) newStatCommand() *cobra.Command {
 }
 
 func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath string, recursive bool) (err error) {
-	entries := func(yield func(client.Entry, error) bool) { yield(c.Stat(ctx, remotePath)) }
+	entries := func(yield func(client.Entry, error) bool) { yield(statArgument(ctx, c, remotePath)) }
 	if recursive {
-		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true, FailOnMove: true})
+		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true, FailOnMove: true, ResolveSymlinks: true})
 	}
 	writeExNode := writeExNodeText
 	if a.json {
@@ -102,15 +118,39 @@ func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath str
 	}
 	output := bufio.NewWriter(a.stdout)
 	defer func() { err = cmp.Or(err, output.Flush()) }()
+	var refusal error // of the first file whose extents are hidden, which does not stop the others
 	for entry, err := range entries {
+		extents := c.Extents(ctx, entry)
+		if entry.Unreadable && entry.Type == exnode.TypeFile {
+			refusal, extents = cmp.Or(refusal, listing.NewUnreadableError(entry.File)), exnode.IterateExtents(nil)
+		}
 		if err == nil {
-			err = writeExNode(output, entry.File, c.Extents(ctx, entry))
+			err = writeExNode(output, entry.File, extents)
 		}
 		if err != nil {
-			return err
+			return errors.Join(refusal, err)
 		}
 	}
-	return nil
+	return refusal
+}
+
+// statArgument follows the symlinks in an argument as lstat(2) does: the last component only before a "/".
+func statArgument(ctx context.Context, c *client.Client, argument string) (client.Entry, error) {
+	entry, err := c.Stat(ctx, argument)
+	resolve := c.ResolveParent
+	if isDirectoryArgument(argument) {
+		resolve = c.ResolvePath
+	}
+	if errors.Is(err, client.ErrNotFound) || entry.Type == exnode.TypeSymlink && isDirectoryArgument(argument) {
+		if argument, err = resolve(ctx, argument); err == nil {
+			return c.Stat(ctx, argument)
+		}
+	}
+	return entry, err
+}
+
+func isDirectoryArgument(argument string) bool {
+	return strings.HasSuffix(argument, "/") || strings.HasSuffix(argument, "/.")
 }
 
 // writeExNodeJSON streams the extents, so memory does not grow with their count. If they end in
@@ -164,9 +204,6 @@ func formatPolicy(policy exnode.Policy) string {
 	}
 	if len(policy.ExcludedSites) > 0 {
 		text += fmt.Sprintf(", excluded from %v", policy.ExcludedSites)
-	}
-	if policy.Retention > 0 {
-		text += ", removed in " + terminal.FormatDuration(policy.Retention)
 	}
 	return text
 }

@@ -54,7 +54,11 @@ func Run(ctx context.Context, config Config) error {
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	go trackFastestManager(serveCtx, config.Client)
-	entry, err := config.Client.Stat(ctx, config.RemotePath)
+	root, err := config.Client.ResolvePath(ctx, config.RemotePath)
+	if err != nil {
+		return err
+	}
+	entry, err := config.Client.Stat(ctx, root)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,11 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
@@ -42,6 +44,7 @@ var _ interface {
 	fs.NodeOpener
 	fs.NodeOpendirHandler
 	fs.NodeStatfser
+	fs.NodeAccesser
 	fs.NodeFsyncer
 } = (*node)(nil)
 
@@ -87,22 +90,36 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 	return child
 }
 
-// Getattr reads a directory from the catalog, because no lookup precedes a stat of "." or of the mount point.
-func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+// getCurrentEntry reads a directory from the catalog, because no lookup precedes a call on "." or on the mount point.
+func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
 	entry := *n.entry.Load()
-	if n.IsDir() {
-		current, err := n.fileSystem.Client.Stat(n.fileSystem.ctx, entry.Path)
-		if err != nil {
-			return n.fileSystem.convertError("stat", entry.Path, err)
-		}
-		if current.Type != exnode.TypeDirectory {
-			return syscall.ENOENT
-		}
-		entry = current
+	if !n.IsDir() {
+		return entry, fs.OK
 	}
+	current, err := n.fileSystem.Client.Stat(n.fileSystem.ctx, entry.Path)
+	if err != nil {
+		return entry, n.fileSystem.convertError("stat", entry.Path, err)
+	}
+	if current.Type != exnode.TypeDirectory {
+		return entry, syscall.ENOENT
+	}
+	return current, fs.OK
+}
+
+func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	entry, errno := n.getCurrentEntry()
 	fillAttributes(&out.Attr, &entry)
 	out.SetTimeout(n.fileSystem.getAttributeCacheTime(entry.Type))
-	return fs.OK
+	return errno
+}
+
+// Access answers for the cluster's user, to whom the mode of the local owner need not apply.
+func (n *node) Access(_ context.Context, mask uint32) syscall.Errno {
+	entry, errno := n.getCurrentEntry()
+	if errno == fs.OK && (mask&unix.R_OK != 0 && entry.Unreadable || mask&unix.X_OK != 0 && !n.IsDir() && entry.Mode&0o111 == 0) {
+		return syscall.EACCES
+	}
+	return errno
 }
 
 // Getxattr makes "ls -l" stop asking for ACLs, at one more lookup per file. After ENOSYS, the
@@ -125,7 +142,7 @@ func (f *fileSystem) fillLookupReply(out *fuse.EntryOut, entry *client.Entry) {
 }
 
 func fillAttributes(out *fuse.Attr, entry *client.Entry) {
-	out.Mode, out.Nlink = typeBits[entry.Type]|uint32(entry.Mode), 1
+	out.Mode, out.Nlink = typeBits[entry.Type]|pbconv.EncodeMode(entry.Mode), 1
 	out.Size = uint64(max(entry.Size, int64(len(entry.LinkTarget))))
 	out.Blksize, out.Blocks = exnode.BlockSize, (out.Size+statBlockSize-1)/statBlockSize
 	out.SetTimes(&entry.ModTime, &entry.ModTime, &entry.ModTime)

@@ -38,13 +38,14 @@ func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.Mainten
 
 // listTree yields root and every entry below it.
 func (c *catalog) listTree(ctx context.Context, root string, includeExtents bool) iter.Seq2[exnode.ExNode, error] {
-	entries := c.List(ctx, root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: includeExtents, Prefetch: true, FailOnMove: true})
+	entries := c.List(ctx, root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: includeExtents, Prefetch: true, FailOnMove: true, ResolveSymlinks: true})
 	return func(yield func(exnode.ExNode, error) bool) {
 		entries(func(entry listing.Entry, err error) bool { return yield(c.newExNode(ctx, entry), err) })
 	}
 }
 
 func (c *catalog) newExNode(ctx context.Context, entry listing.Entry) exnode.ExNode {
+	entry.Mode = getLocalMode(entry.Mode)
 	return exnode.ExNode{File: entry.File, Extents: func(yield func(exnode.Extent, error) bool) {
 		c.Extents(ctx, entry)(func(extent exnode.Extent, err error) bool { return yield(extent, convertContentError(err)) })
 	}}

@@ -1,8 +1,11 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,20 +20,35 @@ import (
 // maxPollWait bounds one long poll of the change feed.
 const maxPollWait = 5 * time.Second
 
-// follower feeds a transfer from the catalog's change feed.
+// follower feeds a transfer from the catalog's change feed. It succeeds only if it has delivered
+// everything that was saved at its root, so whatever it could not read is an error at the end.
 type follower struct {
 	catalog         *catalog
 	transfer        *transfer
 	mirror          *mirror
 	timeout, linger time.Duration
-	revision        uint64
+	isPartial       bool
+
+	// feedRoot is what the transfer's root resolved to at the start.
+	feedRoot string
+	revision uint64
+	// needsResync is set until a listing has covered the whole tree.
+	needsResync bool
+	// unreadable holds the entries that the caller may not read at present, by path.
+	unreadable map[string]exnode.File
 }
 
-func newFollower(engine *Engine, t *transfer, linger time.Duration) *follower {
-	return &follower{catalog: engine.catalog, transfer: t, mirror: newMirror(t), timeout: engine.timeout, linger: linger}
+func newFollower(engine *Engine, t *transfer, options Options) *follower {
+	return &follower{
+		catalog: engine.catalog, transfer: t, mirror: newMirror(t), timeout: engine.timeout, linger: options.Linger, isPartial: options.Partial,
+		unreadable: map[string]exnode.File{},
+	}
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
+	if f.feedRoot, err = f.catalog.ResolvePath(ctx, f.transfer.remoteRoot, true); err != nil {
+		return err
+	}
 	defer func() { f.mirror.close(err != nil) }()
 	var previous *pb.ListChangesResponse
 	quietSince, isDrained := time.Now(), false
@@ -42,32 +60,34 @@ func (f *follower) run(ctx context.Context) (err error) {
 		}
 		isActive := uploads.GetActiveUploads() > 0
 		haveUploadsChanged := previous.GetActiveUploads() > 0 || previous.GetInterruptedUploads() != uploads.GetInterruptedUploads()
-		if isActive || haveUploadsChanged || f.mirror.changeCount != changeCount {
+		if isActive || haveUploadsChanged || f.mirror.changeCount != changeCount || f.needsResync {
 			quietSince, isDrained = time.Now(), false
 		}
-		if previous = uploads; isActive {
+		previous = uploads
+		quietPeriod, outcome := f.predictOutcome(uploads)
+		switch wait = min(maxPollWait, max(0, quietPeriod-time.Since(quietSince))); {
+		case f.needsResync:
+			wait = 0
+		case isActive:
 			wait = maxPollWait
-			continue
+		case wait > 0:
+		case isDrained:
+			return cmp.Or(f.reportOmissions(ctx), outcome)
+		default:
+			// An upload may open while the last files arrive, so one more poll follows.
+			f.transfer.jobs.Wait()
+			isDrained = true
 		}
-		quietPeriod, outcome := f.predictOutcome(uploads.GetInterruptedUploads())
-		if wait = min(maxPollWait, max(0, quietPeriod-time.Since(quietSince))); wait > 0 {
-			continue
-		}
-		if isDrained {
-			return outcome
-		}
-		// An upload may open while the last files arrive, so one more poll follows.
-		f.transfer.jobs.Wait()
-		isDrained = true
 	}
 }
 
 // predictOutcome returns how the download ends if no upload is active for quietPeriod.
-func (f *follower) predictOutcome(interruptedCount uint32) (quietPeriod time.Duration, outcome error) {
+func (f *follower) predictOutcome(uploads *pb.ListChangesResponse) (quietPeriod time.Duration, outcome error) {
 	switch root := f.transfer.remoteRoot; {
-	case interruptedCount > 0:
-		return f.timeout, fmt.Errorf("an upload to %q was interrupted and has not resumed within the timeout of %v", root, f.timeout)
-	case f.mirror.changeCount == 0:
+	case uploads.GetInterruptedUploads() > 0 && !f.isPartial:
+		return f.timeout, fmt.Errorf("an upload to %q was interrupted and has not resumed within the timeout of %v: %v",
+			root, f.timeout, pbconv.DecodeMarks(uploads.GetUnfinished()))
+	case f.mirror.changeCount == 0 && len(f.unreadable) == 0:
 		quietPeriod = max(f.timeout, f.linger)
 		return quietPeriod, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q did not appear within the timeout of %v", root, quietPeriod))
 	default:
@@ -75,35 +95,70 @@ func (f *follower) predictOutcome(interruptedCount uint32) (quietPeriod time.Dur
 	}
 }
 
+// reportOmissions records an error for each entry that is known but was not delivered. No job may be running.
+func (f *follower) reportOmissions(ctx context.Context) error {
+	for _, remotePath := range slices.Sorted(maps.Keys(f.unreadable)) {
+		f.transfer.tally.addError(listing.NewUnreadableError(f.unreadable[remotePath]))
+	}
+	// A content that was freed before it was read is no loss if a later one has replaced it, because the feed has brought that one.
+	for _, remotePath := range slices.Compact(slices.Sorted(slices.Values(f.transfer.tally.takeSuperseded()))) {
+		_, err := f.catalog.Stat(ctx, listing.ReplaceRoot(remotePath, f.transfer.remoteRoot, f.feedRoot), false)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			f.reportRemoval(remotePath)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *follower) reportRemoval(remotePath string) {
+	f.transfer.tally.addError(connect.NewError(connect.CodeAborted,
+		fmt.Errorf("%q was moved, removed or expired before all of it was downloaded", remotePath)))
+}
+
 func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.ListChangesResponse, error) {
 	response, err := f.catalog.Files.ListChanges(managerclient.WithServerTime(ctx, wait), &pb.ListChangesRequest{
-		Path: []byte(f.transfer.remoteRoot), AfterRevision: f.revision, WaitNanos: int64(wait),
+		Path: []byte(f.feedRoot), AfterRevision: f.revision, WaitNanos: int64(wait),
 	})
 	if err != nil {
 		return nil, err
 	}
 	f.revision = response.GetRevision()
 	f.mirror.writerSites = pbconv.ConvertStrings[exnode.Site](response.GetWriterSites())
-	if response.GetResyncRequired() {
-		return response, f.resyncTree(ctx)
+	for _, removed := range response.GetRemovedPaths() {
+		// The type of the entry is unknown, so it counts if the filter requires it as either.
+		asFile := exnode.File{Path: f.toTransferPath(string(removed))}
+		asDirectory := exnode.File{Path: asFile.Path, Attributes: exnode.Attributes{Type: exnode.TypeDirectory}}
+		if f.transfer.isRequired(asDirectory) || f.transfer.isRequired(asFile) {
+			f.reportRemoval(asFile.Path)
+		}
 	}
-	return response, f.applyFiles(ctx, response.GetFiles(), response.GetDepots())
+	err = f.applyFiles(ctx, response.GetFiles(), response.GetDepots())
+	if f.needsResync = f.needsResync || response.GetResyncRequired(); f.needsResync && err == nil {
+		err = f.resyncTree(ctx)
+	}
+	return response, err
 }
 
 // resyncTree lists the current state. What changes during the listing is in the next poll.
 func (f *follower) resyncTree(ctx context.Context) error {
-	for node, err := range f.catalog.listTree(ctx, f.transfer.remoteRoot, true) {
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			break
+	for node, err := range f.catalog.listTree(ctx, f.feedRoot, true) {
+		switch connect.CodeOf(err) {
+		case connect.CodeAborted: // a move may have hidden entries, so the listing is repeated
+			return nil
+		case connect.CodeNotFound:
+			continue
 		}
-		if err == nil {
-			err = f.mirror.addSaved(ctx, node)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
-		if err != nil {
+		if err := f.addSaved(ctx, node); err != nil {
 			return err
 		}
 	}
-	for request := (&pb.ListPendingRequest{Path: []byte(f.transfer.remoteRoot)}); ; {
+	f.needsResync = false
+	for request := (&pb.ListPendingRequest{Path: []byte(f.feedRoot)}); ; {
 		page, err := f.catalog.Files.ListPending(ctx, request)
 		if err == nil {
 			err = f.applyFiles(ctx, page.GetFiles(), page.GetDepots())
@@ -120,15 +175,36 @@ func (f *follower) applyFiles(ctx context.Context, files []*pb.File, depots []*p
 		entry, err := listing.DecodeEntry(file, depotTable, time.Now())
 		switch {
 		case err != nil:
-		case !exnode.IsWithin(entry.Path, f.transfer.remoteRoot):
+		case !exnode.IsWithin(entry.Path, f.feedRoot):
 		case file.GetPending():
+			entry.Path = f.toTransferPath(entry.Path)
 			err = f.mirror.addPending(ctx, entry)
 		default:
-			err = f.mirror.addSaved(ctx, f.catalog.newExNode(ctx, entry))
+			err = f.addSaved(ctx, f.catalog.newExNode(ctx, entry))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addSaved defers the verdict on an unreadable entry, because an upload keeps a new directory private until its mode arrives.
+func (f *follower) addSaved(ctx context.Context, node exnode.ExNode) error {
+	node.Path = f.toTransferPath(node.Path)
+	if node.Unreadable {
+		if f.transfer.isRequired(node.File) {
+			f.unreadable[node.Path] = node.File
+		}
+		return nil
+	}
+	if _, wasUnreadable := f.unreadable[node.Path]; wasUnreadable {
+		delete(f.unreadable, node.Path)
+		f.needsResync = f.needsResync || node.Type == exnode.TypeDirectory
+	}
+	return f.mirror.addSaved(ctx, node)
+}
+
+func (f *follower) toTransferPath(feedPath string) string {
+	return listing.ReplaceRoot(feedPath, f.feedRoot, f.transfer.remoteRoot)
 }

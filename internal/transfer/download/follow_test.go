@@ -1,6 +1,7 @@
 package download
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -90,5 +91,26 @@ func TestFollowFailsAfterTheTimeout(t *testing.T) {
 		require.ErrorContains(t, wait(), "interrupted")
 		require.InDelta(t, testTimeout, time.Since(interruptedAt), float64(time.Second))
 		f.requireLocalFiles(map[string][]byte{"a": []byte("a")})
+	})
+}
+
+// StatBatch reports no symlinks.
+func (*fixture) StatBatch(_ context.Context, request *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
+	return &pb.StatBatchResponse{Files: make([]*pb.File, len(request.GetPaths()))}, nil
+}
+
+func TestFollowFailsIfAFileIsFreedBeforeItIsRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFile("/run/kept", []byte("kept"), 64)
+		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		wait := f.startFollow(0)
+		time.Sleep(time.Millisecond) // the next two changes then fall between two polls
+		f.saveFile("/run/removed", []byte("removed"), 64)
+		f.removeFile("/run/removed")
+		f.setUploadState(nil)
+		err := wait()
+		require.Equal(t, connect.CodeAborted, connect.CodeOf(err))
+		require.ErrorContains(t, err, "/run/removed")
+		f.requireLocalFiles(map[string][]byte{"kept": []byte("kept")})
 	})
 }

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
 const (
@@ -30,6 +32,8 @@ type Options struct {
 	// everything is delivered and no upload has been open for Linger.
 	Follow bool
 	Linger time.Duration
+	// Partial accepts a tree that an upload has not finished.
+	Partial bool
 	// SkipSync returns without waiting for the disk, which mostly speeds up small files
 	// (journal/download-writes.md). It is off because a power cut can then leave wrong
 	// bytes under a final name. Set it for a scratch copy that would not outlive a crash.
@@ -58,7 +62,7 @@ type Result struct {
 func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options Options) (Result, error) {
 	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *transfer) error {
 		if options.Follow {
-			return newFollower(e, t, options.Linger).run(ctx)
+			return newFollower(e, t, options).run(ctx)
 		}
 		// The listing below advances at the speed of the download, so totals need their own.
 		var counter sync.WaitGroup
@@ -71,10 +75,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 			}
 		})
 
-		if err := t.addAll(ctx, e.catalog.listTree(ctx, remotePath, true)); err != nil {
-			return err
-		}
-		return e.restartSuperseded(ctx, t)
+		return e.addTree(ctx, t, options.Partial)
 	})
 }
 
@@ -92,6 +93,8 @@ func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
 				t.tally.addError(fmt.Errorf("a file was removed during the download: %w", err))
 			case err != nil:
 				return err
+			case entry.Unreadable:
+				t.tally.addError(listing.NewUnreadableError(entry.File))
 			case restartCount == maxRestarts:
 				t.tally.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
 			default:
@@ -112,11 +115,13 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 	})
 }
 
-// Export writes the portable exNode of the file or tree at header.Root.
+// Export writes the portable exNode of the file or tree at header.Root. If the error
+// is an [exnode.UnfinishedError], the output is valid, and holds what is saved.
 func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.PortableHeader) (Result, error) {
 	var result Result
+	var unfinished unfinishedTree
 	err := exnode.WritePortable(output, header, func(yield func(exnode.ExNode, error) bool) {
-		e.catalog.listTree(ctx, header.Root, true)(func(node exnode.ExNode, err error) bool {
+		e.listForExport(ctx, header.Root, &unfinished)(func(node exnode.ExNode, err error) bool {
 			if node.Type == exnode.TypeFile {
 				result.Files++
 				result.Bytes += node.Size
@@ -124,5 +129,5 @@ func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.Por
 			return yield(node, err)
 		})
 	})
-	return result, err
+	return result, cmp.Or(err, unfinished.toError())
 }

@@ -76,11 +76,10 @@ func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Ent
 // List yields the entries of the directory at path in sort key order, or the
 // entry at path if that is not a directory. An error ends the sequence.
 func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
+	if options.ResolveSymlinks {
+		return func(yield func(Entry, error) bool) { r.listThroughSymlinks(ctx, path, options, yield) }
+	}
 	return func(yield func(Entry, error) bool) {
-		if options.ResolveSymlinks {
-			r.listThroughSymlinks(ctx, path, options, yield)
-			return
-		}
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
@@ -160,6 +159,10 @@ func (r Reader) ExtentsFrom(ctx context.Context, entry Entry, startOffset int64)
 		entry.FirstExtents = nil
 	}
 	return func(yield func(exnode.Extent, error) bool) {
+		if entry.Unreadable && entry.Type == exnode.TypeFile {
+			yield(exnode.Extent{}, NewUnreadableError(entry.File))
+			return
+		}
 		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, max(0, startOffset)
 		for {
 			for _, extent := range page.Extents {

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -70,6 +71,9 @@ func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length
 		return Entry{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("%q does not exist", path))
 	}
 	entry, err := DecodeEntry(batch.files[index], batch.depots, batch.sentAt)
+	if entry.Unreadable && batch.files[index].GetAttributes() == nil {
+		return Entry{}, NewUnreadableError(exnode.File{Path: path})
+	}
 	if length > 0 {
 		entry.FirstExtents, entry.RangeExtents = nil, entry.FirstExtents
 	}

@@ -104,7 +104,7 @@ func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 
 // removeDirectory removes a directory if it is empty and has not become a marker since it was listed.
 func (s Store) removeDirectory(ctx context.Context, directory exnode.File) error {
-	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: &directory.Version})
+	_, err := s.Client.Remove(ctx, directory.Path, client.RemoveOptions{ExpectedType: exnode.TypeDirectory, IfVersion: &directory.Version, Purge: true})
 	return ignoreNotFound(err)
 }
 

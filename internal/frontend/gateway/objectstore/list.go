@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
 )
 
 // extraCatalogEntries are requested beyond ListQuery.Limit, because directories and symlinks are not
@@ -79,6 +80,10 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 			return page, err
 		}
 		key := getKey(entry.File)
+		// A page that left out a private directory would make "sync --delete" remove its copies.
+		if options.Recursive && entry.Unreadable && entry.Type == exnode.TypeDirectory && strings.HasPrefix(key, query.Prefix) {
+			return page, s3error.AccessDenied.Errorf("the directory %q belongs to %s and cannot be listed; use a prefix that excludes it", entry.Path, entry.Owner)
+		}
 		if key < query.Prefix || key <= query.StartAfter {
 			continue
 		}

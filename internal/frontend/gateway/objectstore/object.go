@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
+	"github.com/suvela/depotfs/internal/frontend/gateway/s3error"
 )
 
 // The keys of [exnode.Attributes.Metadata] that the gateway writes. Their prefix has the format's version.
@@ -126,6 +127,9 @@ func (s Store) decodeLookup(ctx context.Context, name Name, entry client.Entry, 
 	}
 	if err != nil {
 		return Object{}, err
+	}
+	if entry.Unreadable {
+		return Object{}, s3error.AccessDenied.Errorf("key %q belongs to %s and has mode %04o", name.Key, entry.Owner, entry.Mode.Perm())
 	}
 	return decodeObject(entry), nil
 }

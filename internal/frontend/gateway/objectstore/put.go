@@ -90,7 +90,11 @@ func (s Store) saveFile(ctx context.Context, remotePath string, content *payload
 		Options: options, SizeHint: content.Size(),
 		GetAttributes: func() (exnode.Attributes, error) {
 			saved = describeContent(content, headers)
-			return saved.encodeAttributes(), nil
+			attributes := saved.encodeAttributes()
+			if exnode.IsWithin(remotePath, partDirectory) {
+				attributes.Mode = uploadFileMode
+			}
+			return attributes, nil
 		},
 	})
 	return saved, err

@@ -30,6 +30,8 @@ const (
 	partDirectory   = "/.s3-multipart/parts"
 	uploadRetention = 7 * 24 * time.Hour
 	uploadIDLength  = 40
+	// uploadFileMode is private, because the destination may be in a directory that others cannot search.
+	uploadFileMode = 0o600
 
 	// MaxPartNumber is the highest number of a part. The lowest is 1.
 	MaxPartNumber = 10000
@@ -83,6 +85,7 @@ func (s Store) CreateUpload(ctx context.Context, upload Upload) (uploadID string
 	attributes := newProperties("", checksum.Checksum{Algorithm: upload.ChecksumAlgorithm}, upload.Headers).encodeAttributes()
 	attributes.Metadata[destinationKey] = url.PathEscape(upload.Bucket + "/" + upload.Key) // metadata must be UTF-8
 	attributes.Metadata[checksumTypeKey] = string(upload.ChecksumType)
+	attributes.Mode = uploadFileMode
 	uploadID = newUploadID(attributes.ModTime)
 	_, err = s.Client.PutStream(ctx, strings.NewReader(""), path.Join(recordDirectory, uploadID), client.PutStreamOptions{
 		Options:       client.PutOptions{Replicas: s.Replicas, Retention: uploadRetention},
@@ -96,7 +99,7 @@ func (s Store) GetUpload(ctx context.Context, name Name, uploadID string) (Uploa
 	if _, err := hex.DecodeString(uploadID); err == nil && len(uploadID) == uploadIDLength {
 		record, err := s.Client.Stat(ctx, path.Join(recordDirectory, uploadID))
 		if err == nil {
-			if upload := decodeUpload(record); upload.Name == name {
+			if upload := decodeUpload(record); upload.Name == name && !record.Unreadable {
 				return upload, nil
 			}
 		} else if !errors.Is(err, client.ErrNotFound) {
@@ -119,7 +122,7 @@ func (s Store) ListUploads(ctx context.Context, bucket string, query ListQuery, 
 		}
 		upload := decodeUpload(record)
 		isAfterStart := upload.Key > query.StartAfter || upload.Key == query.StartAfter && startAfterID != "" && upload.ID > startAfterID
-		if upload.Bucket == bucket && strings.HasPrefix(upload.Key, query.Prefix) && isAfterStart {
+		if upload.Bucket == bucket && strings.HasPrefix(upload.Key, query.Prefix) && isAfterStart && !record.Unreadable {
 			uploads = append(uploads, upload)
 		}
 	}
@@ -186,14 +189,20 @@ func (s Store) AbortUpload(ctx context.Context, upload Upload) error {
 	if err := s.removeParts(ctx, parts); err != nil {
 		return err
 	}
-	return s.removeFile(ctx, upload.record.Path, nil)
+	return s.purgeFile(ctx, upload.record.Path)
 }
 
 func (s Store) removeParts(ctx context.Context, parts []Part) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRemovals)
 	for _, part := range parts {
-		group.Go(func() error { return s.removeFile(ctx, part.entry.Path, nil) })
+		group.Go(func() error { return s.purgeFile(ctx, part.entry.Path) })
 	}
 	return group.Wait()
+}
+
+// purgeFile keeps the files of an upload out of the trash, from which nobody could use them.
+func (s Store) purgeFile(ctx context.Context, remotePath string) error {
+	_, err := s.Client.Remove(ctx, remotePath, client.RemoveOptions{ExpectedType: exnode.TypeFile, Purge: true})
+	return ignoreNotFound(err)
 }

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// Upload describes an upload that is running, or that has left a tree unfinished.
+type Upload struct {
+	ID    exnode.UploadID
+	Owner string
+	// Root is the destination. For an upload that has ended, it is the current path of its topmost unfinished directory.
+	Root           string
+	State          exnode.UploadState
+	Site           exnode.Site
+	RemainingBytes int64
+	// Age is the time since the upload was first opened, and Idle the time since its last request.
+	Age, Idle time.Duration
+}
+
+// ListUploads returns the uploads whose root is at or below remotePath, or that have left something unfinished there.
+func (c *Client) ListUploads(ctx context.Context, remotePath string) ([]Upload, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.uploadService.ListUploads(ctx, &pb.ListUploadsRequest{Path: []byte(remotePath)})
+	return decodeUploads(response.GetUploads()), classifyError(err)
+}
+
+// AbortUploads ends the caller's uploads at or below remotePath, and clears the unfinished marks of the caller's
+// directories there; an admin acts on everyone's. Saved files stay, and the tree then reads as a finished one.
+// It returns the uploads as they were, and fails with [ErrNotFound] if there are none.
+func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload, error) {
+	remotePath, err := cleanPath(remotePath)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{RequestId: managerclient.NewRequestID(), Path: []byte(remotePath)})
+	return decodeUploads(response.GetUploads()), classifyError(err)
+}
+
+func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {
+	for _, info := range messages {
+		uploads = append(uploads, Upload{
+			ID: exnode.UploadID(info.GetId()), Owner: info.GetOwner(), Root: string(info.GetRoot()), State: pbconv.DecodeUploadState(info.GetState()),
+			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(),
+			Age: time.Duration(info.GetAgeNanos()), Idle: time.Duration(info.GetIdleNanos()),
+		})
+	}
+	return uploads
+}

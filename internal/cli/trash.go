@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+)
+
+type trashReport struct {
+	ID client.TrashID `json:"id"`
+	pathReport
+	Type             exnode.FileType `json:"type"`
+	Size             int64           `json:"size"` // of everything in a tree
+	Owner            string          `json:"owner"`
+	RemovedBy        string          `json:"removed_by"`
+	RemovedAt        time.Time       `json:"removed_at"`
+	Overwritten      bool            `json:"overwritten"`
+	RemainingSeconds float64         `json:"remaining_seconds"`
+}
+
+func (a *app) newTrashCommand() *cobra.Command {
+	return newParentCommand("trash", "List, restore or purge removed and overwritten files",
+		&cobra.Command{
+			Use:     "ls [REMOTE]",
+			Aliases: []string{"list"},
+			Short:   "List what was removed or overwritten at or below a path, by whom and when",
+			Args:    cobra.MaximumNArgs(1),
+			RunE:    a.withClient(a.listTrash),
+		},
+		a.newRestoreCommand(),
+		&cobra.Command{
+			Use:   "empty [REMOTE]",
+			Short: "Permanently remove your items that were at or below a path; for an admin, everyone's",
+			Args:  cobra.MaximumNArgs(1),
+			RunE:  a.withClient(a.emptyTrash),
+		})
+}
+
+func (a *app) listTrash(ctx context.Context, c *client.Client, arguments []string) error {
+	root, err := c.ResolveParent(ctx, getPathOrRoot(arguments))
+	if err != nil {
+		return err
+	}
+	var reports []trashReport
+	for item, err := range c.ListTrash(ctx, root) {
+		if err != nil {
+			return err
+		}
+		reports = append(reports, trashReport{
+			ID: item.ID, pathReport: newPathReport(item.Path), Type: item.Type, Size: item.Size + item.Tree.Bytes, Owner: item.Owner,
+			RemovedBy: item.RemovedBy, RemovedAt: time.Now().Add(-item.Age).UTC().Round(time.Second), Overwritten: item.WasOverwritten,
+			RemainingSeconds: item.Remaining.Round(time.Second).Seconds(),
+		})
+	}
+	return printRows(a, reports, []any{"ID", "WHEN", "ACTION", "BY", "SIZE", "KEPT FOR", "PATH"}, func(report trashReport) []any {
+		action, shownPath := "removed", report.Path
+		if report.Overwritten {
+			action = "overwritten"
+		}
+		if report.Type == exnode.TypeDirectory {
+			shownPath += "/"
+		}
+		remaining := terminal.FormatDuration(time.Duration(report.RemainingSeconds) * time.Second)
+		return []any{report.ID, report.RemovedAt.Local().Format(time.DateTime), action, report.RemovedBy, terminal.FormatSize(report.Size), remaining, shownPath}
+	})
+}
+
+func (a *app) newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore REMOTE [TO]",
+		Short: "Bring back the latest thing that was removed from, or overwritten at, a path",
+		Long: `Bring back the latest file or tree that was removed from, or overwritten at, REMOTE.
+
+REMOTE may be inside a removed tree. Nothing is overwritten, so the earlier content
+of a file that still exists needs TO. It goes into TO if that ends in "/".`,
+		Example: "  depotfs trash restore /runs/42\n  depotfs trash restore /runs/42/flash.par /runs/42/flash.par.old",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	id := command.Flags().Uint64("id", 0, `restore from this item of "trash ls" instead of the latest`)
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		source, err := c.ResolveParent(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		destination := source
+		if len(arguments) == 2 {
+			if destination = arguments[1]; strings.HasSuffix(destination, "/") {
+				destination += path.Base(source)
+			}
+			if destination, err = c.ResolveParent(ctx, destination); err != nil {
+				return err
+			}
+		}
+		size, err := c.Restore(ctx, source, client.RestoreOptions{Destination: destination, ID: client.TrashID(*id)})
+		if err != nil {
+			return err
+		}
+		return a.printResult(size, "Restored %s (%s) to %s", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes), destination)
+	})
+	return command
+}
+
+func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []string) error {
+	root, err := c.ResolveParent(ctx, getPathOrRoot(arguments))
+	if err != nil {
+		return err
+	}
+	size, err := c.EmptyTrash(ctx, root)
+	if err != nil {
+		return err
+	}
+	return a.printResult(size, "Removed %s (%s) permanently", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes))
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+)
+
+type uploadReport struct {
+	ID exnode.UploadID `json:"id"`
+	pathReport
+	Owner          string             `json:"owner"`
+	State          exnode.UploadState `json:"state"`
+	Site           exnode.Site        `json:"site"`
+	RemainingBytes int64              `json:"remaining_bytes"`
+	AgeSeconds     float64            `json:"age_seconds"`
+	IdleSeconds    float64            `json:"idle_seconds"`
+
+	upload client.Upload
+}
+
+func (a *app) newUploadsCommand() *cobra.Command {
+	return newParentCommand("uploads", "List or end the uploads that are running or were interrupted",
+		&cobra.Command{
+			Use:     "ls [REMOTE]",
+			Aliases: []string{"list"},
+			Short:   "Show who is saving what, and what was left unfinished",
+			Args:    cobra.MaximumNArgs(1),
+			RunE:    a.printUploads((*client.Client).ListUploads),
+		},
+		&cobra.Command{
+			Use:   "abort REMOTE",
+			Short: "End your uploads at or below a path, and accept the tree as it is",
+			Long: `End your uploads at or below REMOTE, and list them as they were.
+
+The files that they saved stay, and the tree then reads as a finished one. To
+complete the tree instead, run the same "put" again.`,
+			Args: cobra.ExactArgs(1),
+			RunE: a.printUploads((*client.Client).AbortUploads),
+		})
+}
+
+func (a *app) printUploads(getUploads func(*client.Client, context.Context, string) ([]client.Upload, error)) runFunc {
+	return a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		root, err := c.ResolvePath(ctx, getPathOrRoot(arguments))
+		if err != nil {
+			return err
+		}
+		uploads, err := getUploads(c, ctx, root)
+		if err != nil {
+			return err
+		}
+		var reports []uploadReport
+		for _, upload := range uploads {
+			reports = append(reports, uploadReport{
+				ID: upload.ID, pathReport: newPathReport(upload.Root), Owner: upload.Owner, State: upload.State, Site: upload.Site,
+				RemainingBytes: upload.RemainingBytes, AgeSeconds: upload.Age.Seconds(), IdleSeconds: upload.Idle.Seconds(), upload: upload,
+			})
+		}
+		return printRows(a, reports, []any{"ID", "OWNER", "SITE", "STATE", "AGE", "IDLE", "LEFT", "PATH"}, func(report uploadReport) []any {
+			return []any{
+				report.ID, report.Owner, report.Site, report.State, terminal.FormatDuration(report.upload.Age),
+				terminal.FormatDuration(report.upload.Idle), terminal.FormatSize(report.RemainingBytes), report.Path,
+			}
+		})
+	})
+}

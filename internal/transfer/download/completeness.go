@@ -1,0 +1,102 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"path"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// unfinishedTree collects the marks of the directories that a download or an export has covered.
+type unfinishedTree struct {
+	exnode.UnfinishedError
+}
+
+// addDirectory takes only the direct marks, so that an unfinished directory that a filter leaves out does not count.
+func (u *unfinishedTree) addDirectory(directory exnode.File) {
+	for _, mark := range directory.Tree.Unfinished {
+		if !mark.IsDirect {
+			continue
+		}
+		if u.Path == "" {
+			u.Path = directory.Path
+		}
+		for !exnode.IsWithin(directory.Path, u.Path) {
+			u.Path = path.Dir(u.Path)
+		}
+		if !slices.Contains(u.Marks, mark) {
+			u.Marks = append(u.Marks, mark)
+		}
+	}
+}
+
+func (u *unfinishedTree) toError() error {
+	if len(u.Marks) == 0 {
+		return nil
+	}
+	return connect.NewError(connect.CodeAborted, &u.UnfinishedError)
+}
+
+// isRequired reports whether the download is incomplete without the content of file, or the listing of a directory.
+func (t *transfer) isRequired(file exnode.File) bool {
+	if file.Type == exnode.TypeDirectory {
+		return file.Path == t.remoteRoot || t.filter.MayContainSelected(t.getLocalName(file.Path))
+	}
+	return t.isSelected(file)
+}
+
+// addTree downloads the remote root as it is now. It delivers all that it can, and then fails if
+// something that the filter selects is unreadable, or is unfinished and allowsUnfinished is not set.
+func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool) error {
+	var unfinished unfinishedTree
+	err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
+		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, true) {
+			if len(node.Tree.Unfinished) > 0 && !allowsUnfinished && t.isRequired(node.File) {
+				unfinished.addDirectory(node.File)
+			}
+			switch {
+			case node.Unreadable && node.Path == t.remoteRoot:
+				err = listing.NewUnreadableError(node.File)
+			case node.Unreadable:
+				if t.isRequired(node.File) {
+					t.tally.addError(listing.NewUnreadableError(node.File))
+				}
+				continue
+			}
+			if !yield(node, err) {
+				return
+			}
+		}
+	})
+	if err == nil {
+		err = e.restartSuperseded(ctx, t)
+	}
+	return errors.Join(err, unfinished.toError())
+}
+
+// listForExport ends with an error at an unreadable entry, because an export has no way to record one.
+func (e *Engine) listForExport(ctx context.Context, root string, unfinished *unfinishedTree) iter.Seq2[exnode.ExNode, error] {
+	return func(yield func(exnode.ExNode, error) bool) {
+		e.catalog.listTree(ctx, root, true)(func(node exnode.ExNode, err error) bool {
+			if unfinished.addDirectory(node.File); node.Unreadable {
+				err = listing.NewUnreadableError(node.File)
+			}
+			return yield(node, err)
+		})
+	}
+}
+
+// getLocalMode keeps a shared, sticky directory, such as an implicitly created parent, from being writable by every user of the reader's machine.
+func getLocalMode(mode fs.FileMode) fs.FileMode {
+	if mode&fs.ModeSticky != 0 {
+		return mode.Perm() &^ 0o022
+	}
+	return mode
+}
