@@ -99,10 +99,10 @@ func formatEntry(file exnode.File, prefix string, long bool) string {
 		line = fmt.Sprintf("%s%s %2d %-10s %-10s %9s %s %s%s", typeLetter, filemode.Format(file.Mode), file.Policy.TargetReplicas,
 			file.Owner, cmp.Or(file.Group, "-"), terminal.FormatSize(file.Size), file.ModTime.Local().Format(time.DateTime), line, linkSuffix)
 		if file.Policy.Retention > 0 {
-			line += "  [expires in " + terminal.FormatDuration(file.Policy.Retention) + "]"
+			line += " (expires " + time.Now().Add(file.Policy.Retention).Format(time.DateTime) + ")"
 		}
 		if marks := file.Tree.Unfinished; len(marks) > 0 {
-			line += "  [unfinished: " + marks[0].String() + strings.Repeat(", ...", min(len(marks)-1, 1)) + "]"
+			line += " [unfinished: " + marks[0].String() + strings.Repeat(", ...", min(len(marks)-1, 1)) + "]"
 		}
 	}
 	return terminal.EscapeText(line)
