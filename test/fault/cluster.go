@@ -2,54 +2,119 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/test/fault/history"
+	"github.com/suvela/depotfs/test/fault/layout"
 	"github.com/suvela/depotfs/test/fault/nemesis"
 )
 
-// The cluster has five voters, two standbys and a site without a manager.
-const (
-	siteCount     = 8
-	managerCount  = 7
-	depotsPerSite = 2
-	depotCapacity = 256 << 20
-	diskSize      = 2 * depotCapacity
+// diskOverhead is the room on a depot's disk for its journal and its reserve, beyond twice its capacity.
+const diskOverhead = 16 << 20
 
-	minReplicas  = 3
-	minLease     = 4 * time.Second
-	maxLease     = 12 * time.Second
-	repairWindow = 12 * time.Second
-)
-
-func startCluster(ctx context.Context, o options) (*localcluster.Cluster, error) {
+func startCluster(ctx context.Context, o options, l layout.Layout) (*localcluster.Cluster, error) {
 	if err := nemesis.EnableLoopback(); err != nil {
 		return nil, err
 	}
 	topology := new(localcluster.Topology)
-	for index := range siteCount {
+	for index, site := range l.Sites {
+		depot := localcluster.Depot{Capacity: units.Size(site.DepotCapacity), MaxLease: units.Duration(site.MaxLease)}
 		topology.Sites = append(topology.Sites, localcluster.Site{
 			Name: localcluster.FormatSiteName(index), Address: nemesis.GetSiteAddress(index),
-			Manager: index < managerCount, Depots: make([]localcluster.Depot, depotsPerSite),
+			Manager: index < l.ManagerCount, Depots: slices.Repeat([]localcluster.Depot{depot}, site.DepotCount),
 		})
 	}
 	cluster, err := localcluster.Up(ctx, localcluster.Options{
 		Directory: filepath.Join(o.directory, "cluster"), Binary: o.binary, Environment: []string{"DEPOTFS_CLOCK_OFFSETS=" + o.directory},
-		Topology: topology, Capacity: depotCapacity,
-		Replicas: minReplicas, MinLease: minLease, MaxLease: maxLease, RepairWindow: repairWindow,
+		Topology: topology, Replicas: layout.MinReplicas, MinLease: layout.MinLease, RepairWindow: l.RepairWindow,
 	})
 	if err != nil {
 		return nil, err
 	}
 	depots := cluster.Depots()
-	return cluster, errors.Join(cluster.Stop(depots...), nemesis.MountDisks(depots, diskSize), cluster.Start(ctx, depots...), cluster.WaitUntilReady(ctx))
+	err = cluster.Stop(depots...)
+	for _, depot := range depots {
+		capacity := l.Sites[slices.Index(cluster.Sites(), depot.Site)].DepotCapacity
+		err = errors.Join(err, nemesis.MountDisk(depot, 2*capacity+diskOverhead), nemesis.SetDepotSourceAddress(depot))
+	}
+	return cluster, errors.Join(err, cluster.Start(ctx, depots...), cluster.WaitUntilReady(ctx))
+}
+
+// checkRunning fails if one of nodes has exited by itself.
+func checkRunning(nodes []localcluster.Node) error {
+	for _, node := range nodes {
+		if process, err := node.Directory.InspectProcess(); err != nil || !process.Running {
+			return errors.Join(err, fmt.Errorf("%s has exited (log: %s)", node.Name, node.LogPath()))
+		}
+	}
+	return nil
+}
+
+// waitForManagers returns the name of the leader, once each of managers follows it and has applied what it had at the start.
+// Until then a restarted manager counts as failed, and further faults could exceed the promises.
+func waitForManagers(ctx context.Context, admin *access.Connection, managers []localcluster.Node, timeout time.Duration) (leaderName string, err error) {
+	group := groupclient.Client{HTTP: admin.Dialer.NewClient(identity.RoleManager), Timeout: timeout}
+	for _, manager := range managers {
+		group.Addresses = append(group.Addresses, manager.Address)
+	}
+	var requiredIndex uint64
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
+		replies := group.SurveyManagers(ctx)
+		leader, hasLeader := groupclient.FindLeader(replies)
+		requiredIndex = cmp.Or(requiredIndex, leader.Status.GetAppliedIndex())
+		var states []string
+		readyCount := 0
+		for _, reply := range replies {
+			status := reply.Status
+			if hasLeader && !status.GetRecovering() && status.GetLeader() == leader.Status.GetName() && status.GetAppliedIndex() >= requiredIndex {
+				readyCount++
+			}
+			states = append(states, fmt.Sprintf("%s: leader %q, recovering %t, applied index %d, error %v",
+				reply.Address, status.GetLeader(), status.GetRecovering(), status.GetAppliedIndex(), reply.Err))
+		}
+		if readyCount == len(managers) {
+			return leader.Status.GetName(), nil
+		}
+		if time.Now().After(deadline) {
+			return "", fmt.Errorf("%d of %d managers are ready %v after their faults: %s", readyCount, len(managers), timeout, strings.Join(states, "; "))
+		}
+	}
+}
+
+// describeFreeSpace returns a manager's view of each depot, which helps to explain a missed repair.
+func describeFreeSpace(ctx context.Context, admin *client.Client) string {
+	depots, err := admin.ListDepots(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	freeBytes := make(map[exnode.Site]int64)
+	for _, depot := range depots {
+		if depot.Online {
+			freeBytes[depot.Site] += depot.FreeBytes
+		}
+	}
+	words := []string{"MiB free at the online sites:"}
+	for _, site := range slices.Sorted(maps.Keys(freeBytes)) {
+		words = append(words, fmt.Sprintf("%s=%d", site, freeBytes[site]>>20))
+	}
+	return strings.Join(words, " ")
 }
 
 // readExpiries adds the expiry records in the depots' logs to the history.

@@ -14,10 +14,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/testutil/testbinary"
 	"github.com/suvela/depotfs/test/fault/history"
+	"github.com/suvela/depotfs/test/fault/layout"
 )
 
 // sandboxVariable passes the working directory to the process inside the namespaces.
@@ -30,6 +32,7 @@ type options struct {
 	seed           uint64
 	duration       time.Duration
 	clientCount    int
+	isUniform      bool
 	deadDepotCount int
 	binary         string
 	externalConfig string
@@ -38,28 +41,38 @@ type options struct {
 
 func main() {
 	var o options
-	flag.Uint64Var(&o.seed, "seed", 1, "seed of the faults and of the clients' choices")
+	flag.Uint64Var(&o.seed, "seed", 1, "seed of the cluster, the faults and the clients' choices")
+	seedCount := flag.Uint64("seed-count", 1, "run this many consecutive seeds, one after another")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "least time under load")
 	flag.IntVar(&o.clientCount, "clients", 24, "number of clients, spread over the sites")
-	flag.IntVar(&o.deadDepotCount, "dead-depots", 0, "kill this many depots permanently as the load starts, instead of the rounds of faults")
+	flag.BoolVar(&o.isUniform, "uniform", false, "use 8 equal sites with ample space and 2 standbys, instead of drawing the cluster")
+	flag.IntVar(&o.deadDepotCount, "dead-depots", 0, "kill this many depots of the uniform cluster permanently as the load starts, instead of the rounds of faults")
 	flag.StringVar(&o.binary, "binary", "", "binary of the nodes, built with -tags faults (default: build this checkout)")
-	flag.StringVar(&o.externalConfig, "config", "", "load and check the cluster of this client configuration, and leave the faults to the caller")
+	flag.StringVar(&o.externalConfig, "config", "", "load and check the cluster of this admin's configuration, and leave the faults to the caller")
 	flag.Parse()
 
-	var err error
+	run := runInNewDirectory
 	if o.directory = os.Getenv(sandboxVariable); o.directory != "" {
-		err = recordAndCheck(o, runLocalScenario)
-	} else {
-		err = runInNewDirectory(o)
+		run = func(o options) error { return recordAndCheck(o, runLocalScenario) }
 	}
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "fault: seed %d: %v\n", o.seed, err)
+	var failedSeeds []uint64
+	for end := o.seed + *seedCount; o.seed < end; o.seed++ {
+		if err := run(o); err != nil {
+			fmt.Fprintf(os.Stderr, "fault: seed %d: %v\n", o.seed, err)
+			failedSeeds = append(failedSeeds, o.seed)
+		}
+	}
+	if *seedCount > 1 {
+		fmt.Printf("%d of %d seeds failed: %v\n", len(failedSeeds), *seedCount, failedSeeds)
+	}
+	if len(failedSeeds) > 0 {
 		os.Exit(1)
 	}
 }
 
 func runInNewDirectory(o options) (err error) {
-	if maxCount := (siteCount - minReplicas) * depotsPerSite; o.deadDepotCount < 0 || o.deadDepotCount > maxCount {
+	sites := layout.NewUniform().Sites
+	if maxCount := (len(sites) - layout.MinReplicas) * sites[0].DepotCount; o.deadDepotCount < 0 || o.deadDepotCount > maxCount {
 		return fmt.Errorf("-dead-depots is %d, expected 0 to %d", o.deadDepotCount, maxCount)
 	}
 	if o.directory, err = os.MkdirTemp("", "depotfs-fault-"); err != nil {
@@ -85,7 +98,7 @@ func runInSandbox(o options) error {
 		return err
 	}
 	command := exec.Command("unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", self, "-binary", o.binary)
-	command.Args = append(command.Args, os.Args[1:]...)
+	command.Args = slices.Concat(command.Args, os.Args[1:], []string{"-seed", fmt.Sprint(o.seed), "-seed-count", "1"})
 	command.Env = append(os.Environ(), sandboxVariable+"="+o.directory, "PATH="+os.Getenv("PATH")+":/usr/sbin")
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	return command.Run()
@@ -101,7 +114,7 @@ func recordAndCheck(o options, runScenario func(context.Context, options, *histo
 	for _, result := range record.Check() {
 		fmt.Printf("%-36s %8d cases, %d violations\n", result.Name, result.CaseCount, len(result.Violations))
 		for _, violation := range result.Violations[:min(len(result.Violations), shownViolationCount)] {
-			fmt.Println("   ", violation)
+			fmt.Printf("    %.1500s\n", violation)
 		}
 		// The local scenario exercises every check, so one with no case shows a broken run.
 		if len(result.Violations) > 0 || result.CaseCount == 0 && o.externalConfig == "" {

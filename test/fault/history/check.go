@@ -40,6 +40,10 @@ func (h *History) Check() []Result {
 		{"conflicts have a concurrent change", h.checkConflicts},
 		{"uploads without k sites fail", h.checkRefusals},
 		{"most requests succeed", h.checkAvailability},
+		{string(ArchiveIsIntact), h.checkAssertions},
+		{string(QuotasHold), h.checkAssertions},
+		{string(PermissionsHold), h.checkAssertions},
+		{string(CatalogIsAvailable), h.checkAssertions},
 	}
 	results := make([]Result, len(checks))
 	for index, check := range checks {
@@ -47,6 +51,15 @@ func (h *History) Check() []Result {
 		check.apply(&results[index])
 	}
 	return results
+}
+
+// checkAssertions collects the assertions of the claim after which result is named.
+func (h *History) checkAssertions(result *Result) {
+	for _, assertion := range h.Assertions {
+		if string(assertion.Claim) == result.Name {
+			result.require(assertion.Violation == "", "at %v: %s", assertion.At, assertion.Violation)
+		}
+	}
 }
 
 func (h *History) checkDownloadedBytes(result *Result) {
@@ -91,10 +104,17 @@ func (h *History) checkRefusals(result *Result) {
 }
 
 // checkAvailability keeps a run from passing because the system refused to do anything.
+// A refusal during a shortage is what the promises ask for, so it counts as neither served nor failed.
 func (h *History) checkAvailability(result *Result) {
+	dueRefusalCounts := make(map[OperationKind]int)
+	for _, operation := range h.Operations {
+		if operation.Outcome == Refused && !operation.IsPastPromise && slices.ContainsFunc(h.Shortages, operation.overlaps) {
+			dueRefusalCounts[operation.Kind]++
+		}
+	}
 	for kind, counts := range h.CountOutcomes() {
 		answered := counts[Succeeded] + counts[NotFound] + counts[Conflict]
-		failed := counts[Refused] + counts[Missing] + counts[Unknown]
+		failed := counts[Refused] - dueRefusalCounts[kind] + counts[Missing] + counts[Unknown]
 		result.require(answered >= 9*failed && counts[Succeeded] > failed, "fewer than 90%% of %s requests were served: %v", kind, counts)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -67,6 +68,9 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},
 	}
+	for _, claim := range []Claim{ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable} {
+		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
+	}
 	require.Len(t, violations, len(newValidHistory().Check()))
 	for name, violate := range violations {
 		h := newValidHistory()
@@ -113,4 +117,21 @@ func TestPutMustRaiseTheVersion(t *testing.T) {
 		Interval: Interval{7, 8}, Kind: Put, Path: "/a", Outcome: Succeeded, State: FileState{Size: 10, TargetReplicas: 2}, Version: 5,
 	})
 	require.Equal(t, []string{"versions never go back"}, listFailedChecks(h))
+}
+
+func TestRefusalIsDueOnlyDuringAShortage(t *testing.T) {
+	h := newValidHistory()
+	h.Operations = append(h.Operations, Operation{Interval: Interval{7, 8}, Kind: Put, Path: "/a", Outcome: Refused})
+	h.Shortages = []Interval{{0, 6}}
+	require.Equal(t, []string{"most requests succeed"}, listFailedChecks(h))
+
+	h.Shortages[0].To = 7
+	require.Empty(t, listFailedChecks(h))
+}
+
+func TestReplicaBehindAPartitionDoesNotCountAsRepaired(t *testing.T) {
+	h := newValidHistory()
+	h.Observations[0].Occasion = AfterRepair
+	h.Faults = []Fault{{Interval: Interval{0, 3}, IsolatedAddresses: []string{"x"}}}
+	require.Equal(t, []string{"extents are back at k within W"}, listFailedChecks(h))
 }

@@ -14,7 +14,7 @@ type History struct {
 	Start        time.Time
 	MinReplicas  int           // k
 	MinLease     time.Duration // T
-	MaxLease     time.Duration // L
+	MaxLease     time.Duration // the least L of any depot
 	RepairWindow time.Duration // W
 	// HasUnrecordedFaults means that another program injected the faults, so any depot may have been stopped.
 	HasUnrecordedFaults bool
@@ -24,6 +24,10 @@ type History struct {
 	Observations []Observation
 	Faults       []Fault
 	Expiries     []Expiry
+	// Shortages are the times at which the pool may have had too little space or too few sites for a request.
+	Shortages []Interval
+	// Assertions are the results that a client could judge by itself.
+	Assertions []Assertion
 }
 
 // Interval is a span of time, measured from History.Start.
@@ -57,7 +61,7 @@ const (
 	Unknown   Outcome = "unknown" // a change may take effect at any later time
 )
 
-// FileState is the content and policy at a path. Every upload of a run has a
+// FileState is the content and policy at a path. Every upload to a path has a
 // different, positive size, so the size identifies the content. Zero is no file.
 type FileState struct {
 	Size           int64
@@ -130,6 +134,8 @@ type ObservedReplica struct {
 	Allocation exnode.AllocationID
 	Site       exnode.Site
 	Address    string
+	// ClaimedState is what the manager reported. No check uses it, but it shows whether a loss went unnoticed or unrepaired.
+	ClaimedState exnode.ReplicaState
 	// IsDelisted means that the second read no longer listed the replica, so it may have been freed.
 	IsDelisted bool `json:",omitempty"`
 	Answer     Answer
@@ -147,6 +153,36 @@ type Fault struct {
 	DamagedAddresses []string
 	// StoppedAddresses lists the depots whose process was killed or paused, and so could not answer the observer.
 	StoppedAddresses []string
+	// IsolatedAddresses lists the depots that only the observer and their own site could reach.
+	IsolatedAddresses []string
+}
+
+// Claim is the name of a check that consists of assertions.
+type Claim string
+
+// The claims.
+const (
+	ArchiveIsIntact    Claim = "the archive is intact at the end"
+	QuotasHold         Claim = "quotas hold"
+	PermissionsHold    Claim = "permissions hold"
+	CatalogIsAvailable Claim = "the catalog recovers by itself"
+)
+
+// Assertion is one case of a claim.
+type Assertion struct {
+	At    time.Duration
+	Claim Claim
+	// Violation is empty if the claim held.
+	Violation string `json:",omitempty"`
+}
+
+// Assert records one case of claim, which violation disproves unless it is nil. It is safe for concurrent use.
+func (h *History) Assert(claim Claim, violation error) {
+	assertion := Assertion{At: h.Now(), Claim: claim}
+	if violation != nil {
+		assertion.Violation = violation.Error()
+	}
+	Append(h, &h.Assertions, assertion)
 }
 
 // Expiry is a depot's own record that a lease ended.

@@ -67,6 +67,7 @@ func listNextStates(state FileState, operation Operation) []any {
 		return []any{next}
 	case operation.Outcome == Succeeded:
 		return nil
+	case operation.Outcome == Refused: // a refusal changes nothing
 	case operation.Outcome == Unknown, operation.Kind == Augment, operation.Kind == Trim:
 		// A policy change can be accepted, and then be superseded while its client waits for the replicas.
 		if isPossible {

@@ -56,12 +56,27 @@ func (h *History) wasStopped(address string, during Interval) bool {
 	})
 }
 
-// indexUploadTimes maps each content, by its size, to the start of its upload.
-func (h *History) indexUploadTimes() map[int64]time.Duration {
-	times := make(map[int64]time.Duration)
+// wasIsolated reports whether the depot was cut off from all other sites at the given time.
+func (h *History) wasIsolated(address string, at time.Duration) bool {
+	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return fault.overlaps(Interval{at, at}) && slices.Contains(fault.IsolatedAddresses, address)
+	})
+}
+
+// contentKey identifies one uploaded content.
+type contentKey struct {
+	path string
+	size int64
+}
+
+func (o *Observation) getContentKey() contentKey { return contentKey{o.Path, o.Size} }
+
+// indexUploadTimes maps each content to the start of its upload. The archive is absent, because it precedes every fault.
+func (h *History) indexUploadTimes() map[contentKey]time.Duration {
+	times := make(map[contentKey]time.Duration)
 	for _, operation := range h.Operations {
 		if operation.Kind == Put {
-			times[operation.State.Size] = operation.From
+			times[contentKey{operation.Path, operation.State.Size}] = operation.From
 		}
 	}
 	return times
@@ -78,7 +93,7 @@ func (h *History) checkSavedFiles(result *Result) {
 			}
 			during := Interval{observation.From, max(observation.To, replica.RetriedUntil)}
 			return replica.IsDelisted || replica.Answer == Unreachable && h.wasStopped(replica.Address, during) ||
-				replica.Answer != Unreachable && h.wasDamaged(replica.Address, Interval{uploadTimes[observation.Size], during.To})
+				replica.Answer != Unreachable && h.wasDamaged(replica.Address, Interval{uploadTimes[observation.getContentKey()], during.To})
 		})
 		result.require(siteCount >= h.MinReplicas, "%s at %v: %+v", observation.Path, observation.From, extent)
 	}
@@ -86,7 +101,9 @@ func (h *History) checkSavedFiles(result *Result) {
 
 func (h *History) checkRepairs(result *Result) {
 	for observation, extent := range h.listExtents(AfterRepair) {
-		siteCount := extent.countSites(func(replica ObservedReplica) bool { return isPresent(replica) || replica.IsDelisted })
+		siteCount := extent.countSites(func(replica ObservedReplica) bool {
+			return (isPresent(replica) || replica.IsDelisted) && !h.wasIsolated(replica.Address, observation.From)
+		})
 		result.require(siteCount >= h.MinReplicas, "%s at %v: %+v", observation.Path, observation.From, extent)
 	}
 }
@@ -109,17 +126,17 @@ func (h *History) checkClaimedLeases(result *Result) {
 // lease period before the last observation of its content that did not list it yet.
 func (h *History) indexCreationTimes() map[exnode.AllocationID]time.Duration {
 	observations := slices.SortedFunc(slices.Values(h.Observations), func(a, b Observation) int { return cmp.Compare(a.From, b.From) })
-	boundsBySize := h.indexUploadTimes()
+	boundsByContent := h.indexUploadTimes()
 	times := make(map[exnode.AllocationID]time.Duration)
 	for _, observation := range observations {
 		for _, extent := range observation.Extents {
 			for _, replica := range extent.Replicas {
 				if _, isKnown := times[replica.Allocation]; !isKnown {
-					times[replica.Allocation] = boundsBySize[observation.Size]
+					times[replica.Allocation] = boundsByContent[observation.getContentKey()]
 				}
 			}
 		}
-		boundsBySize[observation.Size] = max(boundsBySize[observation.Size], observation.From-h.MaxLease)
+		boundsByContent[observation.getContentKey()] = max(boundsByContent[observation.getContentKey()], observation.From-h.MaxLease)
 	}
 	return times
 }
@@ -151,7 +168,7 @@ func (h *History) checkListedSites(result *Result) {
 		for _, replica := range extent.Replicas {
 			sites[replica.Site] = true
 		}
-		window := Interval{max(uploadTimes[observation.Size], observation.From-h.RepairWindow), observation.To}
+		window := Interval{max(uploadTimes[observation.getContentKey()], observation.From-h.RepairWindow), observation.To}
 		for address, site := range sitesByAddress {
 			if len(sites) < h.MinReplicas && h.wasDamaged(address, window) {
 				sites[site] = true

@@ -24,11 +24,10 @@ func applyToDisks(nodes []localcluster.Node, apply func(dataDirectory string) er
 	return err
 }
 
-// MountDisks gives each stopped depot a file system of its own, which can be filled.
-func MountDisks(depots []localcluster.Node, size int64) error {
-	return applyToDisks(depots, func(directory string) error {
-		return errors.Join(saveCopy(directory), runProgram("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", size), "tmpfs", directory), restoreCopy(directory))
-	})
+// MountDisk gives a stopped depot a file system of its own, which can be filled.
+func MountDisk(depot localcluster.Node, size int64) error {
+	directory := depot.DataDirectory()
+	return errors.Join(saveCopy(directory), runProgram("mount", "-t", "tmpfs", "-o", fmt.Sprint("size=", size), "tmpfs", directory), restoreCopy(directory))
 }
 
 func emptyDirectory(directory string) error {
@@ -45,15 +44,25 @@ func restoreCopy(directory string) error {
 	return errors.Join(emptyDirectory(directory), os.CopyFS(directory, os.DirFS(directory+".copy")), os.RemoveAll(directory+".copy"))
 }
 
-// corruptReplicas inverts bytes in every data file of a running depot.
-func corruptReplicas(directory string) error {
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
-	for _, path := range paths {
-		if fileErr := corruptFile(path); !errors.Is(fileErr, fs.ErrNotExist) {
-			err = errors.Join(err, fileErr)
+// applyToDataFiles changes every data file of running depots.
+func applyToDataFiles(depots []localcluster.Node, apply func(path string) error) error {
+	return applyToDisks(depots, func(directory string) error {
+		paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+		for _, path := range paths {
+			if fileErr := apply(path); !errors.Is(fileErr, fs.ErrNotExist) {
+				err = errors.Join(err, fileErr)
+			}
 		}
+		return err
+	})
+}
+
+func halveFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
 	}
-	return err
+	return os.Truncate(path, info.Size()/2)
 }
 
 func corruptFile(path string) error {

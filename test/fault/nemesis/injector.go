@@ -33,13 +33,41 @@ type Injector struct {
 	ClockDirectory string
 }
 
+// RunRound injects the faults of round, and calls check once its tracks have ended. It then heals the lasting faults.
+func (i Injector) RunRound(ctx context.Context, round Round, check func() error) error {
+	if depots := round.ReplacedDepots; len(depots) > 0 {
+		if err := i.RunTracks(ctx, []Track{{{Kind: Wipe, Nodes: depots, DamagedDepots: depots}}}); err != nil {
+			return err
+		}
+	}
+	checked := make(chan struct{})
+	var group errgroup.Group
+	for _, step := range round.Lasting {
+		group.Go(func() error {
+			return i.RecordFault(step, func() error {
+				return i.runStep(ctx, step, func() error {
+					<-checked
+					return nil
+				})
+			})
+		})
+	}
+	err := i.RunTracks(ctx, round.Tracks)
+	if err == nil {
+		err = check()
+	}
+	close(checked)
+	return errors.Join(err, group.Wait())
+}
+
 // RunTracks returns when every fault has been injected and healed.
 func (i Injector) RunTracks(ctx context.Context, tracks []Track) error {
 	var group errgroup.Group
 	for _, track := range tracks {
 		group.Go(func() error {
 			for _, step := range track {
-				if err := i.RecordFault(step, func() error { return i.runStep(ctx, step) }); err != nil {
+				waitForEnd := func() error { return wait.Sleep(ctx, step.Duration) }
+				if err := i.RecordFault(step, func() error { return i.runStep(ctx, step, waitForEnd) }); err != nil {
 					return err
 				}
 				time.Sleep(step.Recovery)
@@ -52,15 +80,13 @@ func (i Injector) RunTracks(ctx context.Context, tracks []Track) error {
 
 // RecordFault enters step into the history, as lasting for as long as run does.
 func (i Injector) RecordFault(step Step, run func() error) error {
-	fault := history.Fault{Interval: history.Interval{From: i.History.Now()}, Description: step.String()}
+	fault := history.Fault{Interval: history.Interval{From: i.History.Now()}, Description: step.String(), DamagedAddresses: listAddresses(step.DamagedDepots)}
 	fmt.Printf("%6.1fs %v\n", fault.From.Seconds(), step)
-	for _, depot := range filterRole(step.Nodes, identity.RoleDepot) {
-		if step.IsDamaging {
-			fault.DamagedAddresses = append(fault.DamagedAddresses, depot.Address)
-		}
-		if slices.Contains(stoppingKinds, step.Kind) {
-			fault.StoppedAddresses = append(fault.StoppedAddresses, depot.Address)
-		}
+	switch addresses := listAddresses(filterRole(step.Nodes, identity.RoleDepot)); {
+	case slices.Contains(stoppingKinds, step.Kind):
+		fault.StoppedAddresses = addresses
+	case step.Kind == Partition:
+		fault.IsolatedAddresses = addresses
 	}
 	err := run()
 	fault.To = i.History.Now()
@@ -72,40 +98,43 @@ func (i Injector) RecordFault(step Step, run func() error) error {
 }
 
 // runStep evaluates the arguments of each errors.Join in order: inject, wait, heal.
-func (i Injector) runStep(ctx context.Context, step Step) error {
+func (i Injector) runStep(ctx context.Context, step Step, waitForEnd func() error) error {
 	cluster, nodes := i.Cluster, step.Nodes
 	switch step.Kind {
 	case Kill:
-		return errors.Join(cluster.Kill(nodes...), wait.Sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
+		return errors.Join(cluster.Kill(nodes...), waitForEnd(), cluster.Start(ctx, nodes...))
+	case Lose:
+		// The record ends like that of a long outage. After it, the lost depots excuse nothing.
+		return errors.Join(cluster.Kill(nodes...), wait.Sleep(ctx, shortestLease*5/4))
 	case Pause:
-		return i.pauseNodes(ctx, nodes, step.Duration)
+		return errors.Join(cluster.Pause(nodes...), waitForEnd(), cluster.Resume(nodes...))
 	case Slow:
 		var err error
 		for end := time.Now().Add(step.Duration); err == nil && time.Now().Before(end); {
-			err = errors.Join(i.pauseNodes(ctx, nodes, slowPauseTime), wait.Sleep(ctx, slowRunTime))
+			err = errors.Join(cluster.Pause(nodes...), wait.Sleep(ctx, slowPauseTime), cluster.Resume(nodes...), wait.Sleep(ctx, slowRunTime))
 		}
 		return err
 	case Wipe:
-		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), wait.Sleep(ctx, step.Duration), cluster.Start(ctx, nodes...))
+		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), waitForEnd(), cluster.Start(ctx, nodes...))
 	case RollBack:
 		return errors.Join(
-			cluster.Kill(nodes...), applyToDisks(nodes, saveCopy), cluster.Start(ctx, nodes...), wait.Sleep(ctx, step.Duration),
+			cluster.Kill(nodes...), applyToDisks(nodes, saveCopy), cluster.Start(ctx, nodes...), waitForEnd(),
 			cluster.Kill(nodes...), applyToDisks(nodes, restoreCopy), cluster.Start(ctx, nodes...))
 	case Corrupt:
-		return errors.Join(applyToDisks(nodes, corruptReplicas), wait.Sleep(ctx, step.Duration))
+		return errors.Join(applyToDataFiles(nodes, corruptFile), waitForEnd())
+	case Purge:
+		return errors.Join(applyToDataFiles(nodes, os.Remove), waitForEnd())
+	case Truncate:
+		return errors.Join(applyToDataFiles(nodes, halveFile), waitForEnd())
 	case Fill:
-		return errors.Join(applyToDisks(nodes, fillDisk), wait.Sleep(ctx, step.Duration), applyToDisks(nodes, removeFiller))
+		return errors.Join(applyToDisks(nodes, fillDisk), waitForEnd(), applyToDisks(nodes, removeFiller))
 	case StepClockBack:
-		return errors.Join(i.setClocks(nodes, -clockStep), wait.Sleep(ctx, step.Duration), i.setClocks(nodes, 0))
+		return errors.Join(i.setClocks(nodes, -clockStep), waitForEnd(), i.setClocks(nodes, 0))
 	case StepClockForward:
-		return errors.Join(i.setClocks(nodes, clockStep), wait.Sleep(ctx, step.Duration), i.setClocks(nodes, 0))
+		return errors.Join(i.setClocks(nodes, clockStep), waitForEnd(), i.setClocks(nodes, 0))
 	default:
-		return errors.Join(addFirewallRules(step), wait.Sleep(ctx, step.Duration), removeFirewallRules(step))
+		return errors.Join(addFirewallRules(step, cluster.Depots()), waitForEnd(), removeFirewallRules(step))
 	}
-}
-
-func (i Injector) pauseNodes(ctx context.Context, nodes []localcluster.Node, duration time.Duration) error {
-	return errors.Join(i.Cluster.Pause(nodes...), wait.Sleep(ctx, duration), i.Cluster.Resume(nodes...))
 }
 
 func (i Injector) setClocks(nodes []localcluster.Node, offset time.Duration) error {

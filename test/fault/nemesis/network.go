@@ -5,25 +5,45 @@ import (
 	"net/netip"
 	"os/exec"
 	"strings"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
+// Site N has two addresses. Its nodes listen on 127.0.2.N, and its manager and clients connect from
+// there. Its depots connect from 127.0.3.N, so that a rule can tell their connections from a manager's.
 const (
-	// siteNetwork holds every site's address. Traffic from outside it is never cut.
-	siteNetwork = "127.0.1.0/24"
+	// siteNetwork holds every site's addresses. Traffic from outside it is never cut.
+	siteNetwork  = "127.0.2.0/23"
+	depotNetwork = "127.0.3.0/24"
 	// Nodes listen below firstEphemeralPort, so a packet's destination port shows who opened its connection.
 	firstEphemeralPort = 32768
 )
 
 // GetSiteAddress returns the address of the site with a zero-based index.
 func GetSiteAddress(index int) netip.Addr {
-	return netip.AddrFrom4([4]byte{127, 0, 1, byte(index + 1)})
+	return netip.AddrFrom4([4]byte{127, 0, 2, byte(index + 1)})
+}
+
+func getDepotSourceAddress(siteAddress netip.Addr) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, 3, siteAddress.As4()[3]})
+}
+
+// SetDepotSourceAddress makes a stopped depot connect from the second address of its site.
+func SetDepotSourceAddress(depot localcluster.Node) error {
+	config, err := depot.Directory.LoadConfig()
+	if err != nil {
+		return err
+	}
+	config.SourceAddress = getDepotSourceAddress(config.SourceAddress)
+	return depot.Directory.SaveConfig(config)
 }
 
 // EnableLoopback brings up the only interface of a new network namespace.
 func EnableLoopback() error { return runProgram("ip", "link", "set", "lo", "up") }
 
-func addFirewallRules(step Step) error {
-	site := netip.MustParseAddrPort(step.Nodes[0].Address).Addr()
+func addFirewallRules(step Step, allDepots []localcluster.Node) error {
+	address := netip.MustParseAddrPort(step.Nodes[0].Address).Addr()
+	site := fmt.Sprintf("{ %s, %s }", address, getDepotSourceAddress(address))
 	outbound := fmt.Sprintf("ip saddr %s ip daddr %s ip daddr != %[1]s", site, siteNetwork)
 	inbound := fmt.Sprintf("ip daddr %s ip saddr %s ip saddr != %[1]s", site, siteNetwork)
 	var matches []string
@@ -31,14 +51,24 @@ func addFirewallRules(step Step) error {
 	case BlockOutbound:
 		matches = []string{fmt.Sprintf("%s tcp dport < %d", outbound, firstEphemeralPort)}
 	case BlockInbound:
-		for _, node := range step.Nodes {
-			matches = append(matches, fmt.Sprintf("%s tcp dport %d", inbound, netip.MustParseAddrPort(node.Address).Port()))
-		}
+		matches = []string{fmt.Sprintf("%s tcp dport %s", inbound, formatPorts(step.Nodes))}
+	case BlockFromDepots:
+		matches = []string{fmt.Sprintf("%s ip saddr %s tcp dport %s", inbound, depotNetwork, formatPorts(step.Nodes))}
+	case BlockToDepots:
+		matches = []string{fmt.Sprintf("%s ip saddr != %s tcp dport %s", outbound, depotNetwork, formatPorts(allDepots))}
 	default:
 		matches = []string{outbound, inbound}
 	}
 	return runProgram("nft", fmt.Sprintf("table ip %s { chain input { type filter hook input priority 0; %s drop; }; }",
 		step.Nodes[0].Name, strings.Join(matches, " drop; ")))
+}
+
+func formatPorts(nodes []localcluster.Node) string {
+	ports := make([]string, len(nodes))
+	for index, node := range nodes {
+		ports[index] = fmt.Sprint(netip.MustParseAddrPort(node.Address).Port())
+	}
+	return "{ " + strings.Join(ports, ", ") + " }"
 }
 
 func removeFirewallRules(step Step) error {

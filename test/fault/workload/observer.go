@@ -24,28 +24,27 @@ type Observer struct {
 	Client  *client.Client
 	depots  *depotclient.Client
 	history *history.History
-	root    string
 	retries sync.WaitGroup // of retryDepot
 }
 
-func newObserver(record *history.History, config client.Config, root string) (*Observer, error) {
+func newObserver(record *history.History, config client.Config) (*Observer, error) {
 	connection, err := access.Connect(config)
 	if err != nil {
 		return nil, err
 	}
 	catalog, err := client.New(config)
-	return &Observer{Client: catalog, depots: depotclient.New(connection.Dialer), history: record, root: root}, err
+	return &Observer{Client: catalog, depots: depotclient.New(connection.Dialer), history: record}, err
 }
 
-// ObserveAll records an observation of every file of the workload.
-func (o *Observer) ObserveAll(ctx context.Context, occasion history.Occasion) ([]history.Observation, error) {
-	return o.observeFiles(ctx, o.root, occasion, o.history.Now(), 0)
+// observeTree records an observation of every file below root.
+func (o *Observer) observeTree(ctx context.Context, root string, occasion history.Occasion) ([]history.Observation, error) {
+	return o.observeFiles(ctx, root, occasion, o.history.Now(), 0)
 }
 
 // observePeriodically skips the rounds in which the catalog is unavailable.
-func (o *Observer) observePeriodically(ctx context.Context) {
+func (o *Observer) observePeriodically(ctx context.Context, root string) {
 	for ticks := time.Tick(history.ObservationInterval); ctx.Err() == nil; <-ticks {
-		_, _ = o.ObserveAll(ctx, history.Periodic)
+		_, _ = o.observeTree(ctx, root, history.Periodic)
 	}
 }
 
@@ -79,7 +78,7 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 			for index, replica := range extent.Replicas {
 				records[index] = history.ObservedReplica{
 					Allocation: replica.ReadKey.AllocationID(), Site: replica.Depot.Site, Address: replica.Depot.Address,
-					Answer: history.Unreachable, ClaimedExpiry: from + replica.LeaseRemaining,
+					Answer: history.Unreachable, ClaimedState: replica.State, ClaimedExpiry: from + replica.LeaseRemaining,
 				}
 				questions[replica.Depot] = append(questions[replica.Depot], question{extent, replica.ReadKey, &records[index]})
 			}
@@ -183,19 +182,23 @@ type exNode struct {
 	extents []exnode.Extent
 }
 
-// readExNodes relies on the workload's files being small enough for a listing to include every extent.
 func (o *Observer) readExNodes(ctx context.Context, path string) ([]exNode, error) {
 	var files []exNode
 	for entry, err := range o.Client.List(ctx, path, client.ListOptions{Recursive: true, IncludeExtents: true}) {
 		if err != nil {
 			return nil, err
 		}
-		if int64(len(entry.FirstExtents)) != entry.ExtentCount {
-			return nil, fmt.Errorf("the listing has %d of the %d extents of %s", len(entry.FirstExtents), entry.ExtentCount, entry.Path)
+		if entry.Type != exnode.TypeFile {
+			continue
 		}
-		if entry.Type == exnode.TypeFile {
-			files = append(files, exNode{entry.File, entry.FirstExtents})
+		file := exNode{File: entry.File}
+		for extent, err := range o.Client.Extents(ctx, entry) {
+			if err != nil {
+				return nil, fmt.Errorf("read the extents of %s: %s", entry.Path, err.Error()) // not to be mistaken for a missing path
+			}
+			file.extents = append(file.extents, extent)
 		}
+		files = append(files, file)
 	}
 	return files, nil
 }

@@ -37,7 +37,7 @@ type worker struct {
 }
 
 func (w *worker) formatOwnPath(index int) string {
-	return fmt.Sprintf("%s/client-%d/%d", w.root, w.index, index)
+	return fmt.Sprintf("%s/client-%d/%d", w.busyRoot, w.index, index)
 }
 
 func (w *worker) sendRandomRequest(ctx context.Context) error {
@@ -169,6 +169,9 @@ func (w *worker) getFile(ctx context.Context, path string) (err error) {
 func (w *worker) chooseUnusedSize() int64 {
 	for {
 		size := 1 + w.random.Int64N(maxFileSize)
+		if w.random.IntN(2) == 0 {
+			size = 1 + size/16
+		}
 		if _, isUsed := w.usedSizes.LoadOrStore(size, true); !isUsed {
 			return size
 		}

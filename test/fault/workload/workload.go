@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -23,13 +24,16 @@ const (
 	// A full extent is stored as a file on its depots, and most last extents in a segment.
 	extentSize  = 300 << 10
 	maxFileSize = 3 * extentSize
+	// meanFileSize follows from chooseUnusedSize, with a margin.
+	meanFileSize = maxFileSize / 3
 )
 
-// Workload is a set of clients that share a few busy files.
+// Workload is a set of clients that share a few busy files, an archive that never changes, and other users who interfere.
 type Workload struct {
 	*Observer
-	history   *history.History
-	root      string
+	options   Options
+	busyRoot  string
+	archive   *archive
 	workers   []*worker
 	usedSizes sync.Map
 }
@@ -40,60 +44,136 @@ type Options struct {
 	// Root is the remote directory that the workload owns.
 	Root             string
 	ScratchDirectory string
-	// ClientConfigs has one configuration per client.
-	ClientConfigs []client.Config
-	// ObserverConfig should not be subject to partitions.
+	// SiteConfigs has an admin's configuration for each site. The workload enrolls ordinary users, who connect from these sites.
+	SiteConfigs []client.Config
+	// ObserverConfig is an admin's, and should not be subject to partitions.
 	ObserverConfig client.Config
+	ClientCount    int
+	// DataBytes is how much to save in all, unless the pool refuses it first. TreeFileCount small files are part of it.
+	DataBytes     int64
+	TreeFileCount int
+	// HasSurplus makes other users keep adding replicas to the archive.
+	HasSurplus bool
 }
 
-// New returns a workload that records into record.
-func New(record *history.History, options Options) (*Workload, error) {
-	observer, err := newObserver(record, options.ObserverConfig, options.Root)
+// ComputeMaxDataBytes returns an upper bound of the bytes that are saved at one time, with a quarter more for uploads in progress.
+func (o Options) ComputeMaxDataBytes() int64 {
+	return max(o.DataBytes, o.computeBusyBytes()+int64(o.TreeFileCount)*maxSmallFileSize+maxLargeFileSize) * 5 / 4
+}
+
+func (o Options) computeBusyBytes() int64 {
+	return int64(o.ClientCount*ownFileCount+sharedFileCount) * meanFileSize
+}
+
+// New enrolls the users of a workload that records into record.
+func New(ctx context.Context, record *history.History, options Options) (*Workload, error) {
+	observer, err := newObserver(record, options.ObserverConfig)
 	if err != nil {
 		return nil, err
 	}
-	w := &Workload{Observer: observer, history: record, root: options.Root}
-	for index, config := range options.ClientConfigs {
-		connection, err := client.New(config)
+	w := &Workload{Observer: observer, options: options, busyRoot: options.Root + "/busy"}
+	// The clients overwrite each other's files, so they are one user.
+	owner, err := w.enrollUser(ctx, "writer", 0)
+	if err != nil {
+		return nil, err
+	}
+	for index := range options.ClientCount {
+		connection, err := owner.connect(index)
 		if err != nil {
 			return nil, err
 		}
 		w.workers = append(w.workers, &worker{
-			Workload: w, index: index, client: connection,
-			random:    rand.New(rand.NewPCG(options.Seed, uint64(index))),
+			Workload: w, index: index, client: connection, random: w.newRandom(fmt.Sprint("client-", index)),
 			localPath: filepath.Join(options.ScratchDirectory, fmt.Sprintf("client-%d", index)),
 		})
 	}
-	return w, nil
+	w.archive, err = newArchive(ctx, w)
+	return w, err
 }
 
-// RunDuring sends requests and observes until scenario returns, then lets the requests in progress finish.
-func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
-	defer w.retries.Wait()
-	running, stop := context.WithCancel(ctx)
+// newRandom returns a generator that depends only on the seed and on name.
+func (w *Workload) newRandom(name string) *rand.Rand {
+	return rand.New(rand.NewPCG(w.options.Seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
+}
+
+// SaveInitialFiles saves each client's own files, and then the archive.
+func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 	var group errgroup.Group
-	group.Go(func() error {
-		w.observePeriodically(running)
-		return nil
-	})
 	for _, worker := range w.workers {
 		group.Go(func() (err error) {
 			for index := 0; index < ownFileCount && err == nil; index++ {
 				err = worker.putFile(ctx, worker.formatOwnPath(index), nil)
 			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := w.archive.save(ctx); err != nil {
+		return fmt.Errorf("save the archive: %w", err)
+	}
+	_, err := w.observeTree(ctx, w.archive.root, history.Periodic)
+	return err
+}
+
+// RunDuring sends requests and observes until scenario returns, then lets the requests in progress finish.
+func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
+	defer w.retries.Wait()
+	senders, err := w.enrollNeighbors(ctx)
+	if err != nil {
+		return err
+	}
+	for _, worker := range w.workers {
+		senders = append(senders, worker.sendRandomRequest)
+	}
+	running, stop := context.WithCancel(ctx)
+	var group errgroup.Group
+	group.Go(func() error {
+		w.observePeriodically(running, w.busyRoot)
+		return nil
+	})
+	for _, sendRequest := range senders {
+		group.Go(func() (err error) {
 			for running.Err() == nil && err == nil {
-				err = worker.sendRandomRequest(ctx)
+				err = sendRequest(ctx)
 			}
 			return err
 		})
 	}
-	err := scenario()
+	err = scenario()
 	stop()
 	return errors.Join(err, group.Wait())
 }
 
+// VerifyAll has the managers re-read every replica, as a user's `verify` does.
+func (w *Workload) VerifyAll(ctx context.Context) error {
+	_, err := w.Client.Verify(ctx, w.options.Root, nil)
+	return err
+}
+
+// ObserveAfterRepair asserts that the catalog accepts a change, and has the depots re-read every replica for the observer.
+func (w *Workload) ObserveAfterRepair(ctx context.Context) error {
+	var group errgroup.Group
+	for _, root := range []string{w.busyRoot, w.archive.root} {
+		group.Go(func() error {
+			_, err := w.observeTree(ctx, root, history.AfterRepair)
+			return err
+		})
+	}
+	w.assertCatalogIsWritable(ctx)
+	return group.Wait()
+}
+
+// assertCatalogIsWritable creates a directory.
+func (w *Workload) assertCatalogIsWritable(ctx context.Context) {
+	_, err := w.Client.MakeDirectory(ctx, fmt.Sprint(w.options.Root, "/probe-", w.history.Now().Milliseconds()), nil)
+	w.history.Assert(history.CatalogIsAvailable, err)
+}
+
 // ReadAllFiles downloads every path that a client may have written, so that the loss of any acknowledged file shows.
 func (w *Workload) ReadAllFiles(ctx context.Context) error {
+	w.history.Assert(history.ArchiveIsIntact, w.archive.compareDownload(ctx))
 	var group errgroup.Group
 	for _, worker := range w.workers {
 		reader := *worker
@@ -108,9 +188,9 @@ func (w *Workload) ReadAllFiles(ctx context.Context) error {
 	return group.Wait()
 }
 
-// RunPastPromise downloads every file and attempts an upload. Call it when fewer than k sites have depots left, and repair has settled.
+// RunPastPromise downloads every busy file and attempts an upload. Call it when fewer than k sites have depots left, and repair has settled.
 func (w *Workload) RunPastPromise(ctx context.Context) error {
-	observations, err := w.ObserveAll(ctx, history.PastPromise)
+	observations, err := w.observeTree(ctx, w.busyRoot, history.PastPromise)
 	if err != nil {
 		return err
 	}
@@ -125,12 +205,12 @@ func (w *Workload) RunPastPromise(ctx context.Context) error {
 		runCopy(index, func(copied *worker) error { return copied.getFile(ctx, observation.Path) })
 	}
 	runCopy(len(observations), func(copied *worker) error {
-		defer copied.statFile(ctx, w.root+"/refused")
-		return copied.putFile(ctx, w.root+"/refused", nil)
+		defer copied.statFile(ctx, w.busyRoot+"/refused")
+		return copied.putFile(ctx, w.busyRoot+"/refused", nil)
 	})
 	return group.Wait()
 }
 
 func (w *Workload) formatSharedPath(index int) string {
-	return fmt.Sprintf("%s/shared/%d", w.root, index)
+	return fmt.Sprintf("%s/shared/%d", w.busyRoot, index)
 }
