@@ -82,8 +82,8 @@ func listNextStates(state FileState, operation Operation) []any {
 func applyOperation(state FileState, operation Operation) (next FileState, isPossible bool) {
 	exists := state != FileState{}
 	switch operation.Kind {
-	case Put:
-		return operation.State, operation.Condition == nil || *operation.Condition == state
+	case Put: // the path keeps its added replicas
+		return FileState{operation.State.Size, max(state.TargetReplicas, operation.State.TargetReplicas)}, operation.Condition == nil || *operation.Condition == state
 	case Remove:
 		return FileState{}, exists
 	case Augment:
