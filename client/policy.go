@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -92,8 +93,9 @@ func (c *Client) changePolicy(ctx context.Context, remotePath string, change *pb
 		result.Files, result.Bytes = progress.Files, result.Bytes+page.GetBytes()
 		options.OnProgress(progress)
 	})
-	if err != nil && progress.Files > 0 {
-		err = fmt.Errorf("%d of %d files have the new policy, and the others were not changed: %w", progress.Files, progress.TotalFiles, err)
+	if errors.Is(err, ErrRefused) && progress.Files > 0 {
+		// A concurrent request has taken the space. ErrRefused would say that nothing changed.
+		err = fmt.Errorf("only %d of %d files have the new policy: %s", progress.Files, progress.TotalFiles, err.Error())
 	}
 	if err != nil {
 		return result, err
@@ -140,7 +142,7 @@ func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyReq
 	}
 	err := fmt.Errorf("the replicas of %q did not change for %v; the new policy stays in effect", request.Cursor.GetPath(), c.config.Timeout)
 	if reason := previous.GetBlockedReason(); reason != "" {
-		err = fmt.Errorf("%w: %s: %w", ErrRefused, reason, err)
+		err = fmt.Errorf("%s: %w", reason, err)
 	}
 	return 0, err
 }

@@ -17,12 +17,14 @@ import (
 const roundDelay = 10 * time.Millisecond
 
 // dispatcher turns queued tasks into running batches. Only the goroutine of
-// run touches its state; others send it functions with post.
+// run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events       chan func()
-	backlogBytes atomic.Int64 // of repair, as last scanned
-	jobs         sync.WaitGroup
+	events        chan func()
+	backlogBytes  atomic.Int64 // of repair, as last scanned
+	jobs          sync.WaitGroup
+	shortages     shortageBoard
+	displacements displacementTable
 
 	queue             taskQueue
 	copyCounts        map[catalog.ExtentID]int  // running copy batches that include the extent
@@ -93,10 +95,10 @@ func (d *dispatcher) runRound(ctx context.Context) {
 			userTransfers[exnode.Site(info.GetDepot().GetSite())] += int(info.GetActiveTransfers())
 		}
 	}
-	d.pool.Update(placement.ListCandidates(directory, view.Settings().MinLease))
+	d.pool.Update(listCandidates(view, directory))
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
 
-	current := newRound(d, newSnapshot(view, d.config.Resolver), userTransfers)
+	current := newRound(d, newSnapshot(view, d.config.Resolver, d.displacements.getReservedSites()), userTransfers)
 	defer current.snapshot.Close()
 	d.queue.offerTasks(current.acceptTask)
 	d.queue.addTasks(current.requeued)

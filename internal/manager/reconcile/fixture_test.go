@@ -23,9 +23,11 @@ type fixture struct {
 }
 
 // newFixture returns a cluster whose repair window is so short that no outage is waited out.
-func newFixture(t *testing.T, siteCount int) *fixture {
+func newFixture(t *testing.T, siteCount int) *fixture { return newSizedFixture(t, siteCount, 1<<20) }
+
+func newSizedFixture(t *testing.T, siteCount int, capacity int64) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: audittest.Start(t, siteCount, 1<<20), t: t, registry: prometheus.NewRegistry()}
+	f := &fixture{Cluster: audittest.Start(t, siteCount, capacity), t: t, registry: prometheus.NewRegistry()}
 	f.SetRepairWindow(time.Nanosecond)
 	f.reconciler = New(Config{Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Auditor: f.Auditor, Depots: f.DepotClient, Logger: f.Logger, Registerer: f.registry})
 	return f
@@ -35,8 +37,8 @@ func (f *fixture) startReconciler() { f.RunInBackground(f.reconciler.Run) }
 
 // runRoundToCompletion scans, runs one round of d with no depot in backoff, and waits for its jobs.
 func (f *fixture) runRoundToCompletion(d *dispatcher) {
-	for _, scan := range []scanFunc{(*snapshot).scanUnsettled, (*snapshot).scanAffected} {
-		_, err := d.queueWork(f.t.Context(), scan, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+	for scanner := range scannerCount {
+		_, err := d.queueWork(f.t.Context(), scanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(f.t, err)
 	}
 	clear(d.sources)
@@ -99,16 +101,20 @@ func (f *fixture) waitForReplicas(path string, replicaCount int, avoided ...cata
 
 // deliverFrees sends every free that the catalog has ever queued, so earlier ones arrive again, late.
 func (f *fixture) deliverFrees() {
+	for number := range f.Depots {
+		f.deliverFreesTo(number)
+	}
+}
+
+func (f *fixture) deliverFreesTo(number catalog.DepotNumber) {
 	view := f.Catalog.OpenLocalView()
 	defer view.Close()
-	for number, depot := range f.Depots {
-		var keys []exnode.ManageKey
-		for batch, err := range view.ScanFreeQueue(number) {
-			require.NoError(f.t, err)
-			keys = append(keys, batch.Keys...)
-		}
-		require.NoError(f.t, f.DepotClient.Free(f.t.Context(), depot.Depot, keys))
+	var keys []exnode.ManageKey
+	for batch, err := range view.ScanFreeQueue(number) {
+		require.NoError(f.t, err)
+		keys = append(keys, batch.Keys...)
 	}
+	require.NoError(f.t, f.DepotClient.Free(f.t.Context(), f.Depots[number].Depot, keys))
 }
 
 // requireGoodCopies asks the depots themselves whether each extent of a file has good copies at siteCount sites.

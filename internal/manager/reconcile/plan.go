@@ -15,6 +15,7 @@ type priority uint8
 
 const (
 	priorityLastReplica priority = 1
+	priorityRoom        priority = math.MaxUint8 - 2 // a move that makes room for a repair
 	priorityPolicy      priority = math.MaxUint8 - 1 // a copy for an extent that is at k
 	priorityRemoval     priority = math.MaxUint8
 )
@@ -29,13 +30,30 @@ type plan struct {
 	missingPins  []exnode.Site // pinned sites without a replica
 	heldSites    []exnode.Site // sites that need no copy
 	sources      []int
+	// lastingSites have a replica that counts or is awaited, and is not being drained. If they are fewer
+	// than k, a copy is essential: it may use an excluded site, and replicas above k give way to it.
+	lastingSites []exnode.Site
+	isEssential  bool
+
+	// Only planWithinSpace sets these.
+	targetSites []exnode.Site
+	isBlocked   bool // none of targetSites has room
 
 	// The surplus replicas can be removed once the survivors have been re-read.
 	survivors, surplus []int
 }
 
 func (p plan) needsCopy() bool { return len(p.sources) > 0 && p.missingCount+len(p.missingPins) > 0 }
-func (p plan) needsWork() bool { return p.needsCopy() || len(p.surplus) > 0 }
+func (p plan) canCopy() bool   { return p.needsCopy() && !p.isBlocked }
+func (p plan) needsWork() bool { return p.canCopy() || len(p.surplus) > 0 }
+
+// getPriority returns the priority of the work that can start.
+func (p plan) getPriority() priority {
+	if p.isBlocked {
+		return priorityRemoval
+	}
+	return p.priority
+}
 
 // planExtent decides what to copy and what to remove. It does no I/O.
 func planExtent(extent *extentState) plan {
@@ -56,11 +74,16 @@ func planExtent(extent *extentState) plan {
 
 	health := exnode.AssessHealth(extent.resolved, 0)
 	result.heldSites = listDistinctSites(keptSites, awaitedSites)
+	result.lastingSites = listDistinctSites(extent.listVerifiedLastingSites(), awaitedSites)
 	// An outage is waited out only if the extent has a replica to spare and needs no copy anyway.
 	if extent.findAffectedReplica() >= 0 && (len(health.Sites) == 1 || len(result.heldSites) < policy.TargetReplicas) {
-		result.heldSites = listDistinctSites(keptSites)
+		result.heldSites, result.lastingSites = listDistinctSites(keptSites), extent.listVerifiedLastingSites()
 	}
+	result.isEssential = len(result.lastingSites) < policy.MinReplicas
 	result.missingCount = max(0, policy.TargetReplicas-len(result.heldSites))
+	if extent.displacedDepot != 0 && !result.isEssential {
+		result.missingCount = 0 // a move is useful only to its own target, which is pinned
+	}
 	result.missingPins = exnode.SubtractSites(policy.PinnedSites, result.heldSites)
 	result.survivors = extent.chooseSurvivors(result.sources)
 	result.surplus = extent.listSurplus(result.survivors)
@@ -68,10 +91,12 @@ func planExtent(extent *extentState) plan {
 	switch {
 	case !result.needsCopy():
 		result.priority = priorityRemoval
+	case health.Satisfies(policy.MinReplicas) && extent.isUrgent:
+		result.priority = priorityRoom
 	case health.Satisfies(policy.MinReplicas):
 		result.priority = priorityPolicy
 	default:
-		result.priority = priority(min(len(health.Sites), int(priorityPolicy-1)))
+		result.priority = priority(min(len(health.Sites), int(priorityRoom-1)))
 	}
 	return result
 }
@@ -82,9 +107,26 @@ func listDistinctSites(lists ...[]exnode.Site) []exnode.Site {
 	return slices.Compact(sites)
 }
 
-// mayStay reports whether a replica is neither being drained nor at an excluded site.
+// listVerifiedLastingSites returns the sites with a verified replica that is not being drained.
+func (e *extentState) listVerifiedLastingSites() []exnode.Site {
+	sites := make([]exnode.Site, 0, len(e.resolved))
+	for index, replica := range e.resolved {
+		if replica.State == exnode.StateVerified && e.conditions[e.Replicas[index].Depot] != conditionDraining && !slices.Contains(sites, replica.Depot.Site) {
+			sites = append(sites, replica.Depot.Site)
+		}
+	}
+	return sites
+}
+
+// isLeaving reports whether a replica is being drained or displaced.
+func (e *extentState) isLeaving(index int) bool {
+	depot := e.Replicas[index].Depot
+	return e.conditions[depot] == conditionDraining || depot == e.displacedDepot
+}
+
+// mayStay reports whether a replica is neither leaving nor at an excluded site.
 func (e *extentState) mayStay(index int) bool {
-	return e.conditions[e.Replicas[index].Depot] != conditionDraining && !slices.Contains(e.content.Policy.ExcludedSites, e.resolved[index].Depot.Site)
+	return !e.isLeaving(index) && !slices.Contains(e.content.Policy.ExcludedSites, e.resolved[index].Depot.Site)
 }
 
 func (e *extentState) isPinned(index int) bool {
@@ -108,6 +150,8 @@ func (e *extentState) isAwaited(index int) bool {
 func (e *extentState) chooseSurvivors(verified []int) []int {
 	rankReplica := func(index int) int {
 		switch {
+		case e.isLeaving(index):
+			return 3
 		case !e.mayStay(index):
 			return 2
 		case e.isPinned(index):

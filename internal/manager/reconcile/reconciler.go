@@ -4,7 +4,8 @@
 // Two scanners find extents that need work (scanner.go) and feed a priority
 // queue. The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
-// removals as the site links allow (pacer.go).
+// removals as the site links allow (pacer.go). For a copy that no depot has space
+// for, other replicas are moved or evicted (room.go, roomplan.go).
 //
 // It runs on the leader, so that one process paces each site. Safety does not
 // depend on that: it keeps no state that matters, frees nothing itself, and the
@@ -45,10 +46,12 @@ type Config struct {
 type Reconciler struct {
 	config Config
 
-	queueLength     atomic.Int64
-	copiedBytes     prometheus.Counter
-	failedCopies    prometheus.Counter
-	removedReplicas prometheus.Counter
+	queueLength       atomic.Int64
+	copiedBytes       prometheus.Counter
+	failedCopies      prometheus.Counter
+	removedReplicas   prometheus.Counter
+	displacedReplicas prometheus.Counter
+	scans             prometheus.Counter
 }
 
 // New returns a Reconciler. The caller must call Run.
@@ -58,10 +61,12 @@ func New(config Config) *Reconciler {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	r := &Reconciler{
-		config:          config,
-		copiedBytes:     newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
-		failedCopies:    newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
-		removedReplicas: newCounter("depotfs_reconcile_removed_replicas_total", "Replicas whose removal was proposed."),
+		config:            config,
+		copiedBytes:       newCounter("depotfs_reconcile_copied_bytes_total", "Bytes of completed depot-to-depot copies."),
+		failedCopies:      newCounter("depotfs_reconcile_failed_copies_total", "Depot-to-depot copies that failed."),
+		removedReplicas:   newCounter("depotfs_reconcile_removed_replicas_total", "Replicas whose removal was proposed."),
+		displacedReplicas: newCounter("depotfs_reconcile_displaced_replicas_total", "Moves and evictions that were started to make room."),
+		scans:             newCounter("depotfs_reconcile_scans_total", "Scans for extents that need work."),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "depotfs_reconcile_queued_extents", Help: "Extents that wait for a copy or a removal."},
 		func() float64 { return float64(r.queueLength.Load()) })
@@ -84,8 +89,10 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 	defer cancel()
 	d := newDispatcher(r)
 	workers.Go(func() { d.run(ctx) })
-	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanUnsettled) })
-	workers.Go(func() { r.runScanner(ctx, d, (*snapshot).scanAffected) })
+	for scanner := range scannerCount {
+		workers.Go(func() { d.runScanner(ctx, scanner) })
+	}
+	workers.Go(func() { d.runRoomMaker(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })
 	for r.config.Catalog.IsLeader() {
 		if wait.Sleep(ctx, pollInterval) != nil {

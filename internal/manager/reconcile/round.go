@@ -53,12 +53,16 @@ func (r *round) acceptTask(next task) bool {
 		return true
 	}
 	extent.survivorPenalties = r.currentSurvivorPenalties
-	work := planExtent(extent)
-	if work.priority > next.priority && work.needsWork() {
-		r.requeued = append(r.requeued, newTask(extent, work.priority))
+	extent = r.displacements.applyTo(extent)
+	work := r.snapshot.space.planWithinSpace(extent)
+	if extent.displacedDepot != 0 && work.isBlocked && !isCopying {
+		r.displacements.abandonMove(extent.ExtentID)
+	}
+	if work.getPriority() > next.priority && work.needsWork() {
+		r.requeued = append(r.requeued, newTask(extent, work.getPriority()))
 		return true
 	}
-	if work.needsCopy() && !isCopying {
+	if work.canCopy() && !isCopying {
 		if result := r.addCopies(extent, work); result != attemptImpossible {
 			return result == attemptStarted
 		}
@@ -74,7 +78,11 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		if work.priority == priorityLastReplica && len(usedSites) > len(work.heldSites) {
 			return // further copies are less urgent than the first copies of other extents
 		}
-		site, next := r.addCopy(extent, work.sources, exnode.SubtractSites(sites, usedSites), pace)
+		sites = exnode.SubtractSites(sites, usedSites)
+		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && extent.displacedDepot == 0 {
+			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
+		}
+		site, next := r.addCopy(extent, work.sources, sites, pace)
 		if result = max(result, next); next == attemptStarted {
 			usedSites = append(usedSites, site)
 		}
@@ -88,9 +96,9 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	for range work.missingCount {
 		tryCopy(exnode.SubtractSites(r.onlineSites, extent.content.Policy.ExcludedSites))
 	}
-	if result == attemptImpossible && work.priority.isRepair() {
+	if result == attemptImpossible && work.isEssential {
 		// Reaching k matters more than an exclusion.
-		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, exnode.AssessHealth(extent.resolved, 0).Sites))
+		tryCopy(exnode.SubtractSites(extent.content.Policy.ExcludedSites, work.lastingSites))
 	}
 	return result
 }

@@ -15,6 +15,9 @@ type extentState struct {
 	content    catalog.Content
 	resolved   []exnode.Replica // the effective state of each of Replicas
 	conditions depotConditions
+	// A displacement sets these.
+	displacedDepot catalog.DepotNumber
+	isUrgent       bool
 	// survivorPenalties holds the depots whose re-read has just stalled or failed. Only a round sets it.
 	survivorPenalties map[exnode.DepotID]time.Duration
 }
@@ -25,10 +28,14 @@ type snapshot struct {
 	view       *catalog.View
 	resolver   *renewal.Resolver
 	conditions depotConditions
+	space      *spaceMap
 }
 
-func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
-	return &snapshot{ExtentReader: view.NewExtentReader(), view: view, resolver: resolver, conditions: readConditions(view, resolver)}
+func newSnapshot(view *catalog.View, resolver *renewal.Resolver, reservedSites []exnode.Site) *snapshot {
+	return &snapshot{
+		ExtentReader: view.NewExtentReader(), view: view, resolver: resolver,
+		conditions: readConditions(view, resolver), space: readSpace(view, resolver, reservedSites),
+	}
 }
 
 // readExtent returns nil if the extent's file has been replaced or removed.

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -15,25 +16,43 @@ const (
 	minScanInterval = 20 * time.Millisecond
 	// retryInterval starts a scan although nothing has changed, which retries failed work.
 	retryInterval = time.Second
-	restFactor    = 4
+	// Between scans, a scanner rests for restFactor times the duration of the last.
+	// If that found only work that nothing can be done about, it rests for idleFactor times.
+	restFactor = 4
+	idleFactor = 100
 )
 
 type scanFunc func(*snapshot, func(*extentState) error) error
 
-// scanResult is what one scan found.
+// The indexes of the scanners.
+const (
+	unsettledScanner = iota
+	affectedScanner
+	scannerCount
+)
+
+var scanFuncs = [scannerCount]scanFunc{(*snapshot).scanUnsettled, (*snapshot).scanAffected}
+
+// scanResult is what one scan found, and what it was based on.
 type scanResult struct {
-	conditions  depotConditions
-	superseded  <-chan struct{}
-	foundWork   bool
-	repairBytes int64
+	conditions    depotConditions
+	space         *spaceMap
+	lastUnsettled catalog.Revision
+	superseded    <-chan struct{}
+
+	foundWork        bool // that can start
+	hasEssentialWork bool // that can start, or that waits for space
+	hasBlockedWork   bool
+	shortages        []shortage
+	repairBytes      int64
 }
 
-// runScanner repeats a scan whenever the catalog or a depot's condition changes, until ctx ends.
-func (r *Reconciler) runScanner(ctx context.Context, d *dispatcher, scan scanFunc) {
+// runScanner repeats a scan whenever its result may have changed, until ctx ends.
+func (d *dispatcher) runScanner(ctx context.Context, scanner int) {
 	var reportedBytes int64
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		result, err := r.queueWork(ctx, scan, func(tasks []task, repairBytes int64, isLast bool) {
+		result, err := d.queueWork(ctx, scanner, func(tasks []task, repairBytes int64, isLast bool) {
 			if isLast || repairBytes > reportedBytes {
 				d.backlogBytes.Add(repairBytes - reportedBytes)
 				reportedBytes = repairBytes
@@ -43,28 +62,34 @@ func (r *Reconciler) runScanner(ctx context.Context, d *dispatcher, scan scanFun
 			}
 		})
 		if err != nil && ctx.Err() == nil {
-			r.config.Logger.Error("reconciler scan failed", "error", err)
+			d.config.Logger.Error("reconciler scan failed", "error", err)
+			result.foundWork = true
 		}
+		d.shortages.publishResult(scanner, result)
 		d.waitForNextScan(ctx, result, time.Since(startedAt))
 	}
 }
 
 // queueWork runs one scan. It passes each batch of tasks to submit, with the repair backlog so far.
-func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(tasks []task, repairBytes int64, isLast bool)) (scanResult, error) {
-	view := r.config.Catalog.OpenLocalView()
+func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tasks []task, repairBytes int64, isLast bool)) (scanResult, error) {
+	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
-	current := newSnapshot(view, r.config.Resolver)
+	current := newSnapshot(view, d.config.Resolver, d.displacements.getReservedSites())
 	defer current.Close()
-	result := scanResult{conditions: current.conditions, superseded: view.Superseded()}
+	d.scans.Inc()
+	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
 	var tasks []task
 	var settled []*pb.ExtentReference
-	err := scan(current, func(extent *extentState) error {
-		if work := planExtent(extent); work.needsWork() {
-			tasks = append(tasks, newTask(extent, work.priority))
-			if result.foundWork = true; work.priority.isRepair() {
-				result.repairBytes += extent.Length * int64(work.missingCount)
-			}
-		} else if len(settled) < scanBatchSize && extent.findAffectedReplica() < 0 && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
+	shortages := shortageSet{}
+	err := scanFuncs[scanner](current, func(extent *extentState) error {
+		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
+		result.recordPlan(work, extent.Length)
+		if work.isBlocked && isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
+			shortages.addCopy(work, extent.Length)
+		}
+		if work.needsWork() {
+			tasks = append(tasks, newTask(extent, work.getPriority()))
+		} else if len(settled) < scanBatchSize && !isAffected && catalog.IsSettled(extent.Extent, extent.content.Policy, view.Depots()) {
 			settled = append(settled, extent.EncodeReference())
 		}
 		if len(tasks) == scanBatchSize {
@@ -74,36 +99,65 @@ func (r *Reconciler) queueWork(ctx context.Context, scan scanFunc, submit func(t
 		return ctx.Err()
 	})
 	submit(tasks, result.repairBytes, true)
+	result.shortages = shortages.listShortages()
 	if err == nil && len(settled) > 0 {
-		err = r.reassessExtents(ctx, settled)
+		result.foundWork = true
+		err = d.reassessExtents(ctx, settled)
 	}
 	return result, err
 }
 
-// waitForNextScan rests for restFactor times as long as the last scan took, and
-// then waits for a change. The rest ends early if a depot's condition changes,
-// or if the dispatcher has taken the work that the scan found.
+func (r *scanResult) recordPlan(work plan, length int64) {
+	r.foundWork, r.hasBlockedWork = r.foundWork || work.needsWork(), r.hasBlockedWork || work.isBlocked
+	r.hasEssentialWork = r.hasEssentialWork || work.isEssential && len(work.targetSites) > 0
+	if work.priority.isRepair() && len(work.targetSites) > 0 {
+		r.repairBytes += length * int64(work.missingCount)
+	}
+}
+
+// waitForNextScan rests, and then waits for a change. The rest ends early if the depots
+// change in a way that matters, or if the dispatcher has taken the work that the scan found.
 func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
 	finishedAt := time.Now()
-	for wait.Sleep(ctx, minScanInterval) == nil && !d.haveConditionsChanged(last.conditions) {
-		if time.Since(finishedAt) < restFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize) {
+	for wait.Sleep(ctx, minScanInterval) == nil {
+		haveDepotsChanged, haveExtentsChanged := d.compareWithScan(last)
+		switch elapsed := time.Since(finishedAt); {
+		case haveDepotsChanged:
+			return
+		case elapsed < restFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize):
 			_ = wait.Sleep(ctx, pollInterval) // the loop checks ctx
 			continue
+		case haveExtentsChanged, elapsed >= retryInterval && (last.foundWork || elapsed >= idleFactor*scanDuration):
+			return
 		}
 		select {
 		case <-last.superseded:
-			return
-		case <-time.After(retryInterval - time.Since(finishedAt)):
-			return
+			if last.foundWork {
+				return
+			}
+			last.superseded = d.getSuperseded()
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
-func (r *Reconciler) haveConditionsChanged(previous depotConditions) bool {
-	view := r.config.Catalog.OpenLocalView()
+func (d *dispatcher) getSuperseded() <-chan struct{} {
+	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
-	return !maps.Equal(previous, readConditions(view, r.config.Resolver))
+	return view.Superseded()
+}
+
+// compareWithScan reports what has changed since a scan that could change its result.
+func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveExtentsChanged bool) {
+	view := d.config.Catalog.OpenLocalView()
+	defer view.Close()
+	haveDepotsChanged = !maps.Equal(last.conditions, readConditions(view, d.config.Resolver))
+	if last.hasBlockedWork && !haveDepotsChanged {
+		space := readSpace(view, d.config.Resolver, d.displacements.getReservedSites())
+		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(space.reservedSites, last.space.reservedSites) ||
+			slices.ContainsFunc(last.shortages, func(next shortage) bool { return space.hasRoom(next.sites, next.length) })
+	}
+	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled
 }
 
 // runReassessment carries a large file's policy change into the unsettled set, a batch at a time.

@@ -60,7 +60,7 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 		return ctx.Err()
 	}
 
-	current := newSnapshot(view, resolver)
+	current := newSnapshot(view, resolver, nil)
 	defer current.Close()
 	err := cmp.Or(current.scanAffected(countExtent), current.scanUnsettled(func(extent *extentState) error {
 		if extent.findAffectedReplica() >= 0 {

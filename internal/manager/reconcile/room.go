@@ -1,0 +1,174 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+const (
+	roomInterval = 250 * time.Millisecond
+	// freeReportDelay is how long it may take until a delisted replica is freed and its depot has reported the space.
+	freeReportDelay = 3 * time.Second
+	// A displacement is abandoned after this part of the repair window, but no less than minDisplacementTimeout.
+	displacementTimeoutDivisor = 4
+	minDisplacementTimeout     = 10 * time.Second
+	// maxOptionalRows bounds what one pass reads for copies that are not essential, so that it cannot delay a repair.
+	maxOptionalRows = 1 << 20
+)
+
+// shortageBoard passes the latest findings of each scanner to the room maker.
+type shortageBoard struct {
+	mutex   sync.Mutex
+	results [scannerCount]scanResult
+	version int
+}
+
+func (b *shortageBoard) publishResult(scanner int, result scanResult) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(result.shortages)+len(b.results[scanner].shortages) > 0 {
+		b.version++
+	}
+	b.results[scanner] = result
+}
+
+func (b *shortageBoard) readResults() (shortages []shortage, hasEssentialWork bool, version int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, result := range b.results {
+		shortages, hasEssentialWork = append(shortages, result.shortages...), hasEssentialWork || result.hasEssentialWork
+	}
+	slices.SortFunc(shortages, compareShortages)
+	return shortages, hasEssentialWork, b.version
+}
+
+// roomMaker runs the [roomPlanner], and follows its displacements to their end.
+type roomMaker struct {
+	*dispatcher
+	entries       map[catalog.ExtentID]runningDisplacement
+	reservedSites []exnode.Site
+}
+
+// runRoomMaker makes room until ctx ends. After a pass that found none to make, it rests as an idle scanner does.
+func (d *dispatcher) runRoomMaker(ctx context.Context) {
+	maker := &roomMaker{dispatcher: d}
+	var lastVersion int
+	var restUntil, idleUntil time.Time
+	for wait.Sleep(ctx, roomInterval) == nil {
+		shortages, hasEssentialWork, version := d.shortages.readResults()
+		startedAt := time.Now()
+		if startedAt.Before(restUntil) || startedAt.Before(idleUntil) && version == lastVersion && len(maker.entries) == 0 {
+			continue
+		}
+		if err := maker.runPass(ctx, shortages, hasEssentialWork); err != nil && ctx.Err() == nil {
+			d.config.Logger.Error("cannot make room for repair", "error", err)
+		}
+		duration := time.Since(startedAt)
+		lastVersion, restUntil, idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
+	}
+}
+
+func (m *roomMaker) runPass(ctx context.Context, shortages []shortage, hasEssentialWork bool) error {
+	view := m.config.Catalog.OpenLocalView()
+	defer view.Close()
+	current := newSnapshot(view, m.config.Resolver, m.reservedSites)
+	defer current.Close()
+	tasks, err := m.updateEntries(current)
+	if err != nil {
+		return err
+	}
+	planner := roomPlanner{space: current.space, scanDepot: current.newDepotScanner(ctx, &err), running: map[catalog.ExtentID]bool{}}
+	for id := range m.entries {
+		planner.running[id] = true
+	}
+	planner.planRoom(shortages)
+
+	expiresAt := time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/displacementTimeoutDivisor))
+	for _, next := range planner.planned {
+		m.entries[next.extent.ExtentID] = runningDisplacement{displacement: next.displacement, policyVersion: next.extent.content.PolicyVersion, expiresAt: expiresAt}
+		tasks = append(tasks, newDisplacementTask(next.extent, next.displacement))
+	}
+	m.displacedReplicas.Add(float64(len(planner.planned)))
+	// Space that was made for a repair stays reserved until the repair has used it.
+	if !hasEssentialWork && len(m.entries) == 0 {
+		m.reservedSites = nil
+	}
+	m.reservedSites = listDistinctSites(m.reservedSites, slices.Collect(maps.Keys(planner.reservedSites)))
+	m.displacements.replaceState(m.entries, m.reservedSites)
+	if len(tasks) > 0 {
+		m.postEvent(ctx, func() { m.queue.addTasks(tasks) })
+	}
+	return err
+}
+
+func newDisplacementTask(extent *extentState, next displacement) task {
+	return newTask(extent, planExtent(extent.applyDisplacement(next)).priority)
+}
+
+// updateEntries drops the displacements that have ended, and enters the others into the
+// snapshot's space. It returns a task for each that is unfinished, which retries failed work.
+func (m *roomMaker) updateEntries(current *snapshot) (tasks []task, err error) {
+	depots := map[catalog.DepotNumber]*depotSpace{}
+	for _, depot := range current.space.listDepots(current.space.sites) {
+		depots[depot.number] = depot
+	}
+	entries, abandoned, now := map[catalog.ExtentID]runningDisplacement{}, m.displacements.takeAbandoned(), time.Now()
+	for id, running := range m.entries {
+		source := depots[running.depot]
+		if source == nil || now.After(running.expiresAt) || abandoned[id] {
+			continue
+		}
+		if !running.isFinished {
+			extent, err := current.readExtent(id)
+			switch {
+			case err != nil:
+				return nil, err
+			case extent == nil || extent.findReplicaOn(running.depot) < 0:
+				running.isFinished, running.expiresAt = true, now.Add(freeReportDelay)
+			case extent.content.PolicyVersion != running.policyVersion:
+				continue
+			default:
+				tasks = append(tasks, newDisplacementTask(extent, running.displacement))
+				if target := depots[running.target]; target != nil && !slices.Contains(extent.listVerifiedLastingSites(), running.targetSite) {
+					target.freeBytes -= running.length
+				}
+			}
+		}
+		if entries[id] = running; !running.isFinished || source.freeBytes >= 0 {
+			source.vacatedBytes += running.length // an excess is measured in the catalog, which already shows a finished one
+		}
+	}
+	m.entries = entries
+	return tasks, nil
+}
+
+// newDepotScanner returns a roomPlanner's scanDepot, which stores its first error in scanErr.
+func (s *snapshot) newDepotScanner(ctx context.Context, scanErr *error) func(catalog.DepotNumber, bool) iter.Seq[*extentState] {
+	optionalRowCount := 0
+	return func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {
+		return func(yield func(*extentState) bool) {
+			for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
+				var extent *extentState
+				if err == nil {
+					extent, err = s.readExtent(row.ExtentID)
+				}
+				if !isEssential {
+					optionalRowCount++
+				}
+				*scanErr = cmp.Or(*scanErr, err, ctx.Err())
+				if *scanErr != nil || !isEssential && optionalRowCount > maxOptionalRows || extent != nil && !yield(extent) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// waitWithHeartbeats plays the collector and the depots' heartbeats until condition holds.
+func (f *fixture) waitWithHeartbeats(description string, condition func() bool) {
+	f.t.Helper()
+	f.WaitUntil(description, func() bool {
+		for number, depot := range f.Depots {
+			if f.Resolver.Directory.Get(depot.ID).Online {
+				f.deliverFreesTo(number)
+				f.SendHeartbeat(number)
+			}
+		}
+		return condition()
+	})
+}
+
+func (f *fixture) waitUntilRepaired() {
+	f.t.Helper()
+	f.waitWithHeartbeats("every extent is at k", func() bool { return f.surveyDamage().UnderReplicatedExtents == 0 })
+}
+
+func TestReplicasAboveKGiveWayToRepair(t *testing.T) {
+	f := newSizedFixture(t, 5, 4*audittest.ExtentLength)
+	f.SaveFile("/damaged", 2, 1, 2, 3)
+	f.SaveFile("/surplus", 2, 3, 4, 5)
+	f.SaveFile("/filler", 2, 4, 5)
+	f.startReconciler()
+	f.changePolicy("/surplus", &pb.PolicyChange{Replicas: 4, Sites: []string{"site-02", "site-04", "site-05"}})
+	f.waitForReplicas("/surplus", 4)
+
+	f.StopDepot(1)
+
+	f.waitUntilRepaired()
+	f.requireGoodCopies("/damaged", 3)
+	f.requireGoodCopies("/surplus", 3)
+}
+
+func TestReplicasMoveToMakeRoom(t *testing.T) {
+	f := newSizedFixture(t, 4, 3*audittest.ExtentLength)
+	// Only site 4 has space, and /damaged can go only to site 2. From there, only /second can move to site 4, despite its pin.
+	f.SaveFile("/damaged", 1, 1, 3, 4)
+	f.SaveFile("/first", 1, 2, 4)
+	f.SaveFile("/second", 1, 2, 3)
+	f.fillDepot(2, 0)
+	f.fillDepot(3, 0)
+	f.changePolicy("/second", &pb.PolicyChange{Sites: []string{"site-02"}})
+	f.StopDepot(1)
+
+	f.startReconciler()
+
+	f.waitUntilRepaired()
+	for path, siteCount := range map[string]int{"/damaged": 3, "/first": 2, "/second": 2} {
+		f.requireGoodCopies(path, siteCount)
+	}
+}
+
+func TestWorkForASiteThatIsDownIsNotQueued(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.changePolicy("/file", &pb.PolicyChange{Sites: []string{"site-04"}})
+	f.StopDepot(4)
+	d := newDispatcher(f.reconciler)
+	result, err := d.queueWork(t.Context(), unsettledScanner, func(tasks []task, _ int64, _ bool) { require.Empty(t, tasks) })
+	require.NoError(t, err)
+	require.False(t, result.foundWork)
+	f.Catalog.AdvanceTime(time.Second)
+	haveDepotsChanged, haveExtentsChanged := d.compareWithScan(result)
+	require.False(t, haveDepotsChanged || haveExtentsChanged)
+
+	f.Depots[4].Restart()
+	f.SendHeartbeat(4)
+
+	haveDepotsChanged, _ = d.compareWithScan(result)
+	require.True(t, haveDepotsChanged)
+}
+
+func TestDrainEndsDespiteExclusionsAndSurplus(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/excluded", 2, 1, 2, 3)
+	f.SaveFile("/everywhere", 2, 1, 2, 3)
+	f.startReconciler()
+	f.changePolicy("/excluded", &pb.PolicyChange{Trim: true, Sites: []string{"site-04"}})
+	f.changePolicy("/everywhere", &pb.PolicyChange{Replicas: 4})
+	f.waitForReplicas("/everywhere", 4)
+
+	drain := &pb.SetDrainingRequest{Depots: &pb.DepotSelection{Site: "site-01"}, Draining: true}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Caller: &pb.Caller{Admin: true}, Operation: &pb.Command_SetDraining{SetDraining: drain}})
+
+	f.waitForReplicas("/excluded", 3, 1)
+	f.waitForReplicas("/everywhere", 3, 1)
+}

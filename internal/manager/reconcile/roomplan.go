@@ -1,0 +1,214 @@
+package reconcile
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+// maxDisplacements bounds the memory of the running displacements. Later passes plan the rest.
+const maxDisplacements = 1 << 15
+
+// roomPlanner chooses the displacements that make room for blocked copies. It does no I/O of its own.
+//
+// It is a breadth-first search for the augmenting paths of a maximum flow. If the sites that
+// could take a copy are full, a replica there is evicted or moved to a site with free space.
+// If none can be, the search goes on to the sites to which those replicas could move. A pass
+// plans only the last step of each path, and a later pass finds the step before it possible.
+type roomPlanner struct {
+	space *spaceMap
+	// scanDepot iterates over the extents with a replica on a depot.
+	scanDepot func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState]
+	// running has the extents that are already displaced. New displacements are added to it and to planned.
+	running map[catalog.ExtentID]bool
+	planned []plannedDisplacement
+	// reservedSites are those that a search for an essential copy has reached.
+	reservedSites map[exnode.Site]bool
+
+	exhausted map[exhaustedKey]map[exnode.Site]int64
+}
+
+type plannedDisplacement struct {
+	displacement
+	extent *extentState
+}
+
+// exhaustedKey names a depot that has nothing more to displace. The value holds the sites to
+// which its replicas could move if there were room, each with the least length of those replicas.
+type exhaustedKey struct {
+	depot       catalog.DepotNumber
+	isEssential bool
+}
+
+// search is the state of the search for one shortage.
+type search struct {
+	isEssential    bool
+	remainingBytes int64
+	// lengths has each site that was reached, and the contiguous space that is useful there.
+	lengths map[exnode.Site]int64
+	// fullSites are no use as the target of a move.
+	fullSites []exnode.Site
+}
+
+// planRoom serves shortages in order, and then the depots that list more than their capacity.
+func (p *roomPlanner) planRoom(shortages []shortage) {
+	p.exhausted, p.reservedSites = map[exhaustedKey]map[exnode.Site]int64{}, map[exnode.Site]bool{}
+	for _, next := range shortages {
+		current := &search{isEssential: next.isEssential, remainingBytes: next.byteCount, lengths: map[exnode.Site]int64{}}
+		for _, site := range next.sites {
+			current.lengths[site] = next.length
+		}
+		depots := p.space.listDepots(next.sites)
+		for _, depot := range depots {
+			current.claimSpace(depot)
+		}
+		p.runSearch(current, depots)
+	}
+	for _, depot := range p.space.listDepots(p.space.sites) {
+		// Replicas above k are evicted only if they cannot be moved.
+		for _, isEssential := range []bool{false, true} {
+			if excessBytes := -depot.freeBytes - depot.vacatedBytes; excessBytes > 0 {
+				current := &search{isEssential: isEssential, remainingBytes: excessBytes, lengths: map[exnode.Site]int64{}}
+				if p.vacateDepot(current, depot, 0, excessBytes) == 0 {
+					p.runSearch(current, p.expandSearch(current, []*depotSpace{depot}))
+				}
+			}
+		}
+	}
+}
+
+func (p *roomPlanner) runSearch(current *search, depots []*depotSpace) {
+	for len(depots) > 0 && current.remainingBytes > 0 {
+		if !p.vacateDepots(current, depots) {
+			depots = p.expandSearch(current, depots)
+		}
+	}
+	for site := range current.lengths {
+		if current.isEssential {
+			p.reservedSites[site] = true
+		}
+	}
+}
+
+// vacateDepots spreads the remaining bytes over depots. It reports whether it planned anything.
+func (p *roomPlanner) vacateDepots(current *search, depots []*depotSpace) (hasPlanned bool) {
+	for index, depot := range depots {
+		if current.remainingBytes <= 0 {
+			break
+		}
+		minBytes := current.lengths[depot.site] - depot.freeBytes - depot.vacatedBytes
+		if p.vacateDepot(current, depot, minBytes, max(minBytes, current.remainingBytes/int64(len(depots)-index))) > 0 {
+			current.claimSpace(depot)
+			hasPlanned = true
+		}
+	}
+	return hasPlanned
+}
+
+// expandSearch returns the depots of the new sites to which the replicas on depots could move.
+func (p *roomPlanner) expandSearch(current *search, depots []*depotSpace) []*depotSpace {
+	current.fullSites = slices.Collect(maps.Keys(current.lengths))
+	for _, depot := range depots {
+		for site, length := range p.exhausted[exhaustedKey{depot.number, current.isEssential}] {
+			if length = max(length, current.lengths[depot.site]); !slices.Contains(current.fullSites, site) {
+				current.lengths[site] = min(length, cmp.Or(current.lengths[site], length))
+			}
+		}
+	}
+	reached := exnode.SubtractSites(slices.Sorted(maps.Keys(current.lengths)), current.fullSites)
+	current.fullSites = append(current.fullSites, reached...)
+	depots = p.space.listDepots(reached)
+	for _, depot := range depots {
+		if depot.vacatedBytes > 0 {
+			current.claimSpace(depot)
+		}
+	}
+	return depots
+}
+
+// claimSpace counts what a depot has or will have free toward the search, if that is enough for an extent.
+func (s *search) claimSpace(depot *depotSpace) {
+	if availableBytes := depot.freeBytes + depot.vacatedBytes; availableBytes >= s.lengths[depot.site] && s.remainingBytes > 0 {
+		claimedBytes := min(availableBytes, max(s.remainingBytes, s.lengths[depot.site]))
+		s.remainingBytes, depot.vacatedBytes = s.remainingBytes-claimedBytes, depot.vacatedBytes-claimedBytes
+		if depot.vacatedBytes < 0 {
+			depot.freeBytes, depot.vacatedBytes = depot.freeBytes+depot.vacatedBytes, 0
+		}
+	}
+}
+
+// vacateDepot plans to displace targetBytes from a depot, or as much as it can. If that
+// is less than minBytes, it plans nothing: the space would be of no use to a copy.
+func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, targetBytes int64) (vacatedBytes int64) {
+	key := exhaustedKey{depot.number, current.isEssential}
+	if p.exhausted[key] != nil || len(p.running) >= maxDisplacements {
+		return 0
+	}
+	firstIndex, reachable, targetBytes := len(p.planned), map[exnode.Site]int64{}, max(1, targetBytes)
+	var targets []*depotSpace
+	for extent := range p.scanDepot(depot.number, current.isEssential) {
+		if p.running[extent.ExtentID] {
+			continue
+		}
+		next, target, found := p.chooseDisplacement(current, extent, depot, reachable)
+		if !found {
+			continue
+		}
+		p.running[extent.ExtentID], p.planned, targets = true, append(p.planned, plannedDisplacement{next, extent}), append(targets, target)
+		if vacatedBytes += extent.Length; vacatedBytes >= targetBytes || vacatedBytes >= minBytes && len(p.running) >= maxDisplacements {
+			depot.vacatedBytes += vacatedBytes
+			return vacatedBytes
+		}
+	}
+	p.exhausted[key] = reachable
+	if vacatedBytes >= minBytes {
+		depot.vacatedBytes += vacatedBytes
+		return vacatedBytes
+	}
+	for index, undone := range p.planned[firstIndex:] {
+		if delete(p.running, undone.extent.ExtentID); targets[index] != nil {
+			targets[index].freeBytes += undone.length
+		}
+	}
+	p.planned = p.planned[:firstIndex]
+	return 0
+}
+
+// chooseDisplacement finds a way to take an extent off a depot, and charges its target, if any.
+// If the extent could move but no site has room, it adds those sites to reachable.
+func (p *roomPlanner) chooseDisplacement(current *search, extent *extentState, depot *depotSpace, reachable map[exnode.Site]int64) (_ displacement, target *depotSpace, found bool) {
+	policy, keptSites := extent.content.Policy, extent.listVerifiedLastingSites()
+	next := displacement{depot: depot.number, siteCount: len(keptSites), length: extent.Length, isEssential: current.isEssential}
+	switch {
+	case len(keptSites) < policy.MinReplicas || len(keptSites) > policy.TargetReplicas || !slices.Contains(keptSites, depot.site):
+		return next, nil, false // the extent has other work, which comes first
+	case current.isEssential && len(keptSites) > policy.MinReplicas:
+		next.siteCount--
+		return next, nil, true
+	}
+	sites := exnode.SubtractSites(p.space.sites, keptSites)
+	if !current.isEssential {
+		sites = exnode.SubtractSites(sites, slices.Concat(policy.ExcludedSites, p.space.reservedSites))
+		if slices.Contains(policy.PinnedSites, depot.site) {
+			sites = nil
+		}
+	}
+	if depot.freeBytes < 0 {
+		sites = append(sites, depot.site) // another depot there can take the excess
+	}
+	usefulSites := exnode.SubtractSites(sites, current.fullSites)
+	target = cmp.Or(p.space.findEmptiestDepot(exnode.SubtractSites(usefulSites, policy.ExcludedSites), extent.Length), p.space.findEmptiestDepot(usefulSites, extent.Length))
+	if target == nil {
+		for _, site := range sites {
+			reachable[site] = min(extent.Length, cmp.Or(reachable[site], extent.Length))
+		}
+		return next, nil, false
+	}
+	target.freeBytes -= extent.Length
+	next.target, next.targetSite = target.number, target.site
+	return next, target, true
+}

@@ -1,0 +1,162 @@
+package reconcile
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// depotSpace is the space of a depot that accepts new replicas.
+type depotSpace struct {
+	number catalog.DepotNumber
+	site   exnode.Site
+	// freeBytes is negative if the depot lists more than its capacity, which its lender has lowered.
+	freeBytes int64
+	// vacatedBytes will be free once the depot's displacements have finished.
+	vacatedBytes int64
+}
+
+// spaceMap says where copies can go.
+type spaceMap struct {
+	sites  []exnode.Site // in order
+	depots map[exnode.Site][]*depotSpace
+	// reservedSites are short of space for essential copies, and take no others.
+	reservedSites []exnode.Site
+}
+
+func newSpaceMap(depots []*depotSpace, reservedSites []exnode.Site) *spaceMap {
+	space := &spaceMap{depots: map[exnode.Site][]*depotSpace{}, reservedSites: reservedSites}
+	for _, depot := range depots {
+		space.depots[depot.site] = append(space.depots[depot.site], depot)
+	}
+	space.sites = slices.Sorted(maps.Keys(space.depots))
+	return space
+}
+
+func readSpace(view *catalog.View, resolver *renewal.Resolver, reservedSites []exnode.Site) *spaceMap {
+	var depots []*depotSpace
+	for _, candidate := range listCandidates(view, resolver.ListDepots(view)) {
+		depots = append(depots, &depotSpace{number: catalog.DepotNumber(candidate.Number), site: candidate.Site, freeBytes: candidate.FreeBytes})
+	}
+	return newSpaceMap(depots, reservedSites)
+}
+
+// listCandidates corrects the free space of each depot by the replicas that were listed after its last heartbeat.
+func listCandidates(view *catalog.View, directory []*pb.DepotInfo) []placement.Candidate {
+	candidates := placement.ListCandidates(directory, view.Settings().MinLease)
+	for index, candidate := range candidates {
+		candidates[index].FreeBytes = min(candidate.FreeBytes, candidate.CapacityBytes-view.GetDepotUsage(catalog.DepotNumber(candidate.Number)).Bytes)
+	}
+	return candidates
+}
+
+func (m *spaceMap) listDepots(sites []exnode.Site) (depots []*depotSpace) {
+	for _, site := range sites {
+		depots = append(depots, m.depots[site]...)
+	}
+	return depots
+}
+
+// findEmptiestDepot returns the depot at sites with the most free space, or nil if none has length bytes free.
+func (m *spaceMap) findEmptiestDepot(sites []exnode.Site, length int64) (emptiest *depotSpace) {
+	for _, site := range sites {
+		for _, depot := range m.depots[site] {
+			if depot.freeBytes >= length {
+				emptiest, length = depot, depot.freeBytes+1
+			}
+		}
+	}
+	return emptiest
+}
+
+func (m *spaceMap) hasRoom(sites []exnode.Site, length int64) bool {
+	return slices.ContainsFunc(sites, func(site exnode.Site) bool {
+		return slices.ContainsFunc(m.depots[site], func(depot *depotSpace) bool { return depot.freeBytes >= length })
+	})
+}
+
+// listTargetSites returns the sites at which a copy would advance a plan.
+func (m *spaceMap) listTargetSites(extent *extentState, work plan) []exnode.Site {
+	return slices.DeleteFunc(slices.Clone(m.sites), func(site exnode.Site) bool {
+		switch {
+		case work.isEssential:
+			return slices.Contains(work.lastingSites, site)
+		case slices.Contains(m.reservedSites, site) && extent.displacedDepot == 0:
+			return true
+		default:
+			isAllowed := !slices.Contains(work.heldSites, site) && !slices.Contains(extent.content.Policy.ExcludedSites, site)
+			return !slices.Contains(work.missingPins, site) && (work.missingCount == 0 || !isAllowed)
+		}
+	})
+}
+
+// planWithinSpace is planExtent, and also finds out whether any depot can take a copy.
+func (m *spaceMap) planWithinSpace(extent *extentState) plan {
+	work := planExtent(extent)
+	if !work.needsCopy() {
+		return work
+	}
+	work.targetSites = m.listTargetSites(extent, work)
+	if work.isBlocked = !m.hasRoom(work.targetSites, extent.Length); !work.isBlocked || work.isEssential {
+		return work
+	}
+	// A drain does not wait for a replica above k that has nowhere to go.
+	if index := slices.IndexFunc(extent.Replicas, func(replica catalog.Replica) bool { return extent.conditions[replica.Depot] == conditionDraining }); index >= 0 {
+		eviction := planExtent(extent.applyDisplacement(displacement{depot: extent.Replicas[index].Depot, siteCount: len(work.lastingSites)}))
+		work.survivors, work.surplus = eviction.survivors, eviction.surplus
+	}
+	return work
+}
+
+// shortage is copies that wait for space at any of the same sites.
+type shortage struct {
+	sites       []exnode.Site
+	isEssential bool
+	length      int64 // of the longest extent
+	byteCount   int64
+}
+
+type shortageKey struct {
+	sites       string
+	isEssential bool
+	lengthClass int
+}
+
+// shortageSet groups blocked copies, so that its size does not grow with their number.
+type shortageSet map[shortageKey]shortage
+
+// addCopy records one copy for a blocked plan. It does nothing if no site could take one.
+func (s shortageSet) addCopy(work plan, length int64) {
+	if len(work.targetSites) == 0 {
+		return
+	}
+	var names strings.Builder
+	for _, site := range work.targetSites {
+		names.WriteString(string(site) + "/")
+	}
+	key := shortageKey{names.String(), work.isEssential, bits.Len64(uint64(length))}
+	s[key] = shortage{work.targetSites, work.isEssential, max(length, s[key].length), length + s[key].byteCount}
+}
+
+// listShortages returns the essential shortages first, and of those the shortest extents.
+func (s shortageSet) listShortages() []shortage {
+	return slices.SortedFunc(maps.Values(s), compareShortages)
+}
+
+func compareShortages(a, b shortage) int {
+	if a.isEssential != b.isEssential {
+		if a.isEssential {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(a.length, b.length), slices.Compare(a.sites, b.sites))
+}
