@@ -125,3 +125,19 @@ func TestInterruptedLoadKeepsFinishedResults(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReadErrorIsNeverReportedAsCorruption(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	extents := f.storeExtents(largeLength, smallLength)
+	items := []depotclient.LoadItem{extents[0].buildLoadItem(0), extents[1].buildLoadItem(0)}
+	f.depots[0].FailReads(2)
+	_, err := f.client.Load(t.Context(), f.depots[0].Depot, items, func(int, int64, []byte) error { return nil })
+	require.ErrorIs(t, err, depotclient.ErrUnreachable)
+
+	_, results := f.loadItems(0, items...)
+	require.ErrorIs(t, results[0].Err, depotclient.ErrIO)
+	require.NoError(t, results[1].Err)
+	f.requireLoadable(0, extents...)
+	require.EqualValues(t, 1, f.depots[0].GetStatus().Damage.Count)
+}

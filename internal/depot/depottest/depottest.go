@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -43,6 +45,8 @@ type Depot struct {
 	client  *depotclient.Client
 	server  *depot.Server
 	stop    func() // nil while stopped
+
+	failingReads atomic.Int64
 }
 
 // Start starts a depot on a loopback port, and stops it when the test ends.
@@ -62,6 +66,7 @@ func Start(t testing.TB, authority *identity.Authority, options Options) *Depot 
 		Dialer:      transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, name, d.Site)},
 		Revocations: d.Revocations,
 		Logger:      slog.New(slog.DiscardHandler),
+		FileSystem:  readFaultFileSystem{disk.OS, &d.failingReads},
 	}
 	d.client = depotclient.New(d.config.Dialer)
 	t.Cleanup(func() {

@@ -32,18 +32,24 @@ type testStore struct {
 	random     *rand.ChaCha8
 }
 
+func newUnopenedStore(t *testing.T) *testStore {
+	return &testStore{t: t, boot: platform.BootID{1}, bootedAt: time.Unix(0, 0), random: rand.NewChaCha8([32]byte{1})}
+}
+
 func newTestStore(t *testing.T, directory string, capacity int64) *testStore {
-	s := &testStore{t: t, boot: platform.BootID{1}, bootedAt: time.Unix(0, 0), random: rand.NewChaCha8([32]byte{1})}
+	s := newUnopenedStore(t)
 	s.open(Config{Directory: directory, Capacity: capacity, MaxLease: testMaxLease, Logger: slog.New(slog.NewJSONHandler(&s.log, nil))})
 	t.Cleanup(func() { s.Close() })
 	return s
 }
 
+func (s *testStore) readClocks() machineTime {
+	return machineTime{boot: s.boot, uptime: time.Since(s.bootedAt), wallNanos: time.Now().Add(s.wallOffset).UnixNano()}
+}
+
 func (s *testStore) open(config Config) {
 	var err error
-	s.Store, err = openWithClock(config, func() machineTime {
-		return machineTime{boot: s.boot, uptime: time.Since(s.bootedAt), wallNanos: time.Now().Add(s.wallOffset).UnixNano()}
-	})
+	s.Store, err = openWithClock(config, s.readClocks)
 	require.NoError(s.t, err)
 }
 

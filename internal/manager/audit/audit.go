@@ -1,6 +1,7 @@
 // Package audit asks depots about listed replicas, and records in the catalog
 // any damage that they report. It does so on demand, for `verify`, `refresh`
-// and the reconciler; after a reader's complaint; and on a paced cycle.
+// and the reconciler; after a reader's complaint; on a paced cycle; and for
+// a whole depot once any damage is found there.
 //
 // Only a depot's answer about an allocation, or bytes that fail verification,
 // change a replica's state. A depot that does not answer changes nothing.
@@ -10,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +46,7 @@ type Auditor struct {
 	config   Config
 	suspects chan *pb.SuspectReplica
 	results  *prometheus.CounterVec
+	tasks    sync.Map // catalog.DepotNumber to *depotTasks
 }
 
 // New returns an Auditor. The caller must call Run.
@@ -57,14 +60,14 @@ func New(config Config) *Auditor {
 	}
 }
 
-// Run checks reported replicas and, on the leader, runs the audit cycle, until ctx ends.
+// Run checks reported replicas and damaged depots and, on the leader, runs the audit cycle, until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range suspectWorkerCount {
 		workers.Go(func() { a.checkSuspects(ctx) })
 	}
-	a.runCycle(ctx, &workers)
+	a.runSchedule(ctx, &workers)
 }
 
 // VerifyExtents has each replica of the extents re-read on its depot. It returns
@@ -99,6 +102,10 @@ type check struct {
 	deadline time.Time
 }
 
+func (c *check) isNewlyCorrupt() bool {
+	return c.state == exnode.StateCorrupt && c.stored.State != exnode.StateCorrupt
+}
+
 // query answers checks with one depot, or fails if the depot is silent for timeout.
 type query func(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error
 
@@ -119,6 +126,9 @@ func (a *Auditor) checkExtents(ctx context.Context, depots *catalog.DepotTable, 
 				a.queryDepot(ctx, depot.Depot, depotChecks, ask)
 			}
 			a.recordChanges(ctx, depot.Depot, depotChecks)
+			if slices.ContainsFunc(depotChecks, (*check).isNewlyCorrupt) {
+				a.getTasks(number).requestWholeCheck()
+			}
 		})
 	}
 	queries.Wait()

@@ -1,6 +1,9 @@
 package audit_test
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,7 +71,7 @@ func TestReportedReplicaIsMarkedOnlyIfItIsBad(t *testing.T) {
 		id := replica.Key.AllocationID()
 		c.Auditor.ReportSuspect(&pb.SuspectReplica{ContentId: uint64(extent.Content), AllocationId: id[:]})
 	}
-	stopAuditor := c.RunInBackground(c.Auditor.Run)
+	stopAuditor := c.RunInBackground(c.Auditor.CheckSuspects)
 
 	c.WaitUntil("the replica is marked", func() bool { return listStoredStates(c)[2] == exnode.StateCorrupt })
 	stopAuditor()
@@ -77,13 +80,60 @@ func TestReportedReplicaIsMarkedOnlyIfItIsBad(t *testing.T) {
 
 func TestCycleFindsUnreportedCorruption(t *testing.T) {
 	t.Parallel()
-	c := audittest.Start(t, 3, 1<<20)
-	c.SaveFile("/file", 1, 1, 2, 3)
+	c := startAuditedCluster(t, 1)
 	c.Depots[1].Corrupt(c.ListExtents("/file")[0].Replicas[0].Key.ReadKey())
-	c.RunInBackground(c.Auditor.Run)
 
 	c.WaitUntil("the replica is marked", func() bool {
 		c.Catalog.AdvanceTime(catalog.DefaultSettings.RepairWindow/2 + time.Second)
 		return listStoredStates(c)[0] == exnode.StateCorrupt
 	})
+}
+
+// startAuditedCluster returns once the first shard is audited. The catalog time then stands still, so the cycle finds nothing more.
+func startAuditedCluster(t *testing.T, extentCount int) *audittest.Cluster {
+	c := audittest.Start(t, 2, 1<<20)
+	c.SaveFile("/file", extentCount, 1, 2)
+	c.RunInBackground(c.Auditor.Run)
+	c.WaitUntil("the first shard is audited", c.Auditor.HasAudited)
+	return c
+}
+
+func waitUntilCorrupt(c *audittest.Cluster) {
+	c.WaitUntil("every replica on the first depot is marked", func() bool {
+		return !slices.ContainsFunc(c.ListExtents("/file"), func(extent catalog.Extent) bool { return extent.Replicas[0].State != exnode.StateCorrupt })
+	})
+}
+
+func TestOneCorruptReplicaStartsACheckOfItsDepot(t *testing.T) {
+	t.Parallel()
+	c := startAuditedCluster(t, 5)
+	extents := c.ListExtents("/file")
+	for _, extent := range extents {
+		c.Depots[1].Corrupt(extent.Replicas[0].Key.ReadKey())
+	}
+	c.Auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), extents[:1], false)
+	waitUntilCorrupt(c)
+}
+
+func TestDamageInAHeartbeatStartsACheckOfItsDepot(t *testing.T) {
+	t.Parallel()
+	c := startAuditedCluster(t, 5)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Depots[1].Directory, "segments")))
+	c.Depots[1].Restart()
+	c.WaitUntil("the depot has scanned its files", func() bool { return c.Depots[1].GetStatus().Damage.Count == 5 })
+	c.SendHeartbeat(1)
+	waitUntilCorrupt(c)
+}
+
+func TestReadErrorIsUnknownAndNeverDisqualifiesTheLastReplica(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.SaveFile("/file", 1, 1, 2)
+	for _, depot := range c.Depots {
+		depot.FailReads(1)
+	}
+	require.Equal(t, []exnode.ReplicaState{"unknown", "unknown"}, verifyFile(t, c))
+	require.ElementsMatch(t, []exnode.ReplicaState{"unknown", "verified"}, listStoredStates(c))
+	require.Equal(t, []exnode.ReplicaState{"verified", "verified"}, verifyFile(t, c))
+	require.Equal(t, []exnode.ReplicaState{"verified", "verified"}, listStoredStates(c))
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,106 +16,71 @@ import (
 // In each period of W/2, every depot re-reads one shard of its replicas. The
 // shard follows from the catalog time, so a new leader needs no stored cursor.
 const (
-	depotBytesPerSecond      = 8 << 20 // averaged over a period
-	clusterReplicasPerSecond = 500     // likewise
+	// The shards are as large as these average rates allow, or larger if a cycle would exceed maxCycleTime.
+	depotBytesPerSecond      = 8 << 20
+	clusterReplicasPerSecond = 500
 
-	maxBatchReplicas = 256
-	cycleTick        = time.Second
+	// maxCycleTime and one period more are the week in which every replica is re-read.
+	maxCycleTime = 6 * 24 * time.Hour
+	maxPeriod    = 24 * time.Hour
 )
 
 // shard is the replicas whose manage key is congruent to index modulo count.
 type shard struct{ index, count uint64 }
 
+var allReplicas = shard{count: 1}
+
 func (s shard) contains(key exnode.ManageKey) bool {
 	return binary.BigEndian.Uint64(key[:])%s.count == s.index
 }
 
-// getPeriodNumber counts the periods of a depot, whose ID gives them a phase of their own.
-func getPeriodNumber(now catalog.Time, period time.Duration, depot exnode.DepotID) uint64 {
-	return (uint64(now) + binary.BigEndian.Uint64(depot[:])%uint64(period)) / uint64(period)
+// cycle is the audit schedule of one depot at one instant.
+type cycle struct {
+	periodNumber   uint64
+	shardCount     uint64
+	bytesPerSecond float64 // at which to read a shard
 }
 
-// selectShard returns the largest shard that the rate limits allow in one
-// period. The count is a power of two, so it seldom changes as a depot fills.
-func selectShard(periodNumber uint64, period time.Duration, depotBytes, clusterReplicas int64) shard {
+// planCycle does no I/O. The shard count is a power of two, so it seldom changes as a
+// depot fills, and a change delays no replica beyond the longer of the two cycles.
+func planCycle(now catalog.Time, repairWindow time.Duration, depot exnode.DepotID, depotBytes, clusterReplicas int64) cycle {
+	period := min(max(repairWindow/2, scheduleTick), maxPeriod)
 	cycleSeconds := max(float64(depotBytes)/depotBytesPerSecond, float64(clusterReplicas)/clusterReplicasPerSecond)
-	count := uint64(1) << bits.Len64(uint64(cycleSeconds/period.Seconds()))
-	return shard{index: periodNumber % count, count: count}
-}
-
-func (a *Auditor) runCycle(ctx context.Context, workers *sync.WaitGroup) {
-	periodNumbers := map[catalog.DepotNumber]uint64{}
-	var inProgress sync.Map // of catalog.DepotNumber
-	for ticks := rate.NewLimiter(rate.Every(cycleTick), 1); ticks.Wait(ctx) == nil; {
-		for depot, due := range a.listDueShards(periodNumbers) {
-			if _, isRunning := inProgress.LoadOrStore(depot.Number, nil); isRunning {
-				continue
-			}
-			workers.Go(func() {
-				defer inProgress.Delete(depot.Number)
-				if err := a.auditShard(ctx, depot, due); err != nil && ctx.Err() == nil {
-					a.config.Logger.Error("audit failed", "depot", depot.ID, "error", err)
-				}
-			})
-		}
+	exponent := min(bits.Len64(uint64(cycleSeconds/period.Seconds())), bits.Len64(uint64(maxCycleTime/period))-1)
+	shardCount := uint64(1) << exponent
+	return cycle{
+		// The depot's ID gives its periods a phase of their own.
+		periodNumber: (uint64(now) + binary.BigEndian.Uint64(depot[:])%uint64(period)) / uint64(period),
+		shardCount:   shardCount,
+		// Twice the average rate finishes a shard within half of its period, and lets a late depot catch up.
+		bytesPerSecond: 2 * max(depotBytesPerSecond, float64(depotBytes)/float64(shardCount)/period.Seconds()),
 	}
 }
 
-// listDueShards updates periodNumbers, and on the leader returns the shard of each depot whose period has just begun.
-func (a *Auditor) listDueShards(periodNumbers map[catalog.DepotNumber]uint64) map[catalog.Depot]shard {
-	view := a.config.Catalog.OpenLocalView()
-	defer view.Close()
-	period, isLeader := max(view.Settings().RepairWindow/2, cycleTick), a.config.Catalog.IsLeader()
-	due := map[catalog.Depot]shard{}
-	for _, depot := range view.Depots().List() {
-		current := getPeriodNumber(view.Time(), period, depot.ID)
-		if previous, isKnown := periodNumbers[depot.Number]; isKnown && current != previous && isLeader {
-			due[depot] = selectShard(current, period, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)
-		}
-		periodNumbers[depot.Number] = current
+// findDueShard returns the shard of the earliest period from firstPeriod on that has begun, and that
+// period's number. So a shard that an outage or a slow disk delayed is audited late, and not skipped.
+func (c cycle) findDueShard(firstPeriod uint64) (due shard, periodNumber uint64, isDue bool) {
+	// A period more than one ahead was counted with another W, and one over a cycle ago has recurred since.
+	if firstPeriod > c.periodNumber+1 {
+		firstPeriod = c.periodNumber
+	} else if c.periodNumber >= firstPeriod+c.shardCount {
+		firstPeriod = c.periodNumber + 1 - c.shardCount
 	}
-	return due
+	return shard{index: firstPeriod % c.shardCount, count: c.shardCount}, firstPeriod, firstPeriod <= c.periodNumber
 }
 
 // auditShard has a depot re-read one shard, and samples one block of each batch itself.
-func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard) error {
-	// Twice the average rate finishes the shard within half of its period.
-	pace := rate.NewLimiter(2*depotBytesPerSecond, 2*exnode.MaxExtentSize)
-	var cursor catalog.IndexRow
-	for !a.config.Resolver.Directory.Get(depot.ID).IsOffline() {
-		view := a.config.Catalog.OpenLocalView()
-		depots := view.Depots()
-		extents, byteCount, err := readBatch(view, depot.Number, due, &cursor)
-		view.Close()
-		if err != nil || len(extents) == 0 {
+func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard, bytesPerSecond float64) error {
+	pace := rate.NewLimiter(rate.Limit(bytesPerSecond), 2*exnode.MaxExtentSize)
+	return a.scanReplicas(ctx, depot, due, readBatchLimits, func(batch replicaBatch) error {
+		if err := pace.WaitN(ctx, int(batch.byteCount)); err != nil {
 			return err
 		}
-		if err := pace.WaitN(ctx, int(byteCount)); err != nil {
+		if err := a.checkBatch(ctx, batch, a.newIdleVerifyQuery()); err != nil {
 			return err
 		}
-		a.VerifyExtents(ctx, depots, extents, true)
-		a.checkExtents(ctx, depots, []catalog.Extent{extents[rand.IntN(len(extents))]}, a.newLoadQuery(selectRandomBlock))
-	}
-	return nil
-}
-
-// readBatch advances cursor over the next extents of a shard, and returns each with only its replica on depot.
-func readBatch(view *catalog.View, depot catalog.DepotNumber, due shard, cursor *catalog.IndexRow) (extents []catalog.Extent, byteCount int64, err error) {
-	for row, err := range view.ScanDepotIndex(depot, *cursor) {
-		if err != nil || len(extents) == maxBatchReplicas || byteCount >= exnode.MaxExtentSize {
-			return extents, byteCount, err
-		}
-		if *cursor = row; !due.contains(row.Key) {
-			continue
-		}
-		_, extent, found, err := view.GetLiveExtent(row.ExtentID)
-		if err != nil {
-			return nil, 0, err
-		}
-		if found {
-			extent.Replicas = slices.DeleteFunc(extent.Replicas, func(replica catalog.Replica) bool { return replica.Key != row.Key })
-			extents, byteCount = append(extents, extent), byteCount+extent.Length
-		}
-	}
-	return extents, byteCount, nil
+		sample := batch.extents[rand.IntN(len(batch.extents))]
+		a.checkExtents(ctx, batch.depots, []catalog.Extent{sample}, a.newLoadQuery(selectRandomBlock))
+		return nil
+	})
 }

@@ -34,11 +34,7 @@ func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Du
 		options := options // queries run concurrently
 		options.StallTimeout = timeout
 		for batch := range slices.Chunk(checks, depotclient.MaxBatchItems) {
-			keys := make([]exnode.ReadKey, len(batch))
-			for index, pending := range batch {
-				keys[index] = pending.stored.Key.ReadKey()
-			}
-			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, keys, maxAge, options)
+			allocations, err := a.config.Depots.VerifyOlderThan(ctx, depot, listReadKeys(batch), maxAge, options)
 			if err != nil {
 				return err
 			}
@@ -52,6 +48,33 @@ func (a *Auditor) newVerifyQuery(options depotclient.CallOptions, maxAge time.Du
 		}
 		return nil
 	}
+}
+
+// newIdleVerifyQuery returns a verify query that yields to users, and to other programs on the depot's machine.
+func (a *Auditor) newIdleVerifyQuery() query {
+	return a.newVerifyQuery(depotclient.CallOptions{Background: true, Idle: true}, 0)
+}
+
+// probeReplicas is the query in which a depot checks that each allocation's file is complete, and reads nothing.
+func (a *Auditor) probeReplicas(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	allocations, err := a.config.Depots.Probe(ctx, depot, listReadKeys(checks))
+	for index, allocation := range allocations {
+		answered := checks[index]
+		if answered.state, answered.deadline = answered.stored.State, allocation.Deadline; allocation.Err != nil {
+			answered.state = classifyResult(allocation.Err)
+		}
+	}
+	return err
+}
+
+func listReadKeys(checks []*check) []exnode.ReadKey {
+	keys := make([]exnode.ReadKey, len(checks))
+	for index, pending := range checks {
+		keys[index] = pending.stored.Key.ReadKey()
+	}
+	return keys
 }
 
 var errNoReadProgress = errors.New("the depot's re-read made no progress")
@@ -73,7 +96,7 @@ func (a *Auditor) newBoundedVerifyQuery(stallTimeout time.Duration) query {
 	}
 }
 
-// refreshReplicas is the query that renews leases. It learns only whether each allocation exists.
+// refreshReplicas is the query that renews leases. It learns only whether each allocation and its file exist.
 func (a *Auditor) refreshReplicas(ctx context.Context, depot exnode.Depot, checks []*check, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -1,0 +1,18 @@
+package audit
+
+import "context"
+
+// CheckSuspects serves readers' reports without the audit cycle, which would find the same damage.
+func (a *Auditor) CheckSuspects(ctx context.Context) { a.checkSuspects(ctx) }
+
+// HasAudited reports whether the current shard of every depot that the scheduler has seen is audited.
+func (a *Auditor) HasAudited() bool {
+	depotCount := 0
+	for _, value := range a.tasks.Range {
+		if tasks := value.(*depotTasks); tasks.firstPeriod.Load() == 0 || tasks.cycle.isRequested.Load() || tasks.cycle.isRunning.Load() {
+			return false
+		}
+		depotCount++
+	}
+	return depotCount > 0
+}

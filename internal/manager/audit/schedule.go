@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
+)
+
+const (
+	scheduleTick = time.Second
+	// A task that failed is repeated after retryDelay.
+	retryDelay = 5 * time.Second
+	// checkPauseFactor is the pause after a check of a whole depot, as a multiple of its
+	// duration. A failing disk reports damage continually, and must not be read continually.
+	checkPauseFactor = 4
+)
+
+// depotTasks is the background work on one depot. A disk that has damaged one replica has often
+// damaged more, so any damage starts two checks of the whole depot. The probe reads nothing and
+// finds missing files within moments. The re-read finds everything else, and may take a day.
+type depotTasks struct {
+	cycle, probe, reread task
+	// firstPeriod is the earliest period whose shard has not been audited.
+	firstPeriod atomic.Uint64
+	// damage is the report in the depot's heartbeat that last started a check. Only the scheduler uses it.
+	damage damageReport
+}
+
+type damageReport struct {
+	depotStartedAt  time.Time
+	allocationCount int64
+}
+
+// task runs one call at a time. A request during a call is served by the next.
+type task struct{ isRequested, isRunning atomic.Bool }
+
+func (t *depotTasks) requestWholeCheck() {
+	t.probe.isRequested.Store(true)
+	t.reread.isRequested.Store(true)
+}
+
+func (a *Auditor) getTasks(depot catalog.DepotNumber) *depotTasks {
+	tasks, _ := a.tasks.LoadOrStore(depot, &depotTasks{})
+	return tasks.(*depotTasks)
+}
+
+func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
+	for ticks := rate.NewLimiter(rate.Every(scheduleTick), 1); ticks.Wait(ctx) == nil; {
+		view, isLeader := a.config.Catalog.OpenLocalView(), a.config.Catalog.IsLeader()
+		for _, depot := range view.Depots().List() {
+			plan := planCycle(view.Time(), view.Settings().RepairWindow, depot.ID, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)
+			a.scheduleDepot(ctx, workers, depot, plan, isLeader)
+		}
+		view.Close()
+	}
+}
+
+// scheduleDepot starts the tasks that are due. Only the leader runs the cycle and acts on
+// heartbeats, but any manager checks a whole depot on which it has itself found corruption.
+func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, depot catalog.Depot, plan cycle, isLeader bool) {
+	tasks, entry := a.getTasks(depot.Number), a.config.Resolver.Directory.Get(depot.ID)
+	// A new leader repeats the current period, which the previous one may not have finished.
+	if !isLeader || tasks.firstPeriod.Load() == 0 {
+		tasks.firstPeriod.Store(plan.periodNumber)
+	}
+	if entry.IsOffline() {
+		return
+	}
+	if isLeader {
+		tasks.observeHeartbeat(entry)
+	}
+	start := func(name string, task *task, pauseFactor time.Duration, run func() error) {
+		if task.isRequested.Load() && task.isRunning.CompareAndSwap(false, true) {
+			workers.Go(func() {
+				if err := task.serveRequest(ctx, pauseFactor, run); err != nil && ctx.Err() == nil && !errors.Is(err, errNoAnswer) {
+					a.config.Logger.Error("audit failed", "task", name, "depot", depot.ID, "error", err)
+				}
+			})
+		}
+	}
+	start("probe", &tasks.probe, checkPauseFactor, func() error { return a.checkDepot(ctx, depot, probeBatchLimits, a.probeReplicas) })
+	start("re-read", &tasks.reread, checkPauseFactor, func() error {
+		a.config.Logger.Warn("re-reading every replica on a depot that has damage", "depot", depot.ID)
+		return a.checkDepot(ctx, depot, readBatchLimits, a.newIdleVerifyQuery())
+	})
+	due, periodNumber, isDue := plan.findDueShard(tasks.firstPeriod.Load())
+	tasks.cycle.isRequested.Store(isDue && isLeader)
+	start("cycle", &tasks.cycle, 0, func() error {
+		err := a.auditShard(ctx, depot, due, plan.bytesPerSecond)
+		if err == nil {
+			tasks.firstPeriod.Store(periodNumber + 1)
+		}
+		return err
+	})
+}
+
+func (t *depotTasks) observeHeartbeat(entry directory.Entry) {
+	if report := (damageReport{entry.StartedAt, entry.DamagedAllocations}); report.allocationCount > 0 && report != t.damage {
+		t.damage = report
+		t.requestWholeCheck()
+	}
+}
+
+// serveRequest calls run, and then keeps the task from starting again for pauseFactor times as long.
+func (t *task) serveRequest(ctx context.Context, pauseFactor time.Duration, run func() error) error {
+	defer t.isRunning.Store(false)
+	t.isRequested.Store(false)
+	startedAt := time.Now()
+	err := run()
+	pause := pauseFactor * time.Since(startedAt)
+	if err != nil {
+		t.isRequested.Store(true)
+		pause = retryDelay
+	}
+	_ = wait.Sleep(ctx, pause) // the scheduler checks ctx
+	return err
+}
+
+func (a *Auditor) checkDepot(ctx context.Context, depot catalog.Depot, limits batchLimits, ask query) error {
+	return a.scanReplicas(ctx, depot, allReplicas, limits, func(batch replicaBatch) error { return a.checkBatch(ctx, batch, ask) })
+}
