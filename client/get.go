@@ -38,10 +38,19 @@ type GetOptions struct {
 	SkipSync bool
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(GetProgress)
+	// OnNotice, if set, is told what the download waits for, and what the destination
+	// did not allow, such as setting permissions. It is never called concurrently, and must not block.
+	OnNotice func(message string)
+	// OnDryRun, if set, makes the call a dry run, which writes nothing and reads no depot. It is called for each file
+	// and symlink that would be written, and the result is what a download would return. It cannot be combined with Follow.
+	OnDryRun func(remotePath string, size int64)
 }
 
 func (o GetOptions) toInternal() download.Options {
-	options := download.Options{Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, Partial: o.Partial, SkipSync: o.SkipSync}
+	options := download.Options{
+		Include: o.Include, Exclude: o.Exclude, Follow: o.Follow, Linger: o.Linger, Partial: o.Partial, SkipSync: o.SkipSync,
+		OnNotice: o.OnNotice, OnDryRun: o.OnDryRun,
+	}
 	if o.OnProgress != nil {
 		options.OnProgress = func(progress download.Progress) { o.OnProgress(GetProgress(progress)) }
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/transfer/download"
+	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 func (a *app) newCatCommand() *cobra.Command {
@@ -22,7 +24,7 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 		Args: cobra.ExactArgs(1),
 	}
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-		file, err := c.Open(ctx, arguments[0])
+		file, err := c.Open(a.withWaitNotices(ctx), arguments[0])
 		if err != nil {
 			return err
 		}
@@ -36,4 +38,9 @@ Only verified bytes are written. If an extent is missing, the output stops befor
 	command.Flags().Var(&offset, "offset", "first byte to write")
 	command.Flags().Var(&length, "length", "number of bytes to write (default: to the end)")
 	return command
+}
+
+// withWaitNotices returns a context under which reads of files say on stderr what they wait for.
+func (a *app) withWaitNotices(ctx context.Context) context.Context {
+	return fetch.WithWaitHandler(ctx, func(reason error) { a.printProgress("%s", download.FormatWaitNotice(reason)) })
 }

@@ -15,6 +15,7 @@ import (
 func (a *app) newGetCommand() *cobra.Command {
 	var options client.GetOptions
 	var exNodePath string
+	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "get {REMOTE | --exnode FILE} LOCAL",
 		Short: "Download a file or tree, verified",
@@ -48,6 +49,9 @@ matches nothing is an error.`,
 			return cobra.ExactArgs(2)(command, arguments)
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if isDryRun {
+				options.OnDryRun = a.printDryRunDownload
+			}
 			if exNodePath != "" {
 				return a.getExNode(command.Context(), exNodePath, arguments[0], options)
 			}
@@ -66,8 +70,15 @@ matches nothing is an error.`,
 	flags.BoolVar(&options.Partial, "partial", false, "succeed even if an upload has not finished the tree")
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
+	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
+	command.MarkFlagsMutuallyExclusive("dry-run", "follow")
 	return command
+}
+
+func (a *app) printDryRunDownload(remotePath string, size int64) {
+	// A failure of standard output shows when the result is printed.
+	_ = a.printResult(map[string]any{"path": remotePath, "size": size}, "would download %s", remotePath)
 }
 
 func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, options client.GetOptions) error {
@@ -90,11 +101,15 @@ func (a *app) reportDownload(options client.GetOptions, download func(client.Get
 	if !a.quiet {
 		options.OnProgress = func(progress client.GetProgress) { bar.Update(terminal.Progress(progress)) }
 	}
+	options.OnNotice = bar.PrintMessage
 	result, err := download(options)
 	bar.Stop()
 	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
+	if err == nil && options.OnDryRun != nil {
+		return a.printResult(result, "Would download %s of %s (%s)", terminal.FormatSize(result.TransferredBytes), fileCount, size)
+	}
 	if err != nil {
-		if result.Files > 0 {
+		if result.Files > 0 && options.OnDryRun == nil {
 			a.printProgress("Downloaded %s (%s); run the command again to fetch the rest", fileCount, size)
 		}
 		return err

@@ -39,6 +39,8 @@ func TestDownload(t *testing.T) {
 	t.Run("get", f.testGet)
 	t.Run("directory destinations", f.testDirectoryDestinations)
 	t.Run("patterns", f.testPatterns)
+	t.Run("dry run", f.testDryRun)
+	t.Run("concurrent downloads", f.testConcurrentDownloads)
 	t.Run("cat", f.testCat)
 	t.Run("file system", f.testFileSystem)
 	t.Run("follow", f.testFollow)

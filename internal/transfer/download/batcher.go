@@ -3,8 +3,10 @@ package download
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
@@ -25,8 +27,9 @@ type batcher struct {
 	fetcher *fetch.Fetcher
 	pieces  chan *piece
 	// overflow is the piece that did not fit in the last batch.
-	overflow *piece
-	workers  sync.WaitGroup
+	overflow  *piece
+	workers   sync.WaitGroup
+	heldBytes atomic.Int64 // in the buffers of running batches
 }
 
 func startBatcher(ctx context.Context, fetcher *fetch.Fetcher) *batcher {
@@ -46,7 +49,7 @@ func (b *batcher) stop() {
 func (b *batcher) dispatchBatches(ctx context.Context) {
 	finished, runningCount := make(chan struct{}, fetch.MaxStreams), 0
 	for {
-		if limit, raised := b.fetcher.WatchStreamLimit(); runningCount >= limit {
+		if limit, raised := b.fetcher.WatchStreamLimit(); runningCount >= limit || !b.hasMemoryForBatch() {
 			select {
 			case <-finished:
 				runningCount--
@@ -59,11 +62,22 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 			return
 		}
 		runningCount++
+		capacity := getBufferCapacity(size)
+		b.heldBytes.Add(capacity)
+		budget.Get().Buffers.Charge(capacity)
 		b.workers.Go(func() {
 			b.fetchBatch(ctx, batch, size)
+			budget.Get().Buffers.Release(capacity)
+			b.heldBytes.Add(-capacity)
 			finished <- struct{}{}
 		})
 	}
+}
+
+// hasMemoryForBatch is false only while a batch is running.
+func (b *batcher) hasMemoryForBatch() bool {
+	heldBytes := b.heldBytes.Load()
+	return heldBytes == 0 || budget.Get().Buffers.GetAllowance(heldBytes) >= fetch.MaxRequestBytes
 }
 
 // collectBatch returns an empty batch only after stop.

@@ -9,6 +9,9 @@ import (
 // gigabytes per second, clearing and collecting new buffers would cost as much as hashing.
 var bufferPools [bits.UintSize]sync.Pool
 
+// getBufferCapacity returns the memory that acquireBuffer takes for length > 0 bytes.
+func getBufferCapacity(length int64) int64 { return 1 << bits.Len(uint(length-1)) }
+
 // acquireBuffer returns a buffer of length > 0 bytes, with arbitrary content.
 func acquireBuffer(length int64) []byte {
 	sizeClass := bits.Len(uint(length - 1))

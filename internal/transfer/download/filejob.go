@@ -26,6 +26,10 @@ type fileJob struct {
 	avoidedSites []exnode.Site
 	// partial is nil if the file is identical already.
 	partial *destination.Partial
+	// isSmall means that the file is one piece, and takes its slot when that arrives.
+	isSmall bool
+	// releaseSlot is nil until the job has one of the transfer's fileSlots.
+	releaseSlot func()
 
 	// references counts the planner and the unfinished pieces. After the last, a publisher calls onFinish and closes done.
 	references atomic.Int64
@@ -65,6 +69,9 @@ func (j *fileJob) releaseReference(err error) {
 	}
 	j.transfer.publishers.Go(func() error {
 		j.onFinish(j)
+		if j.releaseSlot != nil {
+			j.releaseSlot()
+		}
 		close(j.done)
 		j.transfer.jobs.Done()
 		return nil
@@ -80,11 +87,21 @@ func (j *fileJob) planFile(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%q: %w", j.node.Path, err)
 	}
-	j.partial = j.transfer.tree.NewPartial(j.localName, contentKey)
+	j.partial = j.transfer.tree.NewPartial(j.localName, contentKey, j.node.Mode)
+	if j.isSmall = j.isOnePiece() && !j.partial.HasLeftovers(); !j.isSmall {
+		j.releaseSlot = j.transfer.slots.large.acquire()
+	}
 	if err := j.partial.Resume(); err != nil || j.node.Size == 0 {
 		return err
 	}
 	return j.planExtents(ctx, j.node.CheckedExtents())
+}
+
+func (j *fileJob) isOnePiece() bool {
+	for first, err := range j.node.CheckedExtents() {
+		return err == nil && first.Length == j.node.Size && first.Length <= fetch.MaxRequestBytes
+	}
+	return true
 }
 
 // computeContentKey identifies the bytes of a saved file. The size and time tell apart
@@ -158,6 +175,9 @@ func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	switch {
 	case fetched.Err == nil:
 		j.transfer.tally.addTransferredBytes(int64(len(fetched.Buffer)))
+		if j.isSmall {
+			j.releaseSlot = j.transfer.slots.small.acquire()
+		}
 		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
 	case errors.Is(fetched.Err, fetch.ErrMissing):
 		j.mutex.Lock()

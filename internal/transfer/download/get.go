@@ -3,6 +3,7 @@ package download
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -40,7 +41,14 @@ type Options struct {
 	SkipSync bool
 	// OnProgress, if set, is called often, never concurrently. It must not block.
 	OnProgress func(Progress)
+	// OnNotice, if set, is told what the download waits for, and what the destination did not allow.
+	OnNotice func(message string)
+	// OnDryRun, if set, is called for each file and symlink that would be written, and nothing is. It excludes Follow.
+	OnDryRun func(remotePath string, size int64)
 }
+
+// FormatWaitNotice describes the argument of a handler of [fetch.WithWaitHandler].
+func FormatWaitNotice(reason error) string { return "Waiting for depots: " + reason.Error() }
 
 // Progress is the state of a download. A total is zero while it is unknown.
 type Progress struct {
@@ -60,6 +68,9 @@ type Result struct {
 // that ends in "/" under its own name; otherwise its contents go into localPath. A file that fails
 // does not stop the others, so the Result is meaningful with an error too.
 func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options Options) (Result, error) {
+	if options.Follow && options.OnDryRun != nil {
+		return Result{}, connect.NewError(connect.CodeInvalidArgument, errors.New("a dry run cannot follow an upload"))
+	}
 	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *transfer) error {
 		if options.Follow {
 			return newFollower(e, t, options).run(ctx)

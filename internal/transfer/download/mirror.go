@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -73,7 +74,7 @@ func (m *mirror) addPending(ctx context.Context, entry listing.Entry) error {
 	}
 	pending := m.pending[entry.Path]
 	if pending == nil {
-		if len(m.pending) >= maxPendingFiles {
+		if len(m.pending) >= min(maxPendingFiles, budget.Get().LocalFiles/4) {
 			return nil
 		}
 		err := m.prepareDestination(entry.File)

@@ -32,7 +32,7 @@ type claim struct {
 }
 
 func openPendingFile(t *transfer, remotePath string) (*pendingFile, error) {
-	partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text()) // its bytes are not decided yet
+	partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0) // its bytes are not decided yet
 	if err := partial.Resume(); err != nil {
 		partial.Close()
 		return nil, err

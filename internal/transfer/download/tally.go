@@ -13,6 +13,7 @@ const maxReportedErrors = 10
 // tally accumulates the progress and failures of a transfer. It is safe for concurrent use.
 type tally struct {
 	onProgress func(Progress)
+	onNotice   func(message string)
 
 	mutex      sync.Mutex
 	progress   Progress
@@ -23,8 +24,8 @@ type tally struct {
 	errorCount int
 }
 
-func newTally(onProgress func(Progress)) *tally {
-	return &tally{onProgress: onProgress, missing: missingSet{}}
+func newTally(onProgress func(Progress), onNotice func(message string)) *tally {
+	return &tally{onProgress: onProgress, onNotice: onNotice, missing: missingSet{}}
 }
 
 func (t *tally) update(change func()) {
@@ -33,6 +34,12 @@ func (t *tally) update(change func()) {
 	before := t.progress
 	if change(); t.onProgress != nil && t.progress != before {
 		t.onProgress(t.progress)
+	}
+}
+
+func (t *tally) reportNotice(message string) {
+	if t.onNotice != nil {
+		t.update(func() { t.onNotice(message) })
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"os"
 	"path"
@@ -31,10 +32,13 @@ type transfer struct {
 	filter                *pattern.Filter
 	tally                 *tally
 	batcher               *batcher
-	syncer                destination.Syncer
+	options               Options
+	slots                 fileSlots
 	abort                 context.CancelCauseFunc
 
-	// tree is opened by the first entry, whose type decides what localPath means.
+	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
+	directory string
+	// tree is nil in a dry run.
 	tree *destination.Tree
 	// rootName is the name of remoteRoot in tree.
 	rootName string
@@ -54,14 +58,13 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &transfer{
-		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, syncer: destination.DiskSyncer{},
-		tally: newTally(options.OnProgress), batcher: startBatcher(ctx, e.fetcher),
+		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, options: options,
+		tally: newTally(options.OnProgress, options.OnNotice), slots: newFileSlots(),
 	}
-	if options.SkipSync {
-		t.syncer = destination.DeferredSyncer{}
-	}
-	t.planners.SetLimit(plannerCount)
-	t.publishers.SetLimit(destination.MaxConcurrentSyncs)
+	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.tally.reportNotice(FormatWaitNotice(reason)) })
+	t.batcher = startBatcher(ctx, e.fetcher)
+	t.planners.SetLimit(min(plannerCount, destination.GetSyncLimit()))
+	t.publishers.SetLimit(destination.GetSyncLimit())
 
 	err = addEntries(ctx, t)
 	t.jobs.Wait()
@@ -102,6 +105,10 @@ func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, er
 
 // addEntry starts the download of one entry, if the filter selects it.
 func (t *transfer) addEntry(ctx context.Context, node exnode.ExNode) {
+	if t.options.OnDryRun != nil {
+		t.previewEntry(ctx, node)
+		return
+	}
 	name := t.getLocalName(node.Path)
 	if node.Type == exnode.TypeDirectory {
 		// A directory that is not selected may still be the parent of a file that is.
@@ -127,11 +134,12 @@ func (t *transfer) startFile(ctx context.Context, node exnode.ExNode, avoidedSit
 
 // openDestination does nothing after its first call.
 func (t *transfer) openDestination(first exnode.File) (err error) {
-	if t.tree != nil {
+	if t.directory != "" {
 		return nil
 	}
 	directory := t.localPath
 	t.rootName = destination.RootName
+	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, OnWarning: t.tally.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err
@@ -139,8 +147,19 @@ func (t *transfer) openDestination(first exnode.File) (err error) {
 	} else if strings.HasSuffix(directory, "/") && t.remoteRoot != "/" {
 		directory += path.Base(t.remoteRoot)
 	}
-	t.tree, err = destination.OpenTree(directory, t.syncer)
-	return err
+	if first.Path == t.remoteRoot && first.Type == exnode.TypeDirectory {
+		options.RootMode = first.Mode
+	}
+	if t.options.SkipSync {
+		options.Syncer = destination.DeferredSyncer{}
+	}
+	if t.options.OnDryRun == nil {
+		if t.tree, err = destination.OpenTree(directory, options); err != nil {
+			return err
+		}
+	}
+	t.directory = directory
+	return nil
 }
 
 // resolveFileDestination puts a file at localPath, or inside it if it is a directory or ends in a separator.

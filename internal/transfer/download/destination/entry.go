@@ -7,7 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"time"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +18,9 @@ import (
 // to that directory, so each costs one system call and cannot leave the tree.
 type entry struct {
 	parent *os.File
-	name   string
+	// parentName is the name of parent in the Tree.
+	parentName string
+	name       string
 }
 
 func (t *Tree) validateName(name string) error {
@@ -32,32 +34,44 @@ func (t *Tree) validateName(name string) error {
 	return nil
 }
 
-// openEntry requires the parent directory of name to exist.
-func (t *Tree) openEntry(name string) (entry, error) {
-	if err := t.validateName(name); err != nil {
-		return entry{}, err
-	}
-	parent, err := t.openDirectory(path.Dir(name))
-	return entry{parent: parent, name: path.Base(name)}, err
-}
-
-func (t *Tree) openDirectory(name string) (*os.File, error) {
-	if directory, err := openSubdirectory(t.rootDirectory, name); err == nil {
-		return directory, nil
-	}
-	return t.root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NONBLOCK, 0)
-}
-
+// withEntry requires the parent directory of name to exist.
 func (t *Tree) withEntry(name string, use func(entry) error) error {
-	entry, err := t.openEntry(name)
+	if err := t.validateName(name); err != nil {
+		return err
+	}
+	parent, err := t.openDirectory(path.Dir(name), searchOnly)
 	if err != nil {
 		return err
 	}
-	defer entry.parent.Close()
-	return use(entry)
+	defer parent.Close()
+	return use(entry{parent: parent, parentName: path.Dir(name), name: path.Base(name)})
+}
+
+// openDirectory follows no symlink. accessMode is searchOnly or os.O_RDONLY.
+func (t *Tree) openDirectory(name string, accessMode int) (*os.File, error) {
+	if directory, err := openSubdirectory(t.root, name, accessMode); err == nil {
+		return directory, nil
+	}
+	directory := t.root
+	for component := range strings.SplitSeq(name, "/") {
+		child, err := entry{parent: directory, name: component}.open(searchOnly|unix.O_DIRECTORY, 0)
+		if directory != t.root {
+			directory.Close()
+		}
+		if directory = child; err != nil {
+			return nil, err
+		}
+	}
+	defer directory.Close()
+	return entry{parent: directory, name: "."}.open(accessMode|unix.O_DIRECTORY, 0)
 }
 
 func (e entry) getPath() string { return filepath.Join(e.parent.Name(), e.name) }
+
+func (e entry) getSibling(name string) entry {
+	e.name = name
+	return e
+}
 
 // call runs a system call on the parent's descriptor, and names the entry in its error.
 func (e entry) call(operation string, systemCall func(parent int) error) error {
@@ -72,21 +86,30 @@ func (e entry) call(operation string, systemCall func(parent int) error) error {
 	}
 }
 
+// removePath returns the cause of a [fs.PathError], whose path may be a hidden one.
+func removePath(err error) error {
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return pathErr.Err
+	}
+	return err
+}
+
 func (e entry) stat() (stat unix.Stat_t, err error) {
 	err = e.call("stat", func(parent int) error { return unix.Fstatat(parent, e.name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
 	return stat, err
 }
 
-// refersTo reports whether the name still belongs to an open file, and returns its size.
-func (e entry) refersTo(file *os.File) (size int64, ok bool) {
+// refersTo reports whether the name still belongs to an open file, and returns its state.
+func (e entry) refersTo(file *os.File) (named unix.Stat_t, ok bool) {
 	var opened unix.Stat_t
 	named, err := e.stat()
-	return named.Size, err == nil && unix.Fstat(int(file.Fd()), &opened) == nil && opened.Ino == named.Ino
+	return named, err == nil && unix.Fstat(int(file.Fd()), &opened) == nil && opened.Ino == named.Ino
 }
 
-func (e entry) open(flags int) (file *os.File, err error) {
+// open gives a file that it creates the permissions in mode, less the umask.
+func (e entry) open(flags int, mode fs.FileMode) (file *os.File, err error) {
 	err = e.call("open", func(parent int) error {
-		descriptor, err := unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(resumableMode))
+		descriptor, err := unix.Openat(parent, e.name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
 		if err == nil {
 			file = os.NewFile(uintptr(descriptor), e.getPath())
 		}
@@ -99,56 +122,28 @@ func (e entry) remove() error {
 	return e.call("remove", func(parent int) error { return unix.Unlinkat(parent, e.name, 0) })
 }
 
+// discardDirectory removes an empty directory. A share that forbids removals keeps it, which does no harm.
+func (e entry) discardDirectory() {
+	_ = unix.Unlinkat(int(e.parent.Fd()), e.name, unix.AT_REMOVEDIR)
+}
+
 // replaceWith atomically renames a sibling to the entry's name.
 func (e entry) replaceWith(sibling entry) error {
 	return e.call("replace", func(parent int) error { return unix.Renameat(parent, sibling.name, parent, e.name) })
 }
 
-// setMode must not be called on a symlink.
-func (e entry) setMode(mode fs.FileMode) error {
-	return e.call("chmod", func(parent int) error { return unix.Fchmodat(parent, e.name, uint32(mode.Perm()), 0) })
+func (e entry) makeDirectory(mode fs.FileMode) error {
+	return e.call("mkdir", func(parent int) error { return unix.Mkdirat(parent, e.name, uint32(mode.Perm())) })
 }
 
-func (e entry) setModTime(modTime time.Time) error {
-	timestamp := unix.Timespec{Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}
-	return e.call("set modification time of", func(parent int) error {
-		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
-	})
+func (e entry) makeSymlink(target string) error {
+	return e.call("symlink", func(parent int) error { return unix.Symlinkat(target, parent, e.name) })
 }
 
-// updateAttributes changes only what differs, so that it succeeds on an
-// identical entry that belongs to another user.
-func (e entry) updateAttributes(attributes exnode.Attributes) error {
-	stat, err := e.stat()
-	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
-		err = e.setModTime(attributes.ModTime)
-	}
-	if err == nil && !hasType(stat, unix.S_IFLNK) && fs.FileMode(stat.Mode).Perm() != attributes.Mode {
-		err = e.setMode(attributes.Mode)
-	}
-	return err
-}
-
-// makeDirectory makes the entry a directory that its owner can write, and reports whether it is new.
-func (e entry) makeDirectory(mode fs.FileMode) (isNew bool, err error) {
-	err = e.call("mkdir", func(parent int) error { return unix.Mkdirat(parent, e.name, uint32(mode)) })
-	if !errors.Is(err, fs.ErrExist) {
-		return err == nil, err
-	}
-	switch stat, err := e.stat(); {
-	case err != nil:
-		return false, err
-	case hasType(stat, unix.S_IFLNK):
-		if err := e.remove(); err != nil {
-			return false, err
-		}
-		return e.makeDirectory(mode)
-	case !hasType(stat, unix.S_IFDIR):
-		return false, fmt.Errorf("%s exists and is not a directory", e.getPath())
-	case fs.FileMode(stat.Mode)&ownerAccess != ownerAccess:
-		return false, e.setMode(fs.FileMode(stat.Mode) | ownerAccess)
-	}
-	return false, nil
+func (e entry) isSymlinkTo(target string) bool {
+	buffer := make([]byte, exnode.MaxPathLength+1)
+	length, err := unix.Readlinkat(int(e.parent.Fd()), e.name, buffer)
+	return err == nil && string(buffer[:length]) == target
 }
 
 func hasType(stat unix.Stat_t, fileType uint64) bool {

@@ -7,11 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// searchOnly opens a directory for use as the parent of names, which needs no permission to list it.
+const searchOnly = unix.O_PATH
+
 // openSubdirectory opens a directory below root, following no symlink, in one
-// system call, where os.Root makes two per path component. It needs Linux 5.6.
-func openSubdirectory(root *os.File, name string) (*os.File, error) {
+// system call, instead of two for each path component. It needs Linux 5.6.
+func openSubdirectory(root *os.File, name string, accessMode int) (*os.File, error) {
 	descriptor, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{
-		Flags:   unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC,
+		Flags:   uint64(accessMode | unix.O_DIRECTORY | unix.O_CLOEXEC),
 		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
 	})
 	if err != nil {

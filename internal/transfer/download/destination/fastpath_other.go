@@ -7,7 +7,9 @@ import (
 	"os"
 )
 
-func openSubdirectory(*os.File, string) (*os.File, error) { return nil, errors.ErrUnsupported }
+const searchOnly = os.O_RDONLY
+
+func openSubdirectory(*os.File, string, int) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 func benefitsFromMapping(*os.File) bool { return false }
 

@@ -2,10 +2,11 @@ package destination
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
-	"path"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -19,24 +20,33 @@ const hashBufferSize = 4 * exnode.BlockSize
 
 // MakeSymlink creates a symlink, or replaces a file or symlink with one.
 func (t *Tree) MakeSymlink(name string, attributes exnode.Attributes) error {
-	if err := t.MakeDirectory(path.Dir(name)); err != nil {
+	if _, err := t.claimName(name); err != nil {
 		return err
 	}
 	return t.withEntry(name, func(final entry) error {
-		if target, err := t.root.Readlink(name); err == nil && target == attributes.LinkTarget {
-			return final.updateAttributes(attributes)
-		}
-		partial := entry{parent: final.parent, name: formatPartialPrefix(final.name) + symlinkSuffix}
-		_ = partial.remove() // left by a killed download, if it exists
-		err := final.call("symlink", func(parent int) error { return unix.Symlinkat(attributes.LinkTarget, parent, partial.name) })
-		if err != nil {
+		if err := t.changeParent(final, func() error { return ensureSymlink(final, attributes.LinkTarget) }); err != nil {
 			return err
 		}
-		if err := final.replaceWith(partial); err != nil {
-			return errors.Join(err, partial.remove())
-		}
-		return final.updateAttributes(attributes)
+		return t.updateAttributes(final, final.getPath(), attributes)
 	})
+}
+
+func ensureSymlink(final entry, target string) error {
+	err := final.makeSymlink(target)
+	if err == nil || final.isSymlinkTo(target) {
+		return nil
+	}
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	temporary := final.getSibling(formatPartialPrefix(final.name) + temporarySuffix + rand.Text())
+	if err := temporary.makeSymlink(target); err != nil {
+		return &fs.PathError{Op: "replace", Path: final.getPath(), Err: removePath(err)}
+	}
+	if err := final.replaceWith(temporary); err != nil {
+		return errors.Join(err, temporary.remove())
+	}
+	return nil
 }
 
 var errDifferent = errors.New("the local file differs")
@@ -46,25 +56,25 @@ var errDifferent = errors.New("the local file differs")
 // so a local copy that was damaged or edited is not mistaken for a good one.
 // It calls onMatch, concurrently, with the length of each extent that matches.
 func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExNode, onMatch func(length int64)) (bool, error) {
-	if parent, err := t.ensureDirectory(path.Dir(name)); err != nil || parent.isNew {
+	if parent, err := t.claimName(name); err != nil || parent.isNew {
 		return false, err
 	}
 	err := t.withEntry(name, func(final entry) error {
 		if stat, err := final.stat(); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != node.Size {
 			return errDifferent
 		}
-		file, err := final.open(os.O_RDONLY)
+		file, err := final.open(os.O_RDONLY, 0)
 		if err != nil {
 			return errDifferent
 		}
 		defer file.Close()
-		if err := compareExtents(ctx, file, node, onMatch); err != nil {
+		if err := compareExtents(ctx, node, func(extent exnode.Extent) bool { return t.containsExtent(file, extent) }, onMatch); err != nil {
 			return err
 		}
-		if err := final.updateAttributes(node.Attributes); err != nil {
+		if err := t.updateAttributes(final, final.getPath(), node.Attributes); err != nil {
 			return err
 		}
-		return t.syncer.Sync(file) // the bytes that matched may be only in the page cache
+		return t.options.Syncer.Sync(file) // the bytes that matched may be only in the page cache
 	})
 	if errors.Is(err, errDifferent) {
 		return false, nil
@@ -72,7 +82,24 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 	return err == nil, err
 }
 
-func compareExtents(ctx context.Context, file io.ReaderAt, node exnode.ExNode, onMatch func(length int64)) error {
+// IsIdentical reports whether localPath is a regular file with node's content. It changes nothing.
+func IsIdentical(ctx context.Context, localPath string, node exnode.ExNode) (bool, error) {
+	if info, err := os.Lstat(localPath); err != nil || !info.Mode().IsRegular() || info.Size() != node.Size {
+		return false, nil
+	}
+	file, err := os.Open(localPath)
+	if err != nil {
+		return false, nil
+	}
+	defer file.Close()
+	err = compareExtents(ctx, node, func(extent exnode.Extent) bool { return containsExtent(file, extent) }, func(int64) {})
+	if errors.Is(err, errDifferent) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func compareExtents(ctx context.Context, node exnode.ExNode, isPresent func(exnode.Extent) bool, onMatch func(length int64)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for extent, err := range node.CheckedExtents() {
@@ -84,7 +111,7 @@ func compareExtents(ctx context.Context, file io.ReaderAt, node exnode.ExNode, o
 			break
 		}
 		group.Go(func() error {
-			if !containsExtent(file, extent) {
+			if !isPresent(extent) {
 				return errDifferent
 			}
 			onMatch(extent.Length)
@@ -92,6 +119,11 @@ func compareExtents(ctx context.Context, file io.ReaderAt, node exnode.ExNode, o
 		})
 	}
 	return group.Wait()
+}
+
+func (t *Tree) containsExtent(file io.ReaderAt, extent exnode.Extent) bool {
+	defer t.acquireThread()()
+	return containsExtent(file, extent)
 }
 
 // containsExtent reports whether file has the extent's bytes at its offset. An unreadable range does not.

@@ -1,16 +1,14 @@
 package destination
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
-	"path"
+	"path/filepath"
 	"runtime"
 	"sync"
-
-	"github.com/suvela/depotfs/exnode"
 )
 
 const (
@@ -30,42 +28,44 @@ const resumableMode fs.FileMode = 0o600
 type Partial struct {
 	tree             *Tree
 	name, contentKey string
+	mode             fs.FileMode
 	// resumed is what Resume found: nil, file itself, or the unlinked partial file of another content.
 	resumed     *os.File
 	resumedSize int64
 
 	writes writeQueue
 
-	mutex         sync.Mutex // guards the fields below
-	final, hidden entry
-	file          *os.File     // locked against other processes; nil until first needed
-	size          int64        // once every write in progress has ended
-	mappableSize  int64        // the file is known to be this long
-	mapping       *fileMapping // nil unless mapping helps
+	mutex        sync.Mutex   // guards the fields below
+	hiddenName   string       // in the directory of name
+	isStaged     bool         // the file is nameless, and outside the tree
+	file         *os.File     // locked against other processes; nil until first needed
+	size         int64        // once every write in progress has ended
+	mappableSize int64        // the file is known to be this long
+	mapping      *fileMapping // nil unless mapping helps
 }
 
-// NewPartial returns the partial file of name. It holds no descriptor until it is used.
-// Downloads that pass equal contentKeys must write equal bytes.
-func (t *Tree) NewPartial(name, contentKey string) *Partial {
-	return &Partial{tree: t, name: name, contentKey: contentKey}
+// NewPartial returns the partial file of name. It holds no descriptor until it is used. Downloads that pass
+// equal contentKeys must write equal bytes. The file is created with mode, since a share may refuse to change it.
+func (t *Tree) NewPartial(name, contentKey string, mode fs.FileMode) *Partial {
+	return &Partial{tree: t, name: name, contentKey: contentKey, mode: mode | resumableMode}
 }
 
-// Write stores verified data at offset.
+// Write stores verified data at offset. Long runs of zeros take no disk space.
 func (p *Partial) Write(offset int64, data []byte) error {
-	if err := p.prepareWrite(offset + int64(len(data))); err != nil {
+	defer p.tree.acquireThread()()
+	if err := p.ensureOpen(); err != nil {
 		return err
 	}
-	err := p.writes.write(offset, data)
-	p.tree.syncer.StartWriteback(p.file, offset, int64(len(data)))
+	err := writeSparsely(p.file, offset, data, p.writeRun)
+	p.tree.options.Syncer.StartWriteback(p.file, offset, int64(len(data)))
 	return p.describeError(err)
 }
 
-func (p *Partial) prepareWrite(end int64) error {
+func (p *Partial) writeRun(offset int64, data []byte) error {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	err := p.ensureOpen()
-	p.size = max(p.size, end)
-	return err
+	p.size = max(p.size, offset+int64(len(data)))
+	p.mutex.Unlock()
+	return p.writes.write(offset, data)
 }
 
 func (p *Partial) writeExclusive(offset int64, data []byte) error {
@@ -94,45 +94,21 @@ func (p *Partial) growFile(minSize int64) error {
 	return nil
 }
 
-// Publish gives the file its size and attributes, waits until it is durable, and gives it
-// its final name. Every byte below size must have been written or reused.
-func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
-	if err := p.ensureOpen(); err != nil {
-		return err
-	}
-	err := cmp.Or(p.setSizeAndAttributes(size, attributes), p.tree.syncer.Sync(p.file))
-	if _, isCurrent := p.hidden.refersTo(p.file); !isCurrent {
-		return p.describeError(errors.New("its partial file was removed, or taken over by another download"))
-	}
-	if err != nil {
-		// The kernel reports a lost write once and keeps its page cached, so a resumed download would trust it.
-		return errors.Join(p.describeError(err), p.hidden.remove())
-	}
-	if err := p.final.replaceWith(p.hidden); err != nil || attributes.Mode&resumableMode == resumableMode {
-		return err
-	}
-	return p.describeError(cmp.Or(p.file.Chmod(attributes.Mode), p.tree.syncer.Sync(p.file)))
-}
-
-// setSizeAndAttributes leaves the file resumable, whatever attributes.Mode is.
-func (p *Partial) setSizeAndAttributes(size int64, attributes exnode.Attributes) error {
-	if p.size > size {
-		if err := p.file.Truncate(size); err != nil {
-			return err
-		}
-	}
-	if err := p.hidden.setModTime(attributes.ModTime); err != nil {
-		return err
-	}
-	return p.file.Chmod(attributes.Mode | resumableMode)
-}
-
 // Remove deletes a partial file that was not published.
-func (p *Partial) Remove() error {
-	if p.file == nil {
+func (p *Partial) Remove() error { return p.removeUpTo(math.MaxInt64) }
+
+// removeUpTo removes the file if it still has its hidden name, and is no longer than maxSize.
+func (p *Partial) removeUpTo(maxSize int64) error {
+	if p.file == nil || p.isStaged {
 		return nil
 	}
-	return p.hidden.remove()
+	return p.tree.withEntry(p.name, func(final entry) error {
+		hidden := final.getSibling(p.hiddenName)
+		if stat, isCurrent := hidden.refersTo(p.file); !isCurrent || stat.Size > maxSize {
+			return nil
+		}
+		return p.tree.changeParent(hidden, hidden.remove)
+	})
 }
 
 // Close releases the file. Unless it was published, it stays for a later download to resume.
@@ -141,32 +117,34 @@ func (p *Partial) Close() {
 		return
 	}
 	if p.size == 0 {
-		if size, isCurrent := p.hidden.refersTo(p.file); isCurrent && size == 0 {
-			_ = p.Remove() // it has nothing to resume
-		}
+		_ = p.removeUpTo(0) // it has nothing to resume
 	}
 	if p.mapping != nil {
 		p.mapping.unmap()
 	}
 	p.closeResumed()
 	p.file.Close()
-	p.final.parent.Close()
 }
 
 func (p *Partial) ensureOpen() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if p.file != nil {
 		return nil
 	}
-	if err := p.tree.MakeDirectory(path.Dir(p.name)); err != nil {
+	if _, err := p.tree.claimName(p.name); err != nil {
 		return err
 	}
-	final, err := p.tree.openEntry(p.name)
+	err := p.tree.withEntry(p.name, func(final entry) error {
+		err := p.openHidden(final)
+		if errors.Is(err, fs.ErrPermission) {
+			if staging, stagingErr := openStagingFile(final); stagingErr == nil {
+				p.file, p.isStaged, err = staging, true, nil
+			}
+		}
+		return err
+	})
 	if err != nil {
-		return err
-	}
-	p.final, p.hidden = final, final.getPartialEntry(p.contentKey)
-	if p.file, p.size, err = openLocked(p.hidden, os.O_CREATE); err != nil {
-		final.parent.Close()
 		return p.describeError(err)
 	}
 	p.writes.writeExclusive = p.writeExclusive
@@ -176,13 +154,16 @@ func (p *Partial) ensureOpen() error {
 	return nil
 }
 
+func (p *Partial) getFinalPath() string { return filepath.Join(p.tree.root.Name(), p.name) }
+
 // describeError names the final path, which the user knows, instead of the hidden one.
 func (p *Partial) describeError(err error) error {
-	if err == nil {
+	switch {
+	case err == nil:
 		return nil
+	case p.isStaged:
+		return fmt.Errorf("write %s by way of %s: %w", p.getFinalPath(), os.TempDir(), removePath(err))
+	default:
+		return fmt.Errorf("write %s: %w", p.getFinalPath(), removePath(err))
 	}
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		err = pathErr.Err
-	}
-	return fmt.Errorf("write %s: %w", p.final.getPath(), err)
 }

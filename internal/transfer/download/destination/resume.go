@@ -1,14 +1,15 @@
 package destination
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
 	"regexp"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,11 +20,11 @@ import (
 // The name of a partial file therefore includes its content key: downloads that
 // share a file write equal bytes, and the file of another content is only read.
 
-// symlinkSuffix follows the partial prefix in the name of a symlink that is about to be renamed.
-const symlinkSuffix = "-symlink"
+// temporarySuffix follows the partial prefix in the name of a short-lived entry that holds no file content.
+const temporarySuffix = "-temporary-"
 
-// ErrBusy means that another download is writing the same local file.
-var ErrBusy = errors.New("another download is writing this file")
+// errTaken means that a partial file belongs to a running download or to another user.
+var errTaken = errors.New("another download is writing this file")
 
 // partialPrefixPattern matches the results of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
@@ -33,9 +34,62 @@ func formatPartialPrefix(finalName string) string {
 	return fmt.Sprintf(".depotfs-%.12x.partial", sha256.Sum256([]byte(finalName)))
 }
 
-// getPartialEntry returns the hidden sibling that holds one content of the entry while it is incomplete.
-func (e entry) getPartialEntry(contentKey string) entry {
-	return entry{parent: e.parent, name: fmt.Sprintf("%s-%.8x", formatPartialPrefix(e.name), sha256.Sum256([]byte(contentKey)))}
+// formatPartialName returns the name of the hidden sibling that holds one content of a file while it is incomplete.
+func formatPartialName(finalName, contentKey string) string {
+	return fmt.Sprintf("%s-%.8x", formatPartialPrefix(finalName), sha256.Sum256([]byte(contentKey)))
+}
+
+// openHidden opens the partial file of p's content. If that is taken, it creates one of its own: waiting
+// could last as long as the other download is suspended, and either download may publish the file.
+func (p *Partial) openHidden(final entry) (err error) {
+	const maxAttempts = 8
+	contentKey := p.contentKey
+	for range maxAttempts {
+		hidden := final.getSibling(formatPartialName(final.name, contentKey))
+		if p.file, p.size, err = p.tree.openOwnPartial(hidden, p.mode); !errors.Is(err, errTaken) {
+			p.hiddenName = hidden.name
+			break
+		}
+		contentKey = rand.Text()
+	}
+	return err
+}
+
+func (t *Tree) openOwnPartial(hidden entry, mode fs.FileMode) (file *os.File, size int64, err error) {
+	err = t.changeParent(hidden, func() (err error) {
+		file, err = hidden.open(os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+		return err
+	})
+	isResumed := errors.Is(err, fs.ErrExist)
+	if isResumed {
+		if file, err = hidden.open(os.O_RDWR, 0); errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+			err = errTaken
+		}
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	stat, isLocked := lockPartial(hidden, file, unix.LOCK_EX)
+	// Some file systems show another owner for the user's own files, but only an owner can set a file's time.
+	if !isLocked || isResumed && int(stat.Uid) != os.Geteuid() && hidden.setModTime(time.Unix(stat.Mtim.Unix())) != nil {
+		file.Close()
+		return nil, 0, errTaken
+	}
+	return file, stat.Size, nil
+}
+
+// lockPartial takes a lock without waiting, as far as the file system has locks.
+func lockPartial(hidden entry, file *os.File, lockType int) (stat unix.Stat_t, isLocked bool) {
+	isBusy := errors.Is(unix.Flock(int(file.Fd()), lockType|unix.LOCK_NB), unix.EWOULDBLOCK)
+	// The previous holder of the lock may have published the file after it was opened here.
+	stat, isCurrent := hidden.refersTo(file)
+	return stat, isCurrent && !isBusy
+}
+
+// HasLeftovers reports whether Resume will open the file, because earlier downloads have left something of it.
+func (p *Partial) HasLeftovers() bool {
+	names, _ := p.tree.listPartialNames(p.name) // Resume reports the error
+	return len(names) > 0
 }
 
 // Resume opens what earlier downloads left of the file, and removes their partial files of other contents.
@@ -48,30 +102,33 @@ func (p *Partial) Resume() error {
 		return err
 	}
 	p.resumed, p.resumedSize = p.file, p.size
-	for _, name := range names {
-		if name == p.hidden.name {
-			continue
+	return p.tree.withEntry(p.name, func(final entry) error {
+		for _, name := range names {
+			if name != p.hiddenName {
+				p.supersedePartial(final.getSibling(name))
+			}
 		}
-		if err := p.supersedePartial(entry{parent: p.final.parent, name: name}); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return p.describeError(err)
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
-// supersedePartial unlinks the partial file of another content, and resumes from it if it is the longest so far.
-func (p *Partial) supersedePartial(other entry) error {
-	file, size, err := openLocked(other, 0)
+// supersedePartial unlinks an abandoned partial file, and resumes from it if it is the longest
+// so far. It leaves one that is in use, and one that its owner does not let others read or remove.
+func (p *Partial) supersedePartial(other entry) {
+	file, err := other.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
-		return err
+		return
 	}
-	if p.size == 0 && size > p.resumedSize {
-		p.closeResumed()
-		p.resumed, p.resumedSize = file, size
-	} else {
-		defer file.Close()
+	stat, isAbandoned := lockPartial(other, file, unix.LOCK_SH)
+	if isAbandoned {
+		_ = p.tree.changeParent(other, other.remove)
 	}
-	return other.remove()
+	if !isAbandoned || p.size > 0 || stat.Size <= p.resumedSize {
+		file.Close()
+		return
+	}
+	p.closeResumed()
+	p.resumed, p.resumedSize = file, stat.Size
 }
 
 func (p *Partial) closeResumed() {
@@ -85,7 +142,7 @@ func (p *Partial) MayReuse(extent exnode.Extent) bool { return extent.End() <= p
 
 // ReuseExtent reports whether the resumed file has bytes with the extent's digest. If so, they count as written.
 func (p *Partial) ReuseExtent(extent exnode.Extent) bool {
-	if !p.MayReuse(extent) || !containsExtent(p.resumed, extent) {
+	if !p.MayReuse(extent) || !p.tree.containsExtent(p.resumed, extent) {
 		return false
 	}
 	return p.resumed == p.file || p.copyExtent(extent)
@@ -100,50 +157,12 @@ func (p *Partial) copyExtent(extent exnode.Extent) bool {
 	return err == nil && exnode.ComputeDigest(data) == extent.Digest && p.Write(extent.Offset, data) == nil
 }
 
-// listPartialNames returns the partial files that name had when its directory was first scanned.
+// listPartialNames claims name, and returns the partial files that it had when its directory was first read.
 func (t *Tree) listPartialNames(name string) ([]string, error) {
-	parent, err := t.ensureDirectory(path.Dir(name))
+	parent, err := t.claimName(name)
 	if err != nil || parent.isNew {
 		return nil, err
 	}
-	namesByPrefix, err := parent.scanPartials()
-	return namesByPrefix[formatPartialPrefix(path.Base(name))], err
-}
-
-// scanPartials returns the names of the partial files in a directory, by prefix.
-func (t *Tree) scanPartials(directoryName string) (map[string][]string, error) {
-	const namesPerRead = 1024
-	directory, err := t.openDirectory(directoryName)
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	for namesByPrefix := map[string][]string{}; ; {
-		names, err := directory.Readdirnames(namesPerRead)
-		if errors.Is(err, io.EOF) {
-			return namesByPrefix, nil
-		} else if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
-			if prefix := partialPrefixPattern.FindString(name); prefix != "" && name != prefix+symlinkSuffix {
-				namesByPrefix[prefix] = append(namesByPrefix[prefix], name)
-			}
-		}
-	}
-}
-
-// openLocked opens a partial file exclusively, as far as the file system has locks.
-func openLocked(partial entry, flags int) (file *os.File, size int64, err error) {
-	if file, err = partial.open(os.O_RDWR | flags); err != nil {
-		return nil, 0, err
-	}
-	isBusy := errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
-	// The previous holder of the lock may have published the file after it was opened here.
-	size, isCurrent := partial.refersTo(file)
-	if isBusy || !isCurrent {
-		file.Close()
-		return nil, 0, ErrBusy
-	}
-	return file, size, nil
+	contents, err := parent.getContents()
+	return contents.partialNames[formatPartialPrefix(path.Base(name))], err
 }

@@ -56,7 +56,7 @@ func (DeferredSyncer) Sync(file *os.File) error {
 // syncAncestors makes the path to the tree durable, which this download or an interrupted one may have
 // created. It stops at the mount point, and at an unreadable directory, which no download has created.
 func (t *Tree) syncAncestors() error {
-	child, err := t.rootDirectory.Stat()
+	child, err := t.root.Stat()
 	for name := t.root.Name() + "/.."; err == nil; name += "/.." {
 		var parent fs.FileInfo
 		if parent, err = os.Stat(name); err != nil || os.SameFile(parent, child) || !isSameDevice(parent, child) {
@@ -82,6 +82,6 @@ func isSameDevice(a, b fs.FileInfo) bool {
 func (t *Tree) startDirectorySync(directory *os.File) {
 	t.directorySyncs.Go(func() error {
 		defer directory.Close()
-		return t.syncer.Sync(directory)
+		return t.options.Syncer.Sync(directory)
 	})
 }

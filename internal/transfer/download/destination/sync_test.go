@@ -57,7 +57,7 @@ func TestContentIsDurableBeforeItsNameAndNamesBeforeFinishReturns(t *testing.T) 
 	for _, mode := range []fs.FileMode{0o644, 0o400} {
 		base := t.TempDir()
 		syncer := &recordingSyncer{watchedPath: base + "/new/root/sub/a"}
-		tree, err := OpenTree(base+"/new/root", syncer)
+		tree, err := OpenTree(base+"/new/root", newTestOptions(t, syncer))
 		require.NoError(t, err)
 		require.NoError(t, tree.DeclareDirectory("sub", exnode.Attributes{Mode: 0o750, ModTime: fileAttributes.ModTime}))
 		require.NoError(t, writeFile(tree, "sub/a", []byte("data"), exnode.Attributes{Mode: mode, ModTime: fileAttributes.ModTime}))
@@ -73,7 +73,7 @@ func TestContentIsDurableBeforeItsNameAndNamesBeforeFinishReturns(t *testing.T) 
 func TestIdenticalFileIsSynced(t *testing.T) {
 	root, syncer := t.TempDir(), &recordingSyncer{}
 	require.NoError(t, os.WriteFile(root+"/a", []byte("data"), 0o600))
-	tree, err := OpenTree(root, syncer)
+	tree, err := OpenTree(root, newTestOptions(t, syncer))
 	require.NoError(t, err)
 	node := exnode.ExNode{File: exnode.File{Attributes: fileAttributes, Size: 4}, Extents: exnode.IterateExtents([]exnode.Extent{newExtent(0, "data")})}
 	isIdentical, err := tree.KeepIfIdentical(t.Context(), "a", node, func(int64) {})
@@ -85,7 +85,7 @@ func TestIdenticalFileIsSynced(t *testing.T) {
 
 func TestFileWhoseSyncFailedIsNeitherPublishedNorResumable(t *testing.T) {
 	root := t.TempDir()
-	tree, err := OpenTree(root, &recordingSyncer{err: syscall.EIO})
+	tree, err := OpenTree(root, newTestOptions(t, &recordingSyncer{err: syscall.EIO}))
 	require.NoError(t, err)
 	require.ErrorIs(t, writeFile(tree, "a", []byte("data"), fileAttributes), syscall.EIO)
 	require.ErrorIs(t, tree.Finish(), syscall.EIO)

@@ -3,42 +3,66 @@
 // Nothing is written outside that directory, no symlink inside it is followed,
 // and a file appears under its final name only when it is complete. That holds
 // after a power cut too: a file is synced before it is renamed, and
-// [Tree.Finish] syncs the directories.
+// [Tree.Finish] syncs the directories. Only where the file system
+// refuses the rename is a complete, verified file copied over the old one.
 package destination
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 )
 
 const (
 	// RootName is the name of a Tree's own directory.
 	RootName = "."
-	// MaxConcurrentSyncs is how many files should be published at once. Concurrent
-	// syncs share journal commits and cache flushes, but each occupies a thread.
-	MaxConcurrentSyncs = 64
 	// ownerAccess keeps a directory writable until Finish sets its real mode.
 	ownerAccess fs.FileMode = 0o700
+	// ownerReadAccess lets a download look at the entries of a directory.
+	ownerReadAccess fs.FileMode = 0o500
 )
+
+// GetSyncLimit returns how many files should be published at once. Concurrent syncs
+// share journal commits and cache flushes, but each occupies a thread and two descriptors.
+func GetSyncLimit() int {
+	const maxConcurrentSyncs = 64
+	return max(1, min(maxConcurrentSyncs, budget.Get().LocalFiles/4, budget.Get().BlockingCalls/2))
+}
+
+// Options configures a Tree.
+type Options struct {
+	Syncer Syncer
+	// RootMode has the permissions of the root directory if it has to be created.
+	RootMode fs.FileMode
+	// OnWarning is told, once for each kind, what the destination did not allow.
+	OnWarning func(message string)
+}
 
 // Tree is a destination directory. Names are slash-separated paths relative to
 // it, and missing parents are created. It is safe for concurrent use, except
 // for two writes to one name.
 type Tree struct {
-	root           *os.Root
-	rootDirectory  *os.File // root does not expose its own descriptor
-	syncer         Syncer
-	directorySyncs errgroup.Group
-	copyMutex      sync.Mutex // keeps one copied extent in memory at a time
+	root      *os.File // opened with searchOnly
+	isRootNew bool
+	options   Options
+	// threadSlots has an element for each goroutine that reads, writes or syncs a file.
+	threadSlots                      chan struct{}
+	directorySyncs                   errgroup.Group
+	copyMutex                        sync.Mutex // keeps one copied extent in memory at a time
+	attributeWarning, inPlaceWarning sync.Once
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -48,8 +72,9 @@ type directory struct {
 	attributes *exnode.Attributes // nil until declared
 	exists     bool               // it is known to be a directory, not a symlink
 	isNew      bool               // this Tree created it, so it has nothing to resume or skip
-	// scanPartials is [Tree.scanPartials], run once.
-	scanPartials func() (map[string][]string, error)
+	// getContents requires the directory to exist, and reads it only once.
+	getContents func() (directoryContents, error)
+	namesMutex  sync.Mutex // guards directoryContents.names
 }
 
 func (d *directory) getWorkingMode() fs.FileMode {
@@ -60,26 +85,36 @@ func (d *directory) getWorkingMode() fs.FileMode {
 }
 
 // OpenTree opens the directory at localPath, and creates it if necessary.
-func OpenTree(localPath string, syncer Syncer) (*Tree, error) {
-	root, err := os.OpenRoot(localPath)
+func OpenTree(localPath string, options Options) (*Tree, error) {
+	root, err := os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
-		if err = os.MkdirAll(localPath, fs.ModePerm); err == nil {
-			root, err = os.OpenRoot(localPath)
+		// Split, unlike Dir, leaves a ".." after a symlink for the kernel to resolve.
+		parent, _ := filepath.Split(strings.TrimRight(strings.TrimSuffix(localPath, "/."), "/"))
+		if err = os.MkdirAll(parent+".", fs.ModePerm); err == nil {
+			err = os.MkdirAll(localPath, options.RootMode|ownerAccess)
+		}
+		if err == nil {
+			root, err = os.OpenFile(localPath, searchOnly|unix.O_DIRECTORY, 0)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	rootDirectory, err := root.Open(RootName)
-	if err != nil {
-		return nil, errors.Join(err, root.Close())
+	tree := &Tree{
+		root: root, isRootNew: isNew, options: options, directories: map[string]*directory{},
+		threadSlots: make(chan struct{}, budget.Get().BlockingCalls),
 	}
-	tree := &Tree{root: root, rootDirectory: rootDirectory, syncer: syncer, directories: map[string]*directory{}}
 	rootState := tree.getDirectory(RootName)
 	rootState.exists, rootState.isNew = true, isNew
-	tree.directorySyncs.SetLimit(MaxConcurrentSyncs)
+	tree.directorySyncs.SetLimit(GetSyncLimit())
 	return tree, nil
+}
+
+// acquireThread waits until the caller may block a thread. The caller must not hold one already.
+func (t *Tree) acquireThread() (release func()) {
+	t.threadSlots <- struct{}{}
+	return func() { <-t.threadSlots }
 }
 
 // DeclareDirectory records the attributes that Finish gives a directory, and
@@ -95,7 +130,14 @@ func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error
 	if !state.isNew {
 		return nil
 	}
-	return t.root.Chmod(name, state.getWorkingMode())
+	// The directory was created before its mode was known, and must not stay more open than that.
+	return t.withEntry(name, func(created entry) error {
+		stat, err := created.stat()
+		if err != nil || !hasType(stat, unix.S_IFDIR) {
+			return err
+		}
+		return t.tolerateRefusal(created.getPath(), created.setPermissions(stat, getPermissions(stat)&state.getWorkingMode()))
+	})
 }
 
 // MakeDirectory creates a directory, replacing a symlink of that name.
@@ -106,7 +148,9 @@ func (t *Tree) MakeDirectory(name string) error {
 
 func (t *Tree) getDirectory(name string) *directory {
 	if t.directories[name] == nil {
-		t.directories[name] = &directory{scanPartials: sync.OnceValues(func() (map[string][]string, error) { return t.scanPartials(name) })}
+		state := &directory{}
+		state.getContents = sync.OnceValues(func() (directoryContents, error) { return t.readContents(name, state.isNew) })
+		t.directories[name] = state
 	}
 	return t.directories[name]
 }
@@ -129,11 +173,37 @@ func (t *Tree) createDirectories(name string) error {
 	if err := t.createDirectories(path.Dir(name)); err != nil {
 		return err
 	}
-	return t.withEntry(name, func(entry entry) (err error) {
-		state.isNew, err = entry.makeDirectory(state.getWorkingMode())
+	if err := t.claimNameIn(t.getDirectory(path.Dir(name)), name); err != nil {
+		return err
+	}
+	return t.withEntry(name, func(target entry) (err error) {
+		state.isNew, err = t.createDirectory(target, state.getWorkingMode())
 		state.exists = err == nil
 		return err
 	})
+}
+
+// createDirectory makes target a directory, and reports whether it is new.
+func (t *Tree) createDirectory(target entry, mode fs.FileMode) (isNew bool, err error) {
+	mkdirErr := t.changeParent(target, func() error { return target.makeDirectory(mode) })
+	if mkdirErr == nil {
+		return true, nil
+	}
+	switch stat, err := target.stat(); {
+	case err != nil:
+		return false, mkdirErr
+	case hasType(stat, unix.S_IFLNK):
+		if err := t.changeParent(target, target.remove); err != nil {
+			return false, err
+		}
+		return t.createDirectory(target, mode)
+	case !hasType(stat, unix.S_IFDIR):
+		return false, fmt.Errorf("%s exists and is not a directory", target.getPath())
+	default:
+		// The directory may be another user's. If its access does not suffice, each entry in it reports that.
+		_ = target.setPermissions(stat, getPermissions(stat)|ownerReadAccess)
+		return false, nil
+	}
 }
 
 // Finish sets the attributes of the declared directories, makes every name durable, and closes the tree.
@@ -141,7 +211,6 @@ func (t *Tree) createDirectories(name string) error {
 // time, and because a read-only directory accepts no files.
 func (t *Tree) Finish() error {
 	defer t.root.Close()
-	defer t.rootDirectory.Close()
 	rootState := t.directories[RootName]
 	delete(t.directories, RootName)
 	errs := []error{t.syncAncestors()}
@@ -155,13 +224,14 @@ func (t *Tree) finishDirectory(name string, state *directory) error {
 	if !state.exists {
 		return nil
 	}
-	directory, err := t.openDirectory(name) // its final mode may forbid that
-	if err != nil {
+	// The directory is opened first, because its final mode may forbid that. One that is write-only cannot be synced.
+	if directory, err := t.openDirectory(name, os.O_RDONLY); err == nil {
+		defer t.startDirectorySync(directory)
+	} else if !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	defer t.startDirectorySync(directory)
 	if state.attributes == nil {
 		return nil
 	}
-	return t.withEntry(name, func(entry entry) error { return entry.updateAttributes(*state.attributes) })
+	return t.withEntry(name, func(target entry) error { return t.updateAttributes(target, target.getPath(), *state.attributes) })
 }

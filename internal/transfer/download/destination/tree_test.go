@@ -1,7 +1,9 @@
 package destination
 
 import (
+	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -16,14 +18,18 @@ import (
 
 var fileAttributes = exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: time.Unix(1e9, 0)}
 
+func newTestOptions(t *testing.T, syncer Syncer) Options {
+	return Options{Syncer: syncer, RootMode: 0o755, OnWarning: func(message string) { t.Error(message) }}
+}
+
 func openTestTree(t *testing.T, localPath string) *Tree {
-	tree, err := OpenTree(localPath, DiskSyncer{})
+	tree, err := OpenTree(localPath, newTestOptions(t, DiskSyncer{}))
 	require.NoError(t, err)
 	return tree
 }
 
 func writeFile(tree *Tree, name string, content []byte, attributes exnode.Attributes) error {
-	partial := tree.NewPartial(name, string(content))
+	partial := tree.NewPartial(name, string(content), 0)
 	defer partial.Close()
 	if err := partial.Write(0, content); err != nil {
 		return err
@@ -54,12 +60,12 @@ func TestNothingIsWrittenOutsideTheTree(t *testing.T) {
 	require.NoError(t, os.WriteFile(outside+"/file", []byte("original"), 0o600))
 	require.NoError(t, os.Symlink(outside, root+"/directory"))
 	require.NoError(t, os.Symlink(outside+"/file", root+"/file"))
-	require.NoError(t, os.Symlink(outside+"/file", root+"/"+entry{name: "resumed"}.getPartialEntry("key").name))
+	require.NoError(t, os.Symlink(outside+"/file", root+"/"+formatPartialName("resumed", "key")))
 
 	tree := openTestTree(t, root)
 	require.NoError(t, writeFile(tree, "directory/file", []byte("new"), fileAttributes))
 	require.NoError(t, writeFile(tree, "file", []byte("new"), fileAttributes))
-	require.Error(t, tree.NewPartial("resumed", "key").Write(0, []byte("new")))
+	require.Error(t, tree.NewPartial("resumed", "key", 0).Write(0, []byte("new")))
 	require.Error(t, writeFile(tree, "../file", []byte("new"), fileAttributes))
 	require.Error(t, writeFile(tree, outside+"/file", []byte("new"), fileAttributes))
 	require.NoError(t, tree.Finish())
@@ -79,27 +85,104 @@ func TestEntriesOfAnotherTypeAreNotDeleted(t *testing.T) {
 	requireContent(t, root+"/file", "original")
 }
 
-func TestTwoDownloadsCannotShareAPartialFile(t *testing.T) {
+func TestConcurrentDownloadsOfOneFileAllSucceed(t *testing.T) {
+	root := t.TempDir()
+	var partials []*Partial
+	for _, content := range []string{"same", "same", "else"} {
+		tree := openTestTree(t, root)
+		defer func() { require.NoError(t, tree.Finish()) }()
+		partial := tree.NewPartial("a", content, 0)
+		defer partial.Close()
+		require.NoError(t, partial.Resume())
+		require.NoError(t, partial.Write(0, []byte(content)))
+		partials = append(partials, partial)
+	}
+	for _, partial := range partials {
+		require.NoError(t, partial.Publish(4, fileAttributes))
+		requireContent(t, root+"/a", partial.contentKey)
+	}
+	requireNames(t, root, "a")
+}
+
+func TestDownloadsOfOneContentShareAFileWithoutLocks(t *testing.T) {
 	root := t.TempDir()
 	tree := openTestTree(t, root)
-	first := tree.NewPartial("a", "key")
-	require.NoError(t, first.Write(0, []byte("first")))
-	require.ErrorIs(t, tree.NewPartial("a", "key").Write(0, []byte("other")), ErrBusy)
-	require.ErrorIs(t, tree.NewPartial("a", "key").Resume(), ErrBusy)
-	other := tree.NewPartial("a", "other key")
-	require.ErrorIs(t, other.Resume(), ErrBusy)
-	other.Close()
-	require.NoError(t, first.Publish(5, fileAttributes))
-	first.Close()
+	partials := []*Partial{tree.NewPartial("a", "key", 0), tree.NewPartial("a", "key", 0)}
+	for _, partial := range partials {
+		defer partial.Close()
+		require.NoError(t, partial.Write(0, []byte("same")))
+		require.NoError(t, unix.Flock(int(partial.file.Fd()), unix.LOCK_UN))
+	}
+	for _, partial := range partials {
+		require.NoError(t, partial.Publish(4, fileAttributes))
+	}
 	require.NoError(t, tree.Finish())
-	requireContent(t, root+"/a", "first")
+	requireContent(t, root+"/a", "same")
 	requireNames(t, root, "a")
+}
+
+func TestDirectoriesKeepAnInheritedSetgidBit(t *testing.T) {
+	base := t.TempDir()
+	require.NoError(t, os.Chmod(base, 0o770|fs.ModeSetgid))
+	tree := openTestTree(t, base+"/root")
+	for _, name := range []string{RootName, "sub"} {
+		require.NoError(t, tree.DeclareDirectory(name, exnode.Attributes{Mode: 0o570}))
+	}
+	require.NoError(t, tree.MakeDirectory("sub"))
+	require.NoError(t, tree.Finish())
+	for _, localPath := range []string{base + "/root", base + "/root/sub"} {
+		info, err := os.Stat(localPath)
+		require.NoError(t, err)
+		require.Equal(t, fs.ModeDir|fs.ModeSetgid|0o570, info.Mode())
+		require.NoError(t, os.Chmod(localPath, 0o700))
+	}
+}
+
+func TestSparseWritesAreExactOverEarlierBytes(t *testing.T) {
+	const blockCount = 8
+	random, root := rand.New(rand.NewPCG(1, 1)), t.TempDir()
+	tree := openTestTree(t, root)
+	for range 30 {
+		partial := tree.NewPartial("a", "key", 0)
+		var expected []byte
+		for range 2 {
+			expected = make([]byte, blockCount*holeSize)
+			for range random.IntN(blockCount) {
+				expected[random.IntN(len(expected))] = 1
+			}
+			split := random.IntN(2) * random.IntN(len(expected))
+			require.NoError(t, partial.Write(int64(split), expected[split:]))
+			require.NoError(t, partial.Write(0, expected[:split]))
+		}
+		require.NoError(t, partial.Publish(int64(len(expected)), fileAttributes))
+		partial.Close()
+		requireContent(t, root+"/a", string(expected))
+	}
+	require.NoError(t, writeFile(tree, "a", make([]byte, 100*holeSize), fileAttributes))
+	require.NoError(t, tree.Finish())
+	var stat unix.Stat_t
+	require.NoError(t, unix.Stat(root+"/a", &stat))
+	require.EqualValues(t, 100*holeSize, stat.Size)
+	require.LessOrEqual(t, stat.Blocks*512, int64(holeSize))
+}
+
+func TestSimilarNamesAreKeptApartWhereTheFileSystemAllows(t *testing.T) {
+	for _, names := range [][]string{{"T.dat", "t.dat", "t.dat."}, {"e\u0301", "\u00c9", "\u00e9"}, {"STRASSE", "stra\u00dfe"}, {"I", "\u0131"}} {
+		root := t.TempDir()
+		tree := openTestTree(t, root)
+		for _, name := range names {
+			require.Equal(t, foldName(names[0]), foldName(name))
+			require.NoError(t, writeFile(tree, name, []byte(name), fileAttributes))
+		}
+		require.NoError(t, tree.Finish())
+		requireNames(t, root, names...)
+	}
 }
 
 func TestDownloadsOfDifferentContentsDoNotMixWithoutLocks(t *testing.T) {
 	root := t.TempDir()
-	tree := openTestTree(t, root)
-	first, second := tree.NewPartial("a", "first"), tree.NewPartial("a", "second")
+	tree, otherTree := openTestTree(t, root), openTestTree(t, root)
+	first, second := tree.NewPartial("a", "first", 0), otherTree.NewPartial("a", "second", 0)
 	defer first.Close()
 	defer second.Close()
 	require.NoError(t, first.Write(0, []byte("same 1")))
@@ -112,7 +195,7 @@ func TestDownloadsOfDifferentContentsDoNotMixWithoutLocks(t *testing.T) {
 	require.NoError(t, first.Write(6, []byte("1")))
 	require.ErrorContains(t, first.Publish(7, fileAttributes), "another download")
 	require.NoError(t, second.Publish(7, fileAttributes))
-	require.NoError(t, tree.Finish())
+	require.NoError(t, errors.Join(tree.Finish(), otherTree.Finish()))
 	requireContent(t, root+"/a", "same 22")
 	requireNames(t, root, "a")
 }
@@ -141,7 +224,7 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 	const partSize, partCount = 100_003, 64
 	root, expected := t.TempDir(), fetchtest.GenerateData(1, partSize*partCount)
 	tree := openTestTree(t, root)
-	partial := tree.NewPartial("a", "key")
+	partial := tree.NewPartial("a", "key", 0)
 	defer partial.Close()
 	require.NoError(t, partial.Write(0, nil))
 	partial.mapping, partial.writes.writeMapped = newFileMapping(partial.file), partial.writeMapped // as on tmpfs
@@ -156,9 +239,9 @@ func TestConcurrentUnalignedWritesAreExactWithMapping(t *testing.T) {
 }
 
 func TestAnotherFileUnderThePartialNameIsNeverPublished(t *testing.T) {
-	root, partialName := t.TempDir(), entry{name: "a"}.getPartialEntry("key").name
+	root, partialName := t.TempDir(), formatPartialName("a", "key")
 	tree := openTestTree(t, root)
-	partial := tree.NewPartial("a", "key")
+	partial := tree.NewPartial("a", "key", 0)
 	defer partial.Close()
 	require.NoError(t, partial.Write(0, []byte("right")))
 	require.ErrorContains(t, writeFile(tree, partialName, []byte("wrong"), fileAttributes), "reserved")

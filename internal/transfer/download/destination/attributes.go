@@ -1,0 +1,89 @@
+package destination
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// inheritedBits stay on a directory whatever its mode is. The setgid bit gives new entries the group of a shared project.
+const inheritedBits = unix.S_ISUID | unix.S_ISGID | unix.S_ISVTX
+
+// refusals are the errors with which a file system declines an operation as such. They report no lost write.
+var refusals = []error{fs.ErrPermission, errors.ErrUnsupported, unix.EINVAL, unix.EROFS}
+
+func isRefusal(err error) bool {
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
+}
+
+// tolerateRefusal turns a refused change of attributes into a warning. Shares often refuse
+// them, and so does any file system for an entry of another user.
+func (t *Tree) tolerateRefusal(localPath string, err error) error {
+	if !isRefusal(err) {
+		return err
+	}
+	t.attributeWarning.Do(func() {
+		t.options.OnWarning(fmt.Sprintf("Not all permissions and modification times could be set, starting with %s: %v", localPath, removePath(err)))
+	})
+	return nil
+}
+
+// updateAttributes changes only what differs. shownPath names the entry in a warning.
+func (t *Tree) updateAttributes(target entry, shownPath string, attributes exnode.Attributes) error {
+	stat, err := target.stat()
+	if err == nil && !time.Unix(stat.Mtim.Unix()).Equal(attributes.ModTime) {
+		err = t.tolerateRefusal(shownPath, target.setModTime(attributes.ModTime))
+	}
+	if err == nil && !hasType(stat, unix.S_IFLNK) {
+		err = t.tolerateRefusal(shownPath, target.setPermissions(stat, attributes.Mode))
+	}
+	return err
+}
+
+// setPermissions takes the entry's present state, which must not be that of a symlink. It makes no needless
+// call, because chmod by a user outside a directory's group clears its setgid bit.
+func (e entry) setPermissions(stat unix.Stat_t, permissions fs.FileMode) error {
+	if getPermissions(stat) == permissions.Perm() {
+		return nil
+	}
+	mode := uint32(permissions.Perm())
+	if hasType(stat, unix.S_IFDIR) {
+		mode |= uint32(stat.Mode & inheritedBits) //nolint:unconvert // the field's type depends on the platform
+	}
+	return e.call("chmod", func(parent int) error { return unix.Fchmodat(parent, e.name, mode, 0) })
+}
+
+func (e entry) setModTime(modTime time.Time) error {
+	timestamp := unix.Timespec{Sec: modTime.Unix(), Nsec: int64(modTime.Nanosecond())}
+	return e.call("set modification time of", func(parent int) error {
+		return unix.UtimesNanoAt(parent, e.name, []unix.Timespec{timestamp, timestamp}, unix.AT_SYMLINK_NOFOLLOW)
+	})
+}
+
+func getPermissions(stat unix.Stat_t) fs.FileMode { return fs.FileMode(stat.Mode).Perm() }
+
+// changeParent runs a change to the directory that holds target. If that directory is read-only, as an earlier or a
+// concurrent download may have left it, it is made writable until Finish. A root that existed before is left as it is.
+func (t *Tree) changeParent(target entry, change func() error) error {
+	err := change()
+	if !errors.Is(err, unix.EACCES) || target.parentName == RootName && !t.isRootNew {
+		return err
+	}
+	grantErr := t.withEntry(target.parentName, func(parent entry) error {
+		stat, err := parent.stat()
+		if err != nil || !hasType(stat, unix.S_IFDIR) {
+			return err
+		}
+		return parent.setPermissions(stat, getPermissions(stat)|ownerAccess)
+	})
+	if grantErr != nil {
+		return err
+	}
+	return change()
+}

@@ -1,0 +1,143 @@
+package destination
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+var errPartialLost = errors.New("its partial file was removed, or taken over by another download")
+
+// Publish gives the file its size and attributes, waits until it is durable, and gives it
+// its final name. Every byte below size must have been written or reused.
+func (p *Partial) Publish(size int64, attributes exnode.Attributes) error {
+	defer p.tree.acquireThread()()
+	if err := p.ensureOpen(); err != nil {
+		return err
+	}
+	return p.describeError(p.tree.withEntry(p.name, func(final entry) error {
+		if err := p.setSize(size); err != nil {
+			return err
+		}
+		if p.isStaged {
+			return p.overwriteInPlace(final, attributes)
+		}
+		hidden := final.getSibling(p.hiddenName)
+		if err := p.makeDurable(hidden, attributes); err != nil {
+			return err
+		}
+		return p.moveIntoPlace(hidden, final, attributes)
+	}))
+}
+
+// setSize ends a file in a hole by writing its last byte, since not every file system lets ftruncate extend a file.
+func (p *Partial) setSize(size int64) error {
+	switch {
+	case p.size > size:
+		return p.file.Truncate(size)
+	case p.size < size:
+		return p.writeExclusive(size-1, zeroBlock[:1])
+	default:
+		return nil
+	}
+}
+
+// makeDurable leaves the file resumable, whatever attributes.Mode is.
+func (p *Partial) makeDurable(hidden entry, attributes exnode.Attributes) error {
+	attributes.Mode |= resumableMode
+	err := p.tree.updateAttributes(hidden, p.getFinalPath(), attributes)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil // moveIntoPlace finds out what became of the file
+	}
+	if err = cmp.Or(err, p.tree.options.Syncer.Sync(p.file)); err != nil {
+		// The kernel reports a lost write once and keeps its page cached, so a resumed download would trust it.
+		return errors.Join(err, p.Remove())
+	}
+	return nil
+}
+
+func (p *Partial) moveIntoPlace(hidden, final entry, attributes exnode.Attributes) error {
+	err := errPartialLost
+	if _, isCurrent := hidden.refersTo(p.file); isCurrent {
+		err = p.tree.changeParent(final, func() error { return final.replaceWith(hidden) })
+	}
+	if err != nil {
+		// Without locks, another download of the same content shares the file, and may have published it.
+		if _, isPublished := final.refersTo(p.file); isPublished {
+			return nil
+		}
+	}
+	switch {
+	case isRefusal(err) || errors.Is(err, unix.EBUSY) || errors.Is(err, unix.EEXIST):
+		if err := p.overwriteInPlace(final, attributes); err != nil {
+			return err
+		}
+		return p.discardCopied(hidden)
+	case err != nil || attributes.Mode&resumableMode == resumableMode:
+		return err
+	default:
+		return cmp.Or(p.tree.tolerateRefusal(final.getPath(), p.file.Chmod(attributes.Mode)), p.tree.options.Syncer.Sync(p.file))
+	}
+}
+
+// discardCopied removes a partial file whose content has been copied, or else leaves it empty.
+func (p *Partial) discardCopied(hidden entry) error {
+	const removalAttempts, removalInterval = 10, 2 * time.Millisecond
+	if p.Remove() == nil {
+		return nil
+	}
+	// FUSE removes an open file by renaming it, and learns of a close only a little later.
+	err := cmp.Or(p.file.Truncate(0), p.file.Close())
+	for attempt := 0; attempt < removalAttempts && hidden.remove() != nil; attempt++ {
+		time.Sleep(removalInterval)
+	}
+	return err
+}
+
+// overwriteInPlace copies the complete file as cp would, for a destination that may be written but not replaced: another user's
+// file in a sticky directory, a file in a read-only directory, a bind mount, or a share that has no rename. An interruption
+// leaves the file short, which the next download notices.
+func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) error {
+	// O_NONBLOCK keeps a pipe of that name from blocking the call.
+	output, err := final.open(os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, attributes.Mode)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	p.tree.inPlaceWarning.Do(func() {
+		p.tree.options.OnWarning(fmt.Sprintf("Files that cannot be replaced are overwritten in place, starting with %s", final.getPath()))
+	})
+	_ = unix.Flock(int(output.Fd()), unix.LOCK_EX) // it orders concurrent downloads, as far as the file system has locks
+	if err := output.Truncate(0); err != nil {
+		return err
+	}
+	if _, err := io.Copy(output, p.file); err != nil {
+		return err
+	}
+	return cmp.Or(p.tree.updateAttributes(final, final.getPath(), attributes), p.tree.options.Syncer.Sync(output))
+}
+
+// openStagingFile returns a nameless file in the temporary directory, for a final file that is writable in a directory that is not.
+func openStagingFile(final entry) (*os.File, error) {
+	output, err := final.open(os.O_WRONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	output.Close()
+	file, err := os.CreateTemp("", "depotfs-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

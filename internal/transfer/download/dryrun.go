@@ -1,0 +1,36 @@
+package download
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+)
+
+// previewEntry reports a selected file or symlink that the destination lacks. It reads local files, but no depot.
+func (t *transfer) previewEntry(ctx context.Context, node exnode.ExNode) {
+	if !t.isSelected(node.File) || node.Type == exnode.TypeDirectory {
+		return
+	}
+	localPath := t.directory + "/" + t.getLocalName(node.Path)
+	if node.Type == exnode.TypeSymlink {
+		if target, err := os.Readlink(localPath); err != nil || target != node.LinkTarget {
+			t.options.OnDryRun(node.Path, 0)
+		}
+		return
+	}
+	isIdentical, err := destination.IsIdentical(ctx, localPath, node)
+	switch {
+	case err != nil:
+		t.recordError(node.Path, fmt.Errorf("%q: %w", node.Path, err))
+		return
+	case isIdentical:
+		t.tally.addLocalBytes(node.Size)
+	default:
+		t.options.OnDryRun(node.Path, node.Size)
+		t.tally.addTransferredBytes(node.Size)
+	}
+	t.tally.addDeliveredFile(node.Size)
+}

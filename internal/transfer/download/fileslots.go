@@ -1,0 +1,33 @@
+package download
+
+import (
+	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+)
+
+// maxOpenLargeFiles exceeds the files that the pieces in flight can belong to, unless their extents are tiny.
+const maxOpenLargeFiles = 1024
+
+// slotPool has an element for each slot in use.
+type slotPool chan struct{}
+
+func (p slotPool) acquire() (release func()) {
+	p <- struct{}{}
+	return func() { <-p }
+}
+
+// fileSlots bound the partial files that a transfer has open.
+//
+// A large file stays open across several pieces, so it takes its slot before any of them is queued. A small file is
+// one piece, and takes its slot only once that has arrived, so thousands can be in flight. The pools are separate
+// because a small file must never wait for a large one, whose next piece may be behind it in the same batch.
+type fileSlots struct {
+	large, small slotPool
+}
+
+func newFileSlots() fileSlots {
+	return fileSlots{
+		large: make(slotPool, max(1, min(maxOpenLargeFiles, budget.Get().LocalFiles/4))),
+		small: make(slotPool, 2*destination.GetSyncLimit()),
+	}
+}
