@@ -25,7 +25,7 @@ func (a *app) newMoveCommand() *cobra.Command {
 
 FROM moves into TO if TO ends in "/", or if FROM is a file and TO a directory.
 The move is atomic. A file replaces a file, which goes to the trash. A directory
-replaces only an empty directory.`,
+is merged into an existing directory, unless the name of a file clashes.`,
 		Example: "  depotfs mv /scratch/run /runs/42\n  depotfs mv /runs/42 /archive/",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {

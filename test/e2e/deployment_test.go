@@ -33,10 +33,7 @@ func startDaemon(t *testing.T, host harness.User, arguments ...string) (stop fun
 }
 
 func logInNewUser(t *testing.T, admin harness.User, name string, flags ...string) harness.User {
-	token := admin.MustRun(append([]string{"user", "add", name, "--site", "site-01"}, flags...)...).Stdout
-	user := harness.NewUser(t, filepath.Join(t.TempDir(), "config.json"))
-	user.Command("login", "-").WithStdin(strings.NewReader(token)).Run().RequireExitCode(0)
-	return user
+	return admin.ForTest(t).LogInNewUser(name, flags...)
 }
 
 func loadAuthority(t *testing.T, cluster *harness.Cluster) *identity.Authority {

@@ -1,6 +1,10 @@
 package harness
 
-import "testing"
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
 
 // User runs commands with one client configuration and home directory.
 type User struct {
@@ -37,4 +41,13 @@ func (u User) Run(arguments ...string) Result {
 func (u User) MustRun(arguments ...string) Result {
 	u.t.Helper()
 	return u.Run(arguments...).RequireExitCode(0)
+}
+
+// LogInNewUser has an admin add a user at the first site, and returns that user.
+func (u User) LogInNewUser(name string, flags ...string) User {
+	u.t.Helper()
+	token := u.MustRun(append([]string{"user", "add", name, "--site", "site-01"}, flags...)...).Stdout
+	user := NewUser(u.t, filepath.Join(u.t.TempDir(), "config.json"))
+	user.Command("login", "-").WithStdin(strings.NewReader(token)).Run().RequireExitCode(0)
+	return user
 }
