@@ -10,16 +10,23 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload"
 )
 
-// Put saves a local file or tree. A directory's contents go into remotePath. A
-// file goes to remotePath, or into it if that is a directory or ends in "/".
+// Put saves a local file or tree. If remotePath ends in "/", the source goes into it under
+// its own name, unless that is a directory spelled "DIR/" or "DIR/.". Otherwise a directory's
+// contents go into remotePath, and a file goes to remotePath, or into it if that is a directory.
 //
 // Each file appears atomically, once every extent has verified replicas at k
 // sites. Repeating a Put sends only what is new, changed or no longer saved,
-// and resumes incomplete files. A file that cannot be read, or that changes
-// while it is sent, fails without stopping the others.
+// and resumes incomplete files. Of a file that changes, one true version is saved.
+// A file that cannot be read, or never holds still, fails without stopping the others.
 func (c *Client) Put(ctx context.Context, localPath, remotePath string, options PutOptions) (PutResult, error) {
+	return c.PutAll(ctx, []string{localPath}, remotePath, options)
+}
+
+// PutAll is [Client.Put] for any number of sources. Several go into the directory remotePath, as if
+// it ended in "/". It fails with [ErrInvalid] if two files would have the same remote path.
+func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath string, options PutOptions) (PutResult, error) {
 	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
-		return c.uploads.Put(ctx, localPath, destination, options.toInternal())
+		return c.uploads.Put(ctx, localPaths, destination, options.toInternal())
 	})
 }
 

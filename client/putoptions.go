@@ -9,11 +9,12 @@ import (
 
 // PutOptions selects how files are saved. The zero value selects the cluster's defaults.
 type PutOptions struct {
-	// Replicas is k, the least number of sites that hold each extent.
+	// Replicas is k, the least number of sites that hold each extent. If it is zero, a file has the k of the one
+	// that it replaces. It always keeps that one's added replicas and pinned sites.
 	Replicas int
 	// Sites each get one replica.
 	Sites []exnode.Site
-	// Retention, if set, removes the files that long after they are saved.
+	// Retention, if set, removes the files that long after they are saved. It never shortens the life of an unchanged file.
 	Retention time.Duration
 	// ExtentSize, if set, replaces the automatic choice. Copies keep the extents of their source.
 	ExtentSize int64
@@ -23,8 +24,16 @@ type PutOptions struct {
 	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
 	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
-	// OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
-	// A notice says why the upload is waiting, or that it left out a special file.
+	// Checksum makes Put compare the content of every file, whatever its times say.
+	Checksum bool
+	// Include and Exclude select what Put saves. They are patterns as in [GetOptions], relative to each local directory.
+	// Put fails with [ErrNotFound] if an include matches nothing.
+	Include, Exclude []string
+	// DryRun makes Put change nothing. It reports the files that it would send to OnAction, and counts only those.
+	DryRun bool
+	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
+	// A notice says why the upload is waiting, or names a file that it left out or that may be incomplete.
+	OnAction   func(PutAction)
 	OnProgress func(PutProgress)
 	OnNotice   func(message string)
 }
@@ -33,6 +42,10 @@ func (o PutOptions) toInternal() upload.Options {
 	options := upload.Options{
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, VerifyAll: o.VerifyAll, OnNotice: o.OnNotice,
+		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
+	}
+	if o.OnAction != nil {
+		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }
 	}
 	if o.OnProgress != nil {
 		options.OnProgress = func(progress upload.Progress) { o.OnProgress(PutProgress(progress)) }
@@ -60,6 +73,15 @@ func (o PutStreamOptions) toInternal() upload.StreamOptions {
 	return upload.StreamOptions{Options: o.Options.toInternal(), SizeHint: o.SizeHint, FailsFollowers: o.FailsFollowers, GetAttributes: o.GetAttributes}
 }
 
+// PutAction is something that Put has done to a regular file, or would do in a dry run.
+type PutAction struct {
+	// Kind is "save", or "remove" for the removal of the local file.
+	Kind       string `json:"action"`
+	LocalPath  string `json:"local_path"`
+	RemotePath string `json:"path"`
+	Size       int64  `json:"size"`
+}
+
 // PutProgress is the state of an upload. The totals grow while the source is scanned.
 type PutProgress struct {
 	Files, TotalFiles int64
@@ -74,6 +96,8 @@ type PutResult struct {
 	TransferredBytes int64 `json:"transferred_bytes"`
 	// RepeatedBytes is the part of TransferredBytes that was sent again because a depot failed or was slow.
 	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
+	// ExpiringFiles is the part of Files that has a retention.
+	ExpiringFiles int64 `json:"expiring_files,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`

@@ -2,6 +2,7 @@ package exnode
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,7 +16,10 @@ import (
 	"slices"
 )
 
-const maxRecordSize = 1 << 20
+const (
+	maxRecordSize = 1 << 20
+	byteOrderMark = "\ufeff"
+)
 
 // Portable is a validated portable exNode file. It reads its input on demand,
 // so its memory does not grow with the number of entries or extents.
@@ -97,13 +101,21 @@ func (p *Portable) validateBody(scanner *recordScanner) error {
 	}
 }
 
+// verifyChecksum accepts the checksum of input as it is, or as it was before an editor or a
+// transfer in text mode changed its line ends or added blank lines.
 func verifyChecksum(input io.Reader, expected string) error {
-	checksum := sha256.New()
-	if _, err := io.Copy(checksum, input); err != nil {
+	raw, normalized := sha256.New(), sha256.New()
+	scanner := newLineScanner(io.TeeReader(input, raw), 0)
+	line, err := scanner.readLine()
+	for ; err == nil; line, err = scanner.readLine() {
+		normalized.Write(line)
+		normalized.Write([]byte{'\n'})
+	}
+	if !errors.Is(err, errTruncated) {
 		return err
 	}
-	if actual := hex.EncodeToString(checksum.Sum(nil)); actual != expected {
-		return fmt.Errorf("the preceding lines have SHA-256 %s, expected %q", actual, expected)
+	if actual := hex.EncodeToString(raw.Sum(nil)); actual != expected && hex.EncodeToString(normalized.Sum(nil)) != expected {
+		return fmt.Errorf("the file has been edited or damaged: the preceding lines have SHA-256 %s, expected %q", actual, expected)
 	}
 	return nil
 }
@@ -168,7 +180,12 @@ type recordScanner struct {
 }
 
 func newRecordScanner(input io.ReaderAt, offset int64) *recordScanner {
-	s := &recordScanner{lines: bufio.NewScanner(io.NewSectionReader(input, offset, math.MaxInt64)), offset: offset}
+	return newLineScanner(io.NewSectionReader(input, offset, math.MaxInt64), offset)
+}
+
+// newLineScanner returns a scanner of input, which starts at offset in its file.
+func newLineScanner(input io.Reader, offset int64) *recordScanner {
+	s := &recordScanner{lines: bufio.NewScanner(input), offset: offset}
 	s.lines.Buffer(nil, maxRecordSize)
 	s.lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := bufio.ScanLines(data, atEOF)
@@ -178,12 +195,16 @@ func newRecordScanner(input io.ReaderAt, offset int64) *recordScanner {
 	return s
 }
 
+// readLine returns the next line that is not blank, without its line end.
 func (s *recordScanner) readLine() ([]byte, error) {
-	s.lineNumber++
-	if !s.lines.Scan() {
-		return nil, cmp.Or(s.lines.Err(), errTruncated)
+	for {
+		if s.lineNumber++; !s.lines.Scan() {
+			return nil, cmp.Or(s.lines.Err(), errTruncated)
+		}
+		if line := bytes.TrimSpace(bytes.TrimPrefix(s.lines.Bytes(), []byte(byteOrderMark))); len(line) > 0 {
+			return line, nil
+		}
 	}
-	return s.lines.Bytes(), nil
 }
 
 func (s *recordScanner) skipLines(count int64) error {
@@ -197,7 +218,9 @@ func (s *recordScanner) skipLines(count int64) error {
 
 func (s *recordScanner) readHeader() (PortableHeader, error) {
 	line, err := s.readLine()
-	if err != nil {
+	if errors.Is(err, errTruncated) {
+		return PortableHeader{}, errors.New("the input is empty")
+	} else if err != nil {
 		return PortableHeader{}, err
 	}
 	var header headerRecord

@@ -121,3 +121,22 @@ func FuzzOpenPortable(f *testing.F) {
 		}
 	})
 }
+
+func TestPortableSurvivesChangedLineEndsAndBlankLines(t *testing.T) {
+	encoded := encodePortable(t, newSampleTree()...)
+	for name, edited := range map[string]string{
+		"CRLF":            strings.ReplaceAll(encoded, "\n", "\r\n"),
+		"last blank line": encoded + "\n",
+		"blank lines":     strings.ReplaceAll(encoded, "\n", "\n \n"),
+		"no last newline": strings.TrimSpace(encoded),
+		"byte order mark": "\ufeff" + encoded,
+	} {
+		portable, err := exnode.OpenPortable(strings.NewReader(edited))
+		require.NoError(t, err, name)
+		var rewritten strings.Builder
+		require.NoError(t, exnode.WritePortable(&rewritten, portable.PortableHeader, portable.ExNodes()), name)
+		require.Equal(t, encoded, rewritten.String(), name)
+	}
+	_, err := exnode.OpenPortable(strings.NewReader(""))
+	require.ErrorContains(t, err, "empty")
+}

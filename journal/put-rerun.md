@@ -33,3 +33,18 @@ then exited 0 with 7 of 100 files. Keeping every failed upload as interrupted ha
 followers failed for a day after the work was redone. Dropping the old upload when another completes
 would abort a client that is merely paused, so it is only marked as superseded, and only if each of
 its pending files has been saved since.
+
+**Times that lie.** The first release trusted a ctime everywhere but on tmpfs. Two squashfs images with equal times, sizes and inode
+numbers, mounted in turn, were taken for the same files. A list of distrusted types can never be complete, so it is now a list of
+trusted ones. overlayfs and NFS hide what is underneath, and an ext4 image can be built with fixed times. All of those cases give
+a round ctime, which a real write does once in ten million, so a round ctime is distrusted too. The device number left the
+comparison, since it differs between the hosts of one Lustre. It stays in the stored form, so that no saved run is hashed again.
+
+**Files that grow.** The obvious fix, to keep the length from the first stat and check that the prefix has not changed, is wrong:
+a writer that updates a header and appends, before the header is read, yields a new header with the old length. That file never
+existed. The length must be observed between two reads of every byte. So the first pass hashes until a read hits the end, and the
+upload is the second pass. It needs no timestamp, which also covers `/proc`. Only files that have changed pay for it.
+
+**Policy.** Inheriting in the client alone would miss the gateway and race with `augment`. Looking up the replaced file before
+confirming replicas would cost every new file a read. The commit has that file at hand, so it inherits, and if that raises k it
+answers with the policy instead of saving. `put` knows the policy from its listing, and never takes that extra round.

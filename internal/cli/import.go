@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,9 @@ func (a *app) newImportCommand() *cobra.Command {
 		Long: `Save a copy of an exported file or tree.
 
 Depots copy the bytes into new allocations, so nothing passes through this
-machine and the copy outlives the original. REMOTE is treated as by "put".`,
+machine and the copy outlives the original. FILE "-" reads standard input.
+A tree's contents go into REMOTE. A file goes to REMOTE, or into it if that is a
+directory or ends in "/".`,
 		Example: "  depotfs import run-42.exnode /archive/42 --replicas 4",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -34,16 +38,40 @@ machine and the copy outlives the original. REMOTE is treated as by "put".`,
 	return command
 }
 
-// withPortable calls use with the portable exNode in the file at path.
-func withPortable(path string, use func(*exnode.Portable) error) error {
-	file, err := os.Open(path)
-	if err != nil {
+// withPortable calls use with the portable exNode in the file at path, or on standard input if that is "-".
+func withPortable(path string, use func(*exnode.Portable) error) (err error) {
+	file := os.Stdin
+	if path == "-" {
+		path = "standard input"
+	} else if file, err = os.Open(path); err != nil {
 		return err
 	}
 	defer file.Close()
+	if offset, err := file.Seek(0, io.SeekCurrent); err != nil || offset > 0 {
+		if file, err = copyToTemporaryFile(file); err != nil {
+			return fmt.Errorf("buffering %s: %w", path, err)
+		}
+		defer file.Close()
+	}
 	portable, err := exnode.OpenPortable(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return use(portable)
+}
+
+// copyToTemporaryFile returns a file without a name that has the rest of input. An exNode is read
+// several times, which a pipe does not allow, and may be larger than memory.
+func copyToTemporaryFile(input io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "depotfs-exnode-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, input)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

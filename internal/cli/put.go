@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,32 +19,50 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
+// localSourceFlags are the flags that need a file or directory as the source.
+var localSourceFlags = []string{"include", "exclude", "dry-run"}
+
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
 	command := &cobra.Command{
-		Use:   "put LOCAL REMOTE",
-		Short: "Save a file or tree at several sites",
-		Long: `Save a file or tree at several sites.
+		Use:   "put LOCAL... REMOTE",
+		Short: "Save files or trees at several sites",
+		Long: `Save files or trees at several sites.
 
-A directory's contents go into REMOTE. A file goes to REMOTE, or into it if that
-is a directory or ends in "/". LOCAL "-" reads standard input.
+With several sources, or if REMOTE ends in "/", each source goes into REMOTE under
+its own name; "DIR/" means a directory's contents. Otherwise a directory's contents
+go into REMOTE, and a file goes to REMOTE, or into it if that is a directory.
+LOCAL "-" reads standard input.
 
 A file appears only when all of it is verified at enough sites. Running the
-command again sends only what is new or changed, and resumes incomplete files.`,
+command again sends only what is new or changed, and resumes incomplete files.
+A file keeps the replica count and sites of the one that it replaces.`,
 		Example: `  depotfs put ./run-42 /runs/42
+  depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
   tar -c logs | depotfs put - /runs/42/logs.tar`,
-		Args: cobra.ExactArgs(2),
+		Args: cobra.MinimumNArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			localPaths, remotePath := arguments[:len(arguments)-1], arguments[len(arguments)-1]
 			return a.reportUpload(&flags, func(options client.PutOptions) (client.PutResult, error) {
-				if arguments[0] == "-" {
-					return a.putStandardInput(ctx, c, arguments[1], options)
+				if !slices.Contains(localPaths, "-") {
+					return c.PutAll(ctx, localPaths, remotePath, options)
 				}
-				return c.Put(ctx, arguments[0], arguments[1], options)
+				if len(localPaths) > 1 {
+					return client.PutResult{}, newUsageError(`standard input ("-") must be the only source`)
+				}
+				if index := slices.IndexFunc(localSourceFlags, flags.command.Flags().Changed); index >= 0 {
+					return client.PutResult{}, newUsageError("--%s does not apply to standard input", localSourceFlags[index])
+				}
+				return a.putStandardInput(ctx, c, remotePath, options)
 			})
 		}),
 	}
 	flags.register(command)
+	command.Flags().StringArrayVar(&flags.options.Include, "include", nil, "save only what matches `glob` (repeatable)")
+	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out what matches `glob` (repeatable)")
+	command.Flags().BoolVar(&flags.options.DryRun, "dry-run", false, "list the files that would be sent, and change nothing")
+	command.Flags().BoolVar(&flags.options.Checksum, "checksum", false, "compare every file's content, and ignore its times")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
 	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, even one that they verified recently")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
@@ -79,7 +100,7 @@ type uploadFlags struct {
 func (f *uploadFlags) register(command *cobra.Command) {
 	f.command = command
 	flags := command.Flags()
-	flags.IntVar(&f.options.Replicas, "replicas", 0, "keep every extent at `k` sites or more (default: the cluster's setting)")
+	flags.IntVar(&f.options.Replicas, "replicas", 0, "keep every extent at `k` sites or more (default: as the replaced file, or the cluster's setting)")
 	flags.StringArrayVar(&f.sites, "site", nil, "keep a replica at `site` (repeatable)")
 	flags.Var((*units.Duration)(&f.options.Retention), "retention", "remove the files this long after they are saved; 0 keeps them")
 	flags.Uint64Var(&f.ifVersion, "if-version", 0, "fail if the file's content or policy changed after `version`; 0 requires a new file")
@@ -106,6 +127,9 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 	if err != nil {
 		return err
 	}
+	if options.DryRun {
+		return a.reportDryRun(options, upload)
+	}
 	startedAt, bar := time.Now(), a.startProgressBar(flags.command.Name())
 	options.OnNotice = bar.PrintMessage
 	options.OnProgress = func(progress client.PutProgress) { bar.Update(terminal.Progress(progress)) }
@@ -118,6 +142,35 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 		}
 		return err
 	}
-	return a.printResult(result, "Saved %s (%s, %s transferred) in %s",
-		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)))
+	return a.printResult(result, "Saved %s (%s, %s transferred) in %s%s",
+		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), formatExpiry(result, options.Retention))
+}
+
+// formatExpiry returns the end of the line that reports result.
+func formatExpiry(result client.PutResult, retention time.Duration) string {
+	var text string
+	if result.ExpiringFiles > 0 {
+		text = fmt.Sprintf("; %s will expire, from %s", terminal.FormatCount(result.ExpiringFiles, "file"), time.Now().Add(retention).Format(time.DateTime))
+	}
+	if permanentCount := result.Files - result.ExpiringFiles; retention > 0 && permanentCount > 0 {
+		text += "; no expiry for " + terminal.FormatCount(permanentCount, "file") + " already saved without one"
+	}
+	return text
+}
+
+// reportDryRun prints the actions of an upload that changes nothing.
+func (a *app) reportDryRun(options client.PutOptions, upload func(client.PutOptions) (client.PutResult, error)) error {
+	var printErr error
+	options.OnAction = func(action client.PutAction) {
+		if action.Kind == "remove" {
+			printErr = cmp.Or(printErr, a.printResult(action, "would remove %s", action.LocalPath))
+		} else {
+			printErr = cmp.Or(printErr, a.printResult(action, "would save %s as %s", action.LocalPath, action.RemotePath))
+		}
+	}
+	result, err := upload(options)
+	if err := cmp.Or(err, printErr); err != nil {
+		return err
+	}
+	return a.printResult(result, "Would save %s (%s)", terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
 }

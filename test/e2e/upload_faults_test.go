@@ -63,7 +63,7 @@ func newInterceptedEngine(t *testing.T, cluster *harness.Cluster, onCommit func(
 
 // putIntercepted saves the file at localPath as /file.
 func putIntercepted(t *testing.T, cluster *harness.Cluster, localPath string, onCommit func(send func() error) error) error {
-	_, err := newInterceptedEngine(t, cluster, onCommit).Put(t.Context(), localPath, upload.Destination{Path: "/file"}, upload.Options{})
+	_, err := newInterceptedEngine(t, cluster, onCommit).Put(t.Context(), []string{localPath}, upload.Destination{Path: "/file"}, upload.Options{})
 	return err
 }
 
@@ -129,14 +129,14 @@ func TestFileLostBeforeItsCommitIsCountedAsRepeated(t *testing.T) {
 	cluster.Pause(second)
 	swapDepots := sync.OnceValue(func() error { return errors.Join(cluster.Cluster.Kill(first), cluster.Cluster.Resume(second)) })
 	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return errors.Join(swapDepots(), send()) })
-	result, err := engine.Put(t.Context(), source, upload.Destination{Path: "/file"}, upload.Options{})
+	result, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, result.RepeatedBytes, int64(len(data)))
 	require.EqualValues(t, len(data), result.TransferredBytes-result.RepeatedBytes)
 	requireRemoteContent(t, cluster.User, "/file", data)
 }
 
-func TestSourceThatChangesDuringPutIsNotSaved(t *testing.T) {
+func TestSourceThatChangesDuringPutIsSavedInItsNewVersion(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
 	harness.WriteRandomFile(t, source, 5<<20)
@@ -147,8 +147,8 @@ func TestSourceThatChangesDuringPutIsNotSaved(t *testing.T) {
 		}
 	}})
 	require.NoError(t, overwrite())
-	require.ErrorContains(t, err, "source changed")
-	cluster.Run("stat", "/file").RequireExitCode(3)
+	require.NoError(t, err)
+	requireRemoteContent(t, cluster.User, "/file", make([]byte, 5<<20))
 }
 
 func TestStreamOutlivesLeasesAndReplacesLostReplicas(t *testing.T) {
@@ -234,9 +234,9 @@ func TestFollowerFailsUntilAnIncompletePutIsRedone(t *testing.T) {
 	// Another source supersedes an interrupted upload only if it saves the files that are pending.
 	harness.WriteRandomFile(t, source+"/file", 5<<20)
 	require.Error(t, putIntercepted(t, cluster, source+"/file", func(func() error) error { return errInjectedOutage }))
-	runPut(cluster.User, other, "/")
+	runPut(cluster.User, other+"/", "/")
 	require.NotZero(t, follow("/", "1s").ExitCode)
 	harness.WriteRandomFile(t, other+"/file", 10)
-	runPut(cluster.User, other, "/")
+	runPut(cluster.User, other+"/", "/")
 	follow("/", "1m").RequireExitCode(0)
 }

@@ -68,7 +68,7 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return send() })
 	engine.RereadBytes = 0
 	isSent := func() bool {
-		result, err := engine.Put(t.Context(), source, upload.Destination{Path: "/file"}, upload.Options{})
+		result, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{})
 		require.NoError(t, err)
 		return result.TransferredBytes > 0
 	}
@@ -82,6 +82,12 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 	require.False(t, isSent())
 	overwriteReplicas(time.Now())
 	require.True(t, isSent())
+
+	// A budget that is smaller than the file still covers its first bytes.
+	overwriteReplicas(time.Now().Add(-time.Hour))
+	engine.RereadBytes = 1
+	require.True(t, isSent())
+	engine.RereadBytes = 0
 
 	// This damage leaves no trace in the file system. A restart makes every replica due, as age does.
 	cluster.Kill(cluster.Depots()...)

@@ -28,14 +28,21 @@ func TestUpload(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{})
 	c := cluster.NewClient("site-01")
 	for name, test := range map[string]func(*testing.T, harness.User, *client.Client){
-		"boundary sizes":    testPutBoundarySizes,
-		"rerun":             testPutRerun,
-		"destination":       testPutDestination,
-		"if-version":        testPutIfVersion,
-		"bad source":        testPutBadSource,
-		"concurrent stream": testConcurrentStreams,
-		"aborted stream":    testAbortedStream,
-		"copy":              testCopyAndConcatenate,
+		"boundary sizes":     testPutBoundarySizes,
+		"rerun":              testPutRerun,
+		"growing log":        testPutGrowingLog,
+		"changed after scan": testPutChangedAfterScan,
+		"overwritten file":   testPutOverwrittenFile,
+		"import from pipe":   testImportFromPipe,
+		"retention":          testPutRetention,
+		"directory name":     testPutDirectoryName,
+		"selection":          testPutSelection,
+		"destination":        testPutDestination,
+		"if-version":         testPutIfVersion,
+		"bad source":         testPutBadSource,
+		"concurrent stream":  testConcurrentStreams,
+		"aborted stream":     testAbortedStream,
+		"copy":               testCopyAndConcatenate,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster.ForTest(t), c) })
 	}
@@ -85,7 +92,7 @@ func testPutBoundarySizes(t *testing.T, user harness.User, _ *client.Client) {
 	requireRemoteTree(t, user, "/imported", source)
 }
 
-func testPutRerun(t *testing.T, user harness.User, c *client.Client) {
+func testPutRerun(t *testing.T, user harness.User, _ *client.Client) {
 	source := t.TempDir()
 	harness.WriteRandomFile(t, source+"/same", 100)
 	harness.WriteRandomFile(t, source+"/touched", 200)

@@ -3,6 +3,7 @@
 package units
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -42,7 +43,7 @@ func (s *Size) UnmarshalJSON(data []byte) error {
 	return s.Set(text)
 }
 
-// Duration is a non-negative time span, spelled 90s, 4h, 30d or 1d12h. It is a flag value.
+// Duration is a non-negative time span, spelled 90s, 4h, 30d, 1d12h, 2w or 1y (365 days). It is a flag value.
 type Duration time.Duration
 
 const day = 24 * time.Hour
@@ -51,24 +52,31 @@ const day = 24 * time.Hour
 func (d *Duration) Set(text string) error {
 	parsed, ok := parseDuration(strings.ToLower(strings.TrimSpace(text)))
 	if !ok {
-		return fmt.Errorf("invalid duration %q: expected a value such as 90s, 4h or 30d, from 0 to 290 years", text)
+		return fmt.Errorf("invalid duration %q: expected a value such as 90s, 4h, 30d, 2w or 1y, from 0 to 290 years", text)
 	}
 	*d = Duration(parsed)
 	return nil
 }
 
+// longUnits are those that package time lacks, in the order in which they may appear.
+var longUnits = []struct {
+	suffix string
+	length time.Duration
+}{{"y", 365 * day}, {"w", 7 * day}, {"d", day}}
+
 func parseDuration(text string) (time.Duration, bool) {
-	dayText, restText, hasDays := strings.Cut(text, "d")
-	if !hasDays {
-		dayText, restText = "0", text
-	} else if restText == "" {
-		restText = "0"
+	var long float64
+	for _, unit := range longUnits {
+		if countText, rest, hasUnit := strings.Cut(text, unit.suffix); hasUnit {
+			count, err := strconv.ParseFloat(countText, 64)
+			if err != nil || count < 0 {
+				return 0, false
+			}
+			long, text = long+count*float64(unit.length), cmp.Or(rest, "0")
+		}
 	}
-	dayCount, dayErr := strconv.ParseFloat(dayText, 64)
-	rest, restErr := time.ParseDuration(restText)
-	days := dayCount * float64(day)
-	isValid := dayErr == nil && restErr == nil && days >= 0 && rest >= 0 && days+float64(rest) < math.MaxInt64
-	return time.Duration(days) + rest, isValid
+	rest, err := time.ParseDuration(text)
+	return time.Duration(long) + rest, err == nil && rest >= 0 && long+float64(rest) < math.MaxInt64
 }
 
 // String returns the exact duration without trailing zero units, such as 72h or 1m30s.

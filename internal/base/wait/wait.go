@@ -24,12 +24,12 @@ func ComputeBackoff(base time.Duration, exponent int, limit time.Duration) time.
 	return base << exponent
 }
 
-// WithStallTimeout returns a context that is cancelled with cause once timeout
-// passes without a call of reportProgress. The caller must call stop.
+// WithStallTimeout returns a context that is cancelled with cause once the process has run
+// for timeout without a call of reportProgress. The caller must call stop.
 func WithStallTimeout(parent context.Context, timeout time.Duration, cause error) (ctx context.Context, reportProgress, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(timeout, func() { cancel(cause) })
-	return ctx, func() { timer.Reset(timeout) }, func() {
+	timer := AfterRunning(timeout, func() { cancel(cause) })
+	return ctx, timer.Reset, func() {
 		timer.Stop()
 		cancel(nil)
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 // retryInterval is the least time between two attempts of one call at one manager.
@@ -54,7 +56,9 @@ func newCall(client *Client, request *http.Request) (*call, error) {
 func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	expired := time.After(timeout)
+	expired := make(chan struct{}, 1)
+	timer := wait.AfterRunning(timeout, func() { wait.Notify(expired) })
+	defer func() { timer.Stop() }()
 	firstIndex := c.idle[0]
 	lastErr := errors.New("no reply")
 	unsuspectedCount, isOverdue := 0, false
@@ -83,7 +87,7 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 			if isOverdue {
 				unsuspectedCount = 0
 			}
-			isOverdue, expired = true, time.After(serverTime)
+			isOverdue, timer = true, wait.AfterRunning(serverTime, func() { wait.Notify(expired) })
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -16,31 +17,43 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
-	return e.runOperation(ctx, session.Options{Root: remotePath, ExpectedBytes: source.Size}, options, func(o *operation) error {
+	o := e.newOperation(ctx, remotePath, options)
+	defer o.cancel(nil)
+	return o.run(e.cluster, session.Options{ExpectedBytes: source.Size}, func() error {
 		o.addProgress(Progress{TotalFiles: 1, TotalBytes: source.Size})
 		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
 			return err
 		}
-		o.saveFile(newCopiedFile(source, remotePath, nil))
+		o.saveFile(newCopiedFile(source, remotePath, resumedCopy{}))
 		return nil
 	})
 }
 
-// newCopiedFile returns the copy of node at remotePath, without the extents at the offsets in registered.
-func newCopiedFile(node exnode.ExNode, remotePath string, registered map[int64]exnode.Digest) sourceFile {
-	source := sourceFile{path: remotePath, attributes: node.Attributes}
+// resumedCopy is what an interrupted import has registered of one file.
+type resumedCopy struct {
+	digests     map[int64]exnode.Digest     // by offset
+	damaged     map[int64]*replicate.Extent // by offset
+	intactBytes int64
+}
+
+// newCopiedFile returns the copy of node at remotePath, without the extents that resumed has intact.
+func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *sourceFile {
+	source := &sourceFile{path: remotePath, attributes: node.Attributes}
 	// An edited exNode could pair a fingerprint with other bytes, and make a later Put skip a file.
 	source.attributes.SourceFingerprint = nil
 	if node.Type != exnode.TypeFile {
 		return source
 	}
-	source.size = node.Size
+	source.size, source.skippedBytes = node.Size, resumed.intactBytes
 	source.extents = func(yield func(*replicate.Extent, error) bool) {
 		for extent, err := range node.CheckedExtents() {
-			if _, isRegistered := registered[extent.Offset]; isRegistered && err == nil {
+			copied := &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}
+			if damaged := resumed.damaged[extent.Offset]; damaged != nil {
+				copied.Sites, copied.Sources = damaged.Sites, slices.Concat(damaged.Sources, copied.Sources)
+			} else if _, isRegistered := resumed.digests[extent.Offset]; isRegistered && err == nil {
 				continue
 			}
-			if !yield(&replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest, Sources: extent.Replicas}, err) {
+			if !yield(copied, err) {
 				return
 			}
 		}

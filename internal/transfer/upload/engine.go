@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,8 +43,15 @@ type Options struct {
 	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
 	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
-	// OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
+	// Checksum makes Put compare the content of every file, whatever its times say.
+	Checksum bool
+	// Include and Exclude select what Put saves; see package pattern.
+	Include, Exclude []string
+	// DryRun makes Put only report its actions.
+	DryRun bool
+	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
 	// A notice says why the upload is waiting, or that it left out a special file.
+	OnAction   func(Action)
 	OnProgress func(Progress)
 	OnNotice   func(message string)
 }
@@ -56,6 +64,8 @@ type Result struct {
 	TransferredBytes int64 `json:"transferred_bytes"`
 	// RepeatedBytes is the part of TransferredBytes that was sent again because a depot failed or was slow.
 	RepeatedBytes int64 `json:"repeated_bytes,omitempty"`
+	// ExpiringFiles is the part of Files that has a retention.
+	ExpiringFiles int64 `json:"expiring_files,omitempty"`
 	// Version and Content are set if the source is a single file.
 	Version exnode.Version   `json:"version,omitempty"`
 	Content exnode.ContentID `json:"-"`
@@ -64,7 +74,7 @@ type Result struct {
 // Destination is where an upload goes.
 type Destination struct {
 	Path string
-	// IsDirectory puts a single file into Path even if no directory exists there yet.
+	// IsDirectory puts the source into Path under its own name, even if no directory exists there yet.
 	IsDirectory bool
 }
 
@@ -125,29 +135,40 @@ func newInvalidArgumentError(format string, values ...any) error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, values...))
 }
 
-// resolveRoot returns the remote path of a source's root, and whether an entry exists there. It
-// rejects what the commit certainly would, before any bytes are sent.
-func (e *Engine) resolveRoot(ctx context.Context, destination Destination, sourceName string, isTree bool, options Options) (root string, exists bool, err error) {
+// resolveRoot returns the remote path of a source's root, and whether an entry exists there. name is the one that the
+// source has inside a directory; it is empty for the contents of a tree. resolveRoot rejects what the commit
+// certainly would, before any bytes are sent.
+func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name string, isTree bool, options Options) (root string, exists bool, err error) {
 	if err := options.validate(); err != nil {
 		return "", false, err
 	}
 	if isTree && options.IfVersion != nil {
-		return "", false, newInvalidArgumentError("a version condition requires a single file, but %q is a directory", sourceName)
+		return "", false, newInvalidArgumentError("a version condition requires a single file, but the source of %q is a tree", destination.Path)
 	}
 	root = destination.Path
-	if destination.IsDirectory && !isTree {
-		root = path.Join(root, sourceName)
+	if destination.IsDirectory {
+		root = path.Join(root, name)
 	}
-	existing, err := e.reader.Stat(ctx, root, false)
-	isDirectory := existing.Type == exnode.TypeDirectory
-	switch {
+	// Most paths have no symbolic link, so the two requests are made at once.
+	var existing listing.Entry
+	var stat sync.WaitGroup
+	stat.Go(func() { existing, err = e.reader.Stat(ctx, root, false) })
+	resolved, resolveErr := e.reader.ResolvePath(ctx, destination.Path, isTree || destination.IsDirectory)
+	stat.Wait()
+	switch isDirectory := existing.Type == exnode.TypeDirectory; {
+	case resolveErr != nil:
+		return "", false, resolveErr
+	case resolved != destination.Path:
+		return e.resolveRoot(ctx, Destination{Path: resolved, IsDirectory: destination.IsDirectory}, name, isTree, options)
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		return root, false, nil
 	case err != nil || isTree == isDirectory:
 		return root, true, err
 	case isDirectory && !destination.IsDirectory:
-		return e.resolveRoot(ctx, Destination{Path: root, IsDirectory: true}, sourceName, isTree, options)
+		return e.resolveRoot(ctx, Destination{Path: root, IsDirectory: true}, name, isTree, options)
+	case isTree:
+		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the %s %q with a directory", existing.Type, root))
 	default:
-		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the %s %q with %q", existing.Type, root, sourceName))
+		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the directory %q with a file", root))
 	}
 }

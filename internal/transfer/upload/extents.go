@@ -1,17 +1,13 @@
 package upload
 
 import (
-	"context"
-	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"math/bits"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
@@ -23,6 +19,10 @@ const (
 	minAutomaticExtentSize = 4 << 20
 	// minExtentsPerDepot keeps extents small enough to fill the last free space of depots.
 	minExtentsPerDepot = 16
+
+	minNotableExtentCount = 4096
+	// catalogBytesPerExtent is the size of the rows of an extent with three replicas.
+	catalogBytesPerExtent = 490
 )
 
 // chooseExtentSize returns the extent size for a file of fileSize bytes, given the free space of the best depots.
@@ -56,11 +56,11 @@ func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*repl
 	}
 }
 
-func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) iter.Seq2[*replicate.Extent, error] {
-	return func(yield func(*replicate.Extent, error) bool) {
+func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) iter.Seq[*replicate.Extent] {
+	return func(yield func(*replicate.Extent) bool) {
 		for _, r := range ranges {
 			for extent := range r.cutExtents(data, extentSize) {
-				if !yield(extent, nil) {
+				if !yield(extent) {
 					return
 				}
 			}
@@ -68,47 +68,44 @@ func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) it
 	}
 }
 
-var errMismatch = errors.New("local data does not match the extent's digest")
-
-// findMissingRanges returns the ranges of data, which has size bytes, that extents do not cover. It
-// returns errMismatch unless data can be read and has the digest of every extent.
-func findMissingRanges(ctx context.Context, data io.ReaderAt, size int64, extents iter.Seq2[exnode.Extent, error]) (missing []byteRange, err error) {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	var end int64
-	for extent, err := range extents {
-		if err == nil {
-			err = groupCtx.Err()
+// concatenateExtents yields first and then, if it is set, rest.
+func concatenateExtents(first []*replicate.Extent, rest iter.Seq[*replicate.Extent]) iter.Seq[*replicate.Extent] {
+	return func(yield func(*replicate.Extent) bool) {
+		for _, extent := range first {
+			if !yield(extent) {
+				return
+			}
 		}
-		if err != nil {
-			group.Go(func() error { return err })
-			break
+		if rest != nil {
+			rest(yield)
 		}
-		if extent.Offset > end {
-			missing = append(missing, byteRange{end, extent.Offset})
-		}
-		end = extent.End()
-		group.Go(func() error { return checkDigest(data, extent) })
 	}
-	if end < size {
-		missing = append(missing, byteRange{end, size})
-	}
-	return missing, group.Wait()
 }
 
-func checkDigest(data io.ReaderAt, extent exnode.Extent) error {
-	reader := chunk.NewReader(io.NewSectionReader(data, extent.Offset, extent.Length))
-	defer reader.Release()
-	var hashes exnode.BlockHashes
-	for remaining := extent.Length; remaining > 0; {
-		blocks, err := reader.ReadBlocks(remaining)
-		if err != nil {
-			return errMismatch // sending the file will report why it cannot be read
+func withoutErrors[T any](values iter.Seq[T]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) { values(func(value T) bool { return yield(value, nil) }) }
+}
+
+// listDigests yields the range and digest of each of the extents, which are stored.
+func listDigests(extents []*replicate.Extent) iter.Seq2[exnode.Extent, error] {
+	return func(yield func(exnode.Extent, error) bool) {
+		for _, extent := range extents {
+			if !yield(exnode.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest}, nil) {
+				return
+			}
 		}
-		hashes, remaining = hashes.AppendBlocks(blocks), remaining-int64(len(blocks))
 	}
-	if hashes.Digest() != extent.Digest {
-		return errMismatch
+}
+
+// warnOfTinyExtents sends a notice, once, if the chosen extent size cuts byteCount bytes into so many
+// extents that it probably lacks a unit.
+func (r *reporter) warnOfTinyExtents(byteCount int64) {
+	size := r.options.ExtentSize
+	if size == 0 || size >= exnode.BlockSize || byteCount/size < minNotableExtentCount {
+		return
 	}
-	return nil
+	r.tinyExtentsOnce.Do(func() {
+		r.sendNotice(fmt.Sprintf("warning: the extent size is %d bytes, which cuts %s into %d extents and takes about %s of every manager's catalog; a size needs its unit, as in 64MiB",
+			size, units.Size(byteCount), byteCount/size, units.Size(byteCount/size*catalogBytesPerExtent)))
+	})
 }

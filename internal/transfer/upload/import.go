@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -19,48 +20,74 @@ import (
 type treeImport struct {
 	*operation
 	portable *exnode.Portable
-	saved    map[entryKey]savedEntry // what the destination already has
-	// resumed has the digests that an interrupted import has registered, by remote path and offset.
-	resumed map[string]map[int64]exnode.Digest
-	// skippedBytes is the length of all that is in saved and resumed.
-	skippedBytes int64
+	resumed  map[string]resumedCopy // by remote path
 }
 
 // Import is Copy for the file or tree in a portable exNode. Like Put, it copies only what the
 // destination lacks, and continues an interrupted Import.
 func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destination Destination, options Options) (Result, error) {
-	root, exists, err := e.resolveRoot(ctx, destination, path.Base(portable.Root), portable.IsTree, options)
+	var name string // the contents of a tree go to the destination, however that is spelled
+	if !portable.IsTree {
+		name = path.Base(portable.Root)
+	}
+	root, exists, err := e.resolveRoot(ctx, destination, name, portable.IsTree, options)
 	if err != nil {
 		return Result{}, err
 	}
 	source := sha256.Sum256([]byte(portable.Root))
-	return e.runOperation(ctx, session.Options{Root: root, Source: source[:]}, options, func(o *operation) error {
-		return (&treeImport{operation: o, portable: portable}).saveTree(exists)
-	})
+	u := &treeImport{operation: e.newOperation(ctx, root, options), portable: portable}
+	defer u.cancel(nil)
+	return u.run(e.cluster, session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree)}, func() error { return u.saveTree(exists) })
 }
 
 func (u *treeImport) saveTree(destinationExists bool) error {
 	if destinationExists {
-		if err := u.compareDestination(); err != nil {
+		if err := u.compareExported(); err != nil {
 			return err
 		}
 	}
 	if err := u.resumePendingFiles(); err != nil {
 		return err
 	}
-	u.addProgress(Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount, Bytes: u.skippedBytes})
-	if err := u.session.Reserve(u.ctx, u.portable.ByteCount-u.skippedBytes); err != nil {
-		return err
-	}
-	return u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		source := newCopiedFile(node, remotePath, u.resumed[remotePath])
-		if saved, isSaved := u.findSavedEntry(remotePath, node); isSaved {
-			u.keepSavedEntry(source, saved)
-		} else {
-			u.saveFile(source)
+	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
+	reservedBytes, unfinished := int64(0), map[string]bool{}
+	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+		source := u.newSourceFile(remotePath, node)
+		if source.saved != nil {
+			progress.Bytes += source.size
+			return nil
 		}
+		progress.Bytes += source.skippedBytes
+		reservedBytes += u.scaleReservation(remotePath, source.size-source.skippedBytes)
+		u.destination.addAncestors(unfinished, remotePath)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	u.addProgress(progress)
+	if err := u.session.Reserve(u.ctx, reservedBytes); err != nil {
+		return err
+	}
+	u.markUnfinished(unfinished)
+	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+		u.saveFile(u.newSourceFile(remotePath, node))
+		return nil
+	})
+	if err == nil {
+		u.directories.advanceWalk("", false)
+	}
+	return err
+}
+
+func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourceFile {
+	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
+	if len(u.destination.saved)+len(u.destination.replaced) > 0 {
+		if key, err := computeContentKey(remotePath, node.Type, node.Extents); err == nil { // copying the file will report the error
+			u.applyDestination(source, key)
+		}
+	}
+	return source
 }
 
 func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNode) error) error {
@@ -75,43 +102,26 @@ func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNo
 	return nil
 }
 
-func (u *treeImport) findSavedEntry(remotePath string, node exnode.ExNode) (saved savedEntry, isSaved bool) {
-	if len(u.saved) == 0 {
-		return savedEntry{}, false
-	}
-	key, err := computeContentKey(remotePath, node.Type, node.Extents)
-	saved, isSaved = u.saved[key]
-	return saved, isSaved && err == nil // copying the file will report the error
-}
-
-// compareDestination sets u.saved. A portable exNode can only be read in order, so it is indexed first.
-func (u *treeImport) compareDestination() error {
-	type exportedEntry struct {
-		attributesKey entryKey
-		size          int64
-	}
-	exported := map[entryKey]exportedEntry{}
+// compareExported sets u.destination. A portable exNode can only be read in order, so it is indexed first.
+func (u *treeImport) compareExported() error {
+	attributesKeys := map[entryKey]entryKey{} // by content key
 	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
 		key, err := computeContentKey(remotePath, node.Type, node.Extents)
-		exported[key] = exportedEntry{computeAttributesKey(node.Attributes), node.Size}
+		attributesKeys[key] = computeAttributesKey(node.Attributes)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	compare := func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
+	compare := func(ctx context.Context, remote listing.Entry) (match, error) {
 		key, err := computeContentKey(remote.Path, remote.Type, u.reader.Extents(ctx, remote))
-		entry, isExported := exported[key]
+		attributesKey, isExported := attributesKeys[key]
 		if err != nil || !isExported {
-			return key, false, cmp.Or(err, errMismatch)
+			return match{}, cmp.Or(err, errMismatch)
 		}
-		return key, entry.attributesKey == computeAttributesKey(remote.Attributes), nil
+		return match{key, attributesKey == computeAttributesKey(remote.Attributes)}, nil
 	}
-	u.saved, err = u.findSavedEntries(func([]listing.Entry) compareFunc { return compare })
-	for key := range u.saved {
-		u.skippedBytes += exported[key].size
-	}
-	return err
+	return u.compareDestination(func([]listing.Entry) compareFunc { return compare })
 }
 
 func computeContentKey(remotePath string, fileType exnode.FileType, extents iter.Seq2[exnode.Extent, error]) (entryKey, error) {
@@ -142,25 +152,30 @@ func (u *treeImport) resumePendingFiles() error {
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	u.resumed = map[string]map[int64]exnode.Digest{}
+	u.resumed = map[string]resumedCopy{}
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		if pending[remotePath] == 0 {
-			return nil
-		} else if _, isSaved := u.findSavedEntry(remotePath, node); isSaved {
+		if pending[remotePath] == 0 || u.newSourceFile(remotePath, node).saved != nil {
 			return nil
 		}
 		digests, byteCount, err := matchRegisteredExtents(u.listPendingExtents(pending[remotePath]), node.Extents)
 		if errors.Is(err, errMismatch) {
 			return nil
+		} else if err != nil {
+			return err
 		}
-		u.resumed[remotePath], u.skippedBytes = digests, u.skippedBytes+byteCount
+		damaged, err := u.findDamagedExtents(pending[remotePath], byteCount)
+		resumed := resumedCopy{digests: digests, damaged: map[int64]*replicate.Extent{}, intactBytes: byteCount}
+		for _, extent := range damaged {
+			resumed.damaged[extent.Offset], resumed.intactBytes = extent, resumed.intactBytes-extent.Length
+		}
+		u.resumed[remotePath] = resumed
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	return u.session.FilterPendingFiles(u.ctx, func(remotePath string, _ exnode.ContentID) (bool, error) {
-		return u.resumed[remotePath] != nil, nil
+		return u.resumed[remotePath].digests != nil, nil
 	})
 }
 

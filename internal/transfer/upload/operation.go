@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -28,12 +30,19 @@ type sourceFile struct {
 	path       string
 	attributes exnode.Attributes
 	size       int64
-	// keptContent, if set, is the saved content that only gets new attributes.
-	keptContent exnode.ContentID
-	// extents, if set, yields what the catalog does not list yet, in order of offset.
-	extents     iter.Seq2[*replicate.Extent, error]
-	data        io.ReaderAt
-	checkSource func() error
+	// saved, if set, has the entry's content already, and at most needs new attributes.
+	saved *savedEntry
+	// replacedPolicy, if set, is that of the file at path, and isSameContent says whether that has the same bytes.
+	replacedPolicy *exnode.Policy
+	isSameContent  bool
+	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
+	extents      iter.Seq2[*replicate.Extent, error]
+	skippedBytes int64
+	data         io.ReaderAt
+	checkSource  func() error
+
+	queuedBytes  int64
+	countedBytes atomic.Int64 // in the progress
 }
 
 // operation saves many files in one session. A file that fails does not stop the others, unless
@@ -42,11 +51,15 @@ type operation struct {
 	reporter
 	root        string
 	reader      listing.Reader
-	rereadBytes int64
+	rereadBytes atomic.Int64 // what is left of [Engine.RereadBytes]
+	destination destinationState
+	directories directoryTracker
 	session     *session.Session
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	commits     errgroup.Group
+	drained     chan struct{} // closed once the last commit has ended
+	marks       sync.WaitGroup
 
 	resultMutex    sync.Mutex
 	result         Result
@@ -54,26 +67,39 @@ type operation struct {
 	errorCount     int
 	isRootRejected bool // the only file lost to another writer, so there is nothing to resume or wait for
 	missing        []exnode.MissingExtent
+	privateCount   int    // of the entries sent that other users cannot read
+	privatePath    string // one of those
 }
 
-// runOperation opens a session, lets saveFiles queue its files, and waits for them.
-func (e *Engine) runOperation(ctx context.Context, upload session.Options, options Options, saveFiles func(*operation) error) (Result, error) {
-	o := &operation{reporter: reporter{options: options}, root: upload.Root, reader: e.reader, rereadBytes: e.RereadBytes}
+// newOperation returns an operation without a session. The caller must call its cancel function.
+func (e *Engine) newOperation(ctx context.Context, root string, options Options) *operation {
+	o := &operation{reporter: reporter{options: options}, root: root, reader: e.reader, destination: newDestinationState(), drained: make(chan struct{})}
+	o.directories = directoryTracker{root: root, onFinished: o.finishDirectory, open: map[string]*openDirectory{}}
+	o.rereadBytes.Store(e.RereadBytes)
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
-	defer o.cancel(nil)
 	o.commits.SetLimit(maxFilesInFlight)
-	upload.Policy, upload.OnWait = options.getPolicy(), o.reportWait
+	return o
+}
+
+// run opens the session, lets saveFiles queue its files, and waits for them.
+func (o *operation) run(cluster session.Cluster, upload session.Options, saveFiles func() error) (Result, error) {
+	upload.Root, upload.Policy, upload.OnWait = o.root, o.options.getPolicy(), o.reportWait
 	var err error
-	if o.session, err = session.Open(o.ctx, e.cluster, upload); err != nil {
+	if o.session, err = session.Open(o.ctx, cluster, upload); err != nil {
 		return Result{}, err
 	}
-	if err := saveFiles(o); err != nil {
+	if err := saveFiles(); err != nil {
 		o.cancel(err)
 	}
 	_ = o.commits.Wait() // the commits record their own errors
+	close(o.drained)
+	o.marks.Wait()
 	fatalErr := o.session.Err()
-	o.session.Close(o.getOutcome())
+	fatalErr = cmp.Or(fatalErr, o.session.Close(o.getOutcome()))
 
+	if o.privateCount > 0 {
+		o.sendNotice(fmt.Sprintf("other users cannot read %d of the saved entries, such as %s; to allow that, run: depotfs chmod -R a+rX %q", o.privateCount, o.privatePath, o.root))
+	}
 	o.result.TransferredBytes, o.result.RepeatedBytes = o.session.GetSentBytes()
 	if omittedCount := o.errorCount - len(o.errs); omittedCount > 0 {
 		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
@@ -86,6 +112,8 @@ func (e *Engine) runOperation(ctx context.Context, upload session.Options, optio
 }
 
 func (o *operation) getOutcome() session.Outcome {
+	o.resultMutex.Lock()
+	defer o.resultMutex.Unlock()
 	switch {
 	case o.isRootRejected:
 		return session.Dropped
@@ -96,58 +124,118 @@ func (o *operation) getOutcome() session.Outcome {
 	}
 }
 
-// saveFile queues a file's extents, and commits it in the background. Calls come from one
-// goroutine, so files are sent one after another and each is saved as early as possible.
-func (o *operation) saveFile(source sourceFile) {
-	file := o.session.NewFile(o.ctx, source.path, source.data)
-	if source.extents != nil {
-		if err := o.addExtents(file, source.extents); err != nil {
-			file.Abort()
-			o.recordFileError(source.path, err)
-			return
-		}
+// saveFile is startFile for an entry of a depth-first walk. It records the result.
+func (o *operation) saveFile(source *sourceFile) {
+	isDirectory := source.attributes.Type == exnode.TypeDirectory
+	o.directories.advanceWalk(source.path, isDirectory)
+	finish := o.directories.beginEntry(source.path, isDirectory)
+	o.startFile(source, func(saved session.Saved, err error) { finish(o.recordFile(source, saved, err)) })
+}
+
+// startFile queues a file's extents, and then commits it and calls onDone in the background. Calls come
+// from one goroutine, so files are sent one after another and each is saved as early as possible.
+func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, error)) {
+	commit := o.queueFile(source)
+	if source.saved != nil && !source.saved.needsCommit {
+		onDone(commit())
+		return
 	}
 	o.commits.Go(func() error {
-		commit := o.options.newCommit(source.attributes, source.size)
-		commit.KeepContentId = uint64(source.keptContent)
-		if saved, err := file.Commit(commit, source.checkSource); err != nil {
-			o.recordFileError(source.path, err)
-		} else {
-			o.recordSaved(source, saved)
-		}
+		onDone(commit())
 		return nil
 	})
 }
 
-func (o *operation) addExtents(file *session.File, extents iter.Seq2[*replicate.Extent, error]) error {
-	batch, byteCount := session.Batch{OnRegistered: o.addBytes}, int64(0)
-	for extent, err := range extents {
+// queueFile queues a file's extents. The caller must call commit, which waits for them and saves the file.
+func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved, error)) {
+	countBytes := func(byteCount int64) {
+		source.countedBytes.Add(byteCount)
+		o.addBytes(byteCount)
+	}
+	if source.saved != nil {
+		source.skippedBytes = source.size
+	}
+	source.countedBytes.Store(source.skippedBytes) // the caller has added them to the progress
+	if source.saved != nil && !source.saved.needsCommit {
+		return func() (session.Saved, error) { return source.saved.Saved, nil }
+	}
+	file := o.session.NewFile(o.ctx, source.path, source.data)
+	if file.SetPendingMode(source.attributes.Mode); source.replacedPolicy != nil {
+		file.SetPolicy(o.session.GetInheritedPolicy(*source.replacedPolicy))
+	}
+	if source.extents != nil {
+		if err := source.addExtents(file, countBytes); err != nil {
+			file.Abort()
+			return func() (session.Saved, error) { return session.Saved{}, err }
+		}
+	}
+	return func() (session.Saved, error) {
+		message := o.options.newCommit(source.attributes, source.size)
+		if message.IsSameContent = source.isSameContent; source.saved != nil {
+			message.KeepContentId = uint64(source.saved.Content)
+		}
+		return file.Commit(message, source.checkSource)
+	}
+}
+
+func (s *sourceFile) addExtents(file *session.File, onRegistered func(byteCount int64)) error {
+	batch, byteCount := session.Batch{OnRegistered: onRegistered}, int64(0)
+	for extent, err := range s.extents {
 		if err != nil {
 			return err
 		}
-		if len(batch.Extents) == replicate.MaxBatchExtents || byteCount > 0 && byteCount+extent.Length > replicate.MaxBatchBytes {
+		count := len(batch.Extents)
+		if count == replicate.MaxBatchExtents || count > 0 && (byteCount+extent.Length > replicate.MaxBatchBytes || extent.Offset < batch.Extents[count-1].Offset) {
 			if err := file.Add(batch); err != nil {
 				return err
 			}
+			s.queuedBytes += byteCount
 			batch.Extents, byteCount = nil, 0
 		}
 		batch.Extents, byteCount = append(batch.Extents, extent), byteCount+extent.Length
 	}
+	s.queuedBytes += byteCount
 	return file.AddLast(batch)
 }
 
-func (o *operation) recordSaved(source sourceFile, saved session.Saved) {
-	if source.attributes.Type != exnode.TypeFile {
-		return
+// recordFile records how the saving of an entry ended.
+func (o *operation) recordFile(source *sourceFile, saved session.Saved, err error) outcome {
+	if err != nil {
+		o.recordFileError(source.path, err)
+		return outcomeIncomplete
 	}
-	o.addProgress(Progress{Files: 1})
-	o.resultMutex.Lock()
-	defer o.resultMutex.Unlock()
-	o.result.Files++
-	o.result.Bytes += source.size
-	if source.path == o.root {
-		o.result.Version, o.result.Content = saved.Version, saved.Content
+	if source.saved == nil && isPrivate(source.attributes) {
+		o.resultMutex.Lock()
+		o.privateCount, o.privatePath = o.privateCount+1, cmp.Or(o.privatePath, source.path)
+		o.resultMutex.Unlock()
 	}
+	if source.attributes.Type == exnode.TypeFile {
+		o.addProgress(Progress{Files: 1})
+		o.resultMutex.Lock()
+		defer o.resultMutex.Unlock()
+		o.result.Files++
+		o.result.Bytes += source.size
+		if o.options.Retention > 0 && !source.isPermanent() {
+			o.result.ExpiringFiles++
+		}
+		if source.path == o.root {
+			o.result.Version, o.result.Content = saved.Version, saved.Content
+		}
+	}
+	if source.saved != nil && !source.saved.needsCommit {
+		return outcomeUnchanged
+	}
+	return outcomeSaved
+}
+
+// isPrivate reports whether an entry's mode keeps other users from reading it.
+func isPrivate(attributes exnode.Attributes) bool {
+	return attributes.Type == exnode.TypeFile && attributes.Mode&0o004 == 0 || attributes.Type == exnode.TypeDirectory && attributes.Mode&0o005 != 0o005
+}
+
+// isPermanent reports whether the destination has this content without a retention, which no upload then adds.
+func (s *sourceFile) isPermanent() bool {
+	return s.saved != nil && s.saved.isPermanent || s.isSameContent && s.replacedPolicy.Retention == 0
 }
 
 // recordFileError records why a file was not saved.

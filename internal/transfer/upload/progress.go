@@ -13,11 +13,26 @@ type Progress struct {
 	Bytes, TotalBytes int64
 }
 
+// The kinds of action.
+const (
+	ActionSave   = "save"
+	ActionRemove = "remove" // the local file
+)
+
+// Action is something that an upload has done to a regular file, or would do in a dry run.
+type Action struct {
+	Kind                  string
+	LocalPath, RemotePath string
+	Size                  int64
+}
+
 // reporter serialises the callbacks of one upload.
 type reporter struct {
 	options  Options
 	mutex    sync.Mutex
 	progress Progress
+
+	tinyExtentsOnce sync.Once
 }
 
 func (r *reporter) addProgress(change Progress) {
@@ -40,6 +55,14 @@ func (r *reporter) sendNotice(message string) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.options.OnNotice(message)
+	}
+}
+
+func (r *reporter) reportAction(action Action) {
+	if r.options.OnAction != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.options.OnAction(action)
 	}
 }
 

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
 func newEntryKey(entry *localsource.Entry) entryKey {
@@ -20,7 +20,17 @@ func newEntryKey(entry *localsource.Entry) entryKey {
 // resumedFile is a file of which an interrupted upload registered some extents.
 type resumedFile struct {
 	entry   *localsource.Entry // the version that those extents match
+	content exnode.ContentID
 	missing []byteRange
+	damaged []*replicate.Extent
+}
+
+func (f resumedFile) getUnsentBytes() int64 {
+	byteCount := sumLengths(f.missing)
+	for _, extent := range f.damaged {
+		byteCount += extent.Length
+	}
+	return byteCount
 }
 
 // prepareComparison is the preparePageFunc of a local tree. A new file can be read only some time
@@ -30,13 +40,13 @@ func (u *treeUpload) prepareComparison(page []listing.Entry) compareFunc {
 	for _, remote := range page {
 		locals[remote.Path], _ = u.lookupLocal(remote.Path) // the walk reports the error, unless the entry is only remote
 	}
-	return func(ctx context.Context, remote listing.Entry) (entryKey, bool, error) {
+	return func(ctx context.Context, remote listing.Entry) (match, error) {
 		local := locals[remote.Path]
 		if local == nil {
-			return entryKey{}, false, errMismatch
+			return match{}, errNoSource
 		}
 		hasSameAttributes, err := u.compareEntry(ctx, local, remote)
-		return newEntryKey(local), hasSameAttributes, err
+		return match{newEntryKey(local), hasSameAttributes}, err
 	}
 }
 
@@ -47,23 +57,25 @@ func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry,
 	if err != nil || attributes.Type != remote.Type || isFile && local.Size() != remote.Size {
 		return false, errMismatch
 	}
-	hasSameFingerprint := bytes.Equal(attributes.SourceFingerprint, remote.SourceFingerprint)
-	if isFile && (!hasSameFingerprint || !u.tree.IsFingerprintReliable(local)) {
-		_, err = findMissingRanges(ctx, local, local.Size(), u.reader.Extents(ctx, remote))
+	hasSameFingerprint := !isFile || local.HasFingerprint(remote.SourceFingerprint)
+	if isFile && (u.options.Checksum || !hasSameFingerprint || !local.HasReliableTimes() || !local.IsCurrent()) {
+		if err = checkDigests(ctx, local, u.reader.Extents(ctx, remote)); err == nil && local.CheckUnchanged() != nil {
+			err = errMismatch
+		}
 	}
 	return hasSameFingerprint && attributes.Mode == remote.Mode && attributes.ModTime.Equal(remote.ModTime) && attributes.LinkTarget == remote.LinkTarget, err
 }
 
-// resumePendingFiles keeps the files of an interrupted upload whose registered extents all match
-// the local data, and returns the ranges that each still lacks. It discards the other files.
-func (u *treeUpload) resumePendingFiles() (map[string]resumedFile, error) {
-	resumed := map[string]resumedFile{}
-	return resumed, u.session.FilterPendingFiles(u.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
+// resumePendingFiles sets u.resumed to the files of an interrupted upload whose registered extents all
+// match the local data. It discards the other files.
+func (u *treeUpload) resumePendingFiles() error {
+	u.resumed = map[string]resumedFile{}
+	return u.session.FilterPendingFiles(u.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
 		file, err := u.comparePendingFile(remotePath, content)
 		if errors.Is(err, errMismatch) {
 			return false, nil
 		}
-		resumed[file.entry.RelativePath] = file
+		u.resumed[file.entry.RelativePath] = file
 		return true, err
 	})
 }
@@ -73,8 +85,15 @@ func (u *treeUpload) comparePendingFile(remotePath string, content exnode.Conten
 	if err != nil || !local.Mode().IsRegular() {
 		return resumedFile{}, errMismatch
 	}
-	missing, err := findMissingRanges(u.ctx, local, local.Size(), u.listPendingExtents(content))
-	return resumedFile{entry: local, missing: missing}, err
+	file := resumedFile{entry: local, content: content}
+	if file.missing, err = findMissingRanges(u.ctx, local, local.Size(), u.listPendingExtents(content)); err != nil {
+		return file, err
+	}
+	file.damaged, err = u.findDamagedExtents(content, local.Size()-sumLengths(file.missing))
+	for _, extent := range file.damaged {
+		extent.Data = local
+	}
+	return file, err
 }
 
 func (u *treeUpload) lookupLocal(remotePath string) (*localsource.Entry, error) {

@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"maps"
-	"math"
+	"path"
 	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
@@ -36,34 +34,70 @@ type entryKey [16]byte
 type savedEntry struct {
 	session.Saved
 	needsCommit bool // to update its attributes or retention, or to check the version condition
+	isPermanent bool
 }
 
-// compareFunc returns the key of the source entry with the path and content of remote, or
-// errMismatch.
-type compareFunc func(ctx context.Context, remote listing.Entry) (key entryKey, hasSameAttributes bool, err error)
+// replacedFile is a remote file whose source must be sent.
+type replacedFile struct {
+	policy exnode.Policy
+	size   int64
+	// sameContentKey is set if the source has the file's content, but its replicas are too few or in the wrong places.
+	sameContentKey entryKey
+}
+
+// destinationState is what the destination of an operation already has.
+type destinationState struct {
+	saved    map[entryKey]savedEntry
+	replaced map[string]replacedFile // by remote path
+	// hasMark has every remote directory, and says whether an earlier upload has left it unfinished.
+	hasMark map[string]bool
+}
+
+func newDestinationState() destinationState {
+	return destinationState{saved: map[entryKey]savedEntry{}, replaced: map[string]replacedFile{}, hasMark: map[string]bool{}}
+}
+
+// addAncestors adds the existing directories above remotePath to directories.
+func (d destinationState) addAncestors(directories map[string]bool, remotePath string) {
+	for len(d.hasMark) > 0 && remotePath != "/" {
+		if remotePath = path.Dir(remotePath); directories[remotePath] {
+			return
+		} else if _, exists := d.hasMark[remotePath]; exists {
+			directories[remotePath] = true
+		}
+	}
+}
+
+// match is the result of comparing a remote entry with a source that has the same content.
+type match struct {
+	key               entryKey
+	hasSameAttributes bool
+}
+
+var (
+	errMismatch = errors.New("the source does not have the saved content")
+	errNoSource = errors.New("the remote entry has no source")
+)
+
+// compareFunc compares remote with the source entry at its path. It returns errNoSource or errMismatch unless their content is equal.
+type compareFunc func(ctx context.Context, remote listing.Entry) (match, error)
 
 // preparePageFunc returns the compareFunc for the entries of page. Pages are compared concurrently.
 type preparePageFunc func(page []listing.Entry) compareFunc
 
-// comparison finds the entries of an operation's destination that need not be sent again.
-type comparison struct {
-	*operation
-	preparePage  preparePageFunc
-	rereadBudget *semaphore.Weighted
-}
-
-// findSavedEntries returns the entries that match the source, and whose depots confirm that they are still saved.
-func (o *operation) findSavedEntries(preparePage preparePageFunc) (map[entryKey]savedEntry, error) {
-	c := comparison{operation: o, preparePage: preparePage, rereadBudget: semaphore.NewWeighted(o.rereadBytes)}
-	saved, mutex := map[entryKey]savedEntry{}, sync.Mutex{}
+// compareDestination sets o.destination. An entry counts as saved if it matches its source, and its depots confirm that.
+func (o *operation) compareDestination(preparePage preparePageFunc) error {
+	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(o.ctx)
 	group.SetLimit(maxParallelChecks)
 	startComparison := func(page []listing.Entry) {
 		group.Go(func() error {
-			matches, err := c.comparePage(ctx, page)
+			found, err := o.comparePage(ctx, page, preparePage(page))
 			mutex.Lock()
 			defer mutex.Unlock()
-			maps.Copy(saved, matches)
+			maps.Copy(o.destination.saved, found.saved)
+			maps.Copy(o.destination.replaced, found.replaced)
+			maps.Copy(o.destination.hasMark, found.hasMark)
 			return err
 		})
 	}
@@ -71,9 +105,11 @@ func (o *operation) findSavedEntries(preparePage preparePageFunc) (map[entryKey]
 	var pageBytes int64
 	for remote, err := range o.reader.List(ctx, o.root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true}) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
-			return nil, group.Wait() // the destination has just been removed
+			err = group.Wait()
+			o.destination = newDestinationState() // the destination has just been removed
+			return err
 		} else if err != nil {
-			return nil, cmp.Or(group.Wait(), err)
+			return cmp.Or(group.Wait(), err)
 		}
 		if page, pageBytes = append(page, remote), pageBytes+remote.Size; len(page) == maxPageEntries || pageBytes >= maxPageBytes {
 			startComparison(page)
@@ -81,74 +117,98 @@ func (o *operation) findSavedEntries(preparePage preparePageFunc) (map[entryKey]
 		}
 	}
 	startComparison(page)
-	return saved, group.Wait()
+	return group.Wait()
 }
 
-func (c comparison) comparePage(ctx context.Context, page []listing.Entry) (map[entryKey]savedEntry, error) {
-	matches, compare := map[entryKey]savedEntry{}, c.preparePage(page)
-	var withinBudget, beyondBudget []exnode.ContentID
+func (o *operation) comparePage(ctx context.Context, page []listing.Entry, compare compareFunc) (destinationState, error) {
+	found := newDestinationState()
+	var files []exnode.File // the regular ones that match
+	var keys []entryKey     // of each of files
 	for _, remote := range page {
-		key, match, err := c.matchEntry(ctx, remote, compare)
-		if errors.Is(err, errMismatch) || connect.CodeOf(err) == connect.CodeNotFound {
-			continue
-		} else if err != nil {
-			return nil, err
+		if remote.Type == exnode.TypeDirectory {
+			found.hasMark[remote.Path] = slices.ContainsFunc(remote.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.IsDirect })
 		}
-		switch matches[key] = match; {
-		case match.Content == 0:
-		case c.options.VerifyAll || c.rereadBudget.TryAcquire(remote.Size):
-			withinBudget = append(withinBudget, match.Content)
+		matched, err := compare(ctx, remote)
+		switch isFile := remote.Type == exnode.TypeFile; {
+		case errors.Is(err, errMismatch) && isFile:
+			found.replaced[remote.Path] = replacedFile{policy: remote.Policy, size: remote.Size}
+		case errors.Is(err, errMismatch), errors.Is(err, errNoSource), connect.CodeOf(err) == connect.CodeNotFound:
+		case err != nil:
+			return found, err
 		default:
-			beyondBudget = append(beyondBudget, match.Content)
+			found.saved[matched.key] = o.options.newSavedEntry(remote.File, matched.hasSameAttributes)
+			if isFile {
+				files, keys = append(files, remote.File), append(keys, matched.key)
+			}
 		}
 	}
-	unsaved, err := c.session.FindUnsaved(ctx, slices.Concat(withinBudget, beyondBudget))
-	if err != nil {
-		return nil, err
+	unsaved, err := o.findUnsavedFiles(ctx, files)
+	for index, file := range files {
+		if unsaved[file.Content] {
+			delete(found.saved, keys[index])
+			found.replaced[file.Path] = replacedFile{policy: file.Policy, size: file.Size, sameContentKey: keys[index]}
+		}
 	}
-	damaged, err := c.session.FindDamaged(ctx, withinBudget)
-	if err != nil {
-		return nil, err
-	}
-	damagedBeyondBudget, err := c.session.FindDamagedIfDue(ctx, beyondBudget)
-	maps.DeleteFunc(matches, func(_ entryKey, match savedEntry) bool {
-		return unsaved[match.Content] || damaged[match.Content] || damagedBeyondBudget[match.Content]
-	})
-	return matches, err
+	return found, err
 }
 
-// matchEntry returns errMismatch if the source of remote must be sent.
-func (c comparison) matchEntry(ctx context.Context, remote listing.Entry, compare compareFunc) (entryKey, savedEntry, error) {
-	isFile := remote.Type == exnode.TypeFile
-	if isFile && !satisfiesPolicy(remote.Policy, c.session.Policy) {
-		return entryKey{}, savedEntry{}, errMismatch
-	}
-	key, hasSameAttributes, err := compare(ctx, remote)
-	return key, savedEntry{
+func (o Options) newSavedEntry(remote exnode.File, hasSameAttributes bool) savedEntry {
+	isPermanent := remote.Policy.Retention == 0
+	return savedEntry{
 		Saved:       session.Saved{Version: remote.Version, Content: remote.Content},
-		needsCommit: !hasSameAttributes || isFile && (c.options.IfVersion != nil || c.options.Retention > 0 || remote.Policy.Retention > 0),
-	}, err
-}
-
-// satisfiesPolicy accepts a file that has been augmented since it was saved with the requested policy.
-func satisfiesPolicy(actual, requested exnode.Policy) bool {
-	isMissing := func(site exnode.Site) bool { return !slices.Contains(actual.PinnedSites, site) }
-	return actual.MinReplicas == requested.MinReplicas && !slices.ContainsFunc(requested.PinnedSites, isMissing)
-}
-
-// keepSavedEntry is saveFile for a source whose content the destination already has.
-func (o *operation) keepSavedEntry(source sourceFile, saved savedEntry) {
-	if saved.needsCommit {
-		source.keptContent, source.extents = saved.Content, nil
-		o.saveFile(source)
-	} else {
-		o.recordSaved(source, saved.Saved)
+		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,
+		isPermanent: isPermanent,
 	}
 }
 
-// listPendingExtents yields the extents that an interrupted upload has registered for content.
-func (o *operation) listPendingExtents(content exnode.ContentID) iter.Seq2[exnode.Extent, error] {
-	// A pending file has no size yet, so its extents are read until the catalog has no more.
-	pending := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: content, Size: math.MaxInt64}
-	return o.reader.Extents(o.ctx, listing.Entry{File: pending})
+// findUnsavedFiles returns the contents of the files that lack the requested policy, or that their depots do not confirm.
+func (o *operation) findUnsavedFiles(ctx context.Context, files []exnode.File) (map[exnode.ContentID]bool, error) {
+	unsaved := map[exnode.ContentID]bool{}
+	var contents []exnode.ContentID
+	var byteCount int64
+	for _, file := range files {
+		if o.options.isSatisfiedBy(file.Policy) {
+			contents, byteCount = append(contents, file.Content), byteCount+file.Size
+		} else {
+			unsaved[file.Content] = true
+		}
+	}
+	if o.options.DryRun {
+		return unsaved, nil
+	}
+	damaged, err := o.session.FindDamaged(ctx, contents, o.takeRereadBytes(byteCount))
+	maps.Copy(unsaved, damaged)
+	return unsaved, err
+}
+
+// takeRereadBytes returns how many of byteCount bytes, which are about to be skipped, their depots must re-read.
+func (o *operation) takeRereadBytes(byteCount int64) int64 {
+	if o.options.VerifyAll {
+		return byteCount
+	}
+	return min(max(o.rereadBytes.Add(-byteCount)+byteCount, 0), byteCount)
+}
+
+// isSatisfiedBy reports whether a saved file has every part of the policy that the options state.
+func (o Options) isSatisfiedBy(actual exnode.Policy) bool {
+	isMissing := func(site exnode.Site) bool { return !slices.Contains(actual.PinnedSites, site) }
+	return (o.Replicas == 0 || actual.MinReplicas == o.Replicas) && !slices.ContainsFunc(o.Sites, isMissing)
+}
+
+// applyDestination adapts source, whose key is given, to what the destination has.
+func (o *operation) applyDestination(source *sourceFile, key entryKey) {
+	if saved, isSaved := o.destination.saved[key]; isSaved {
+		source.saved, source.extents = &saved, nil
+	} else if replaced, isReplaced := o.destination.replaced[source.path]; isReplaced {
+		source.replacedPolicy, source.isSameContent = &replaced.policy, replaced.sameContentKey == key
+	}
+}
+
+// scaleReservation returns the bytes to reserve, at the upload's replica count, for byteCount bytes of the file at remotePath.
+func (o *operation) scaleReservation(remotePath string, byteCount int64) int64 {
+	replaced, isReplaced := o.destination.replaced[remotePath]
+	if !isReplaced || o.options.DryRun {
+		return byteCount
+	}
+	return byteCount * int64(o.session.GetInheritedPolicy(replaced.policy).TargetReplicas) / int64(o.session.Policy.TargetReplicas)
 }

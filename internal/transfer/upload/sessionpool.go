@@ -85,7 +85,7 @@ func (p *sessionPool) closeSession(shared *sharedSession) {
 	}
 	p.mutex.Unlock()
 	if s, err := shared.getSession(); err == nil {
-		s.Close(session.Dropped)
+		_ = s.Close(session.Dropped)
 	}
 }
 

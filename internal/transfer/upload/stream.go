@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -20,6 +21,8 @@ const (
 	maxHeadBytes = 1 << 20
 	// maxStreamExtentSize lets enough buffered extents be in flight to fill a fast link.
 	maxStreamExtentSize = 8 << 20
+
+	defaultStreamMode = 0o644
 )
 
 // StreamOptions are the options of PutStream.
@@ -75,18 +78,22 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 }
 
 func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, error) {
-	s, err := session.Open(ctx, e.cluster, session.Options{Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait})
+	var kind pb.UploadKind
+	if u.FailsFollowers {
+		kind = pb.UploadKind_UPLOAD_KIND_FILE
+	}
+	s, err := session.Open(ctx, e.cluster, session.Options{Root: u.path, Policy: u.getPolicy(), ExpectedBytes: u.SizeHint, OnWait: u.reportWait, Kind: kind})
 	if err != nil {
 		return Result{}, err
 	}
 	result, err := u.saveStream(ctx, s)
 	switch {
 	case err == nil:
-		s.Close(session.Completed)
+		err = s.Close(session.Completed)
 	case u.FailsFollowers && !isWriteConflict(err):
-		s.Close(session.Incomplete)
+		_ = s.Close(session.Incomplete)
 	default:
-		s.Close(session.Dropped)
+		_ = s.Close(session.Dropped)
 	}
 	result.TransferredBytes, result.RepeatedBytes = s.GetSentBytes()
 	return result, err
@@ -107,11 +114,14 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Resu
 		return Result{}, err
 	}
 	file := s.NewFile(ctx, u.path, nil)
+	if u.GetAttributes == nil {
+		file.SetPendingMode(defaultStreamMode)
+	}
 	var err error
 	for isLast := false; !isLast && err == nil; {
 		isLast, err = u.sendBuffer(s, file)
 	}
-	attributes := exnode.Attributes{Mode: 0o644, ModTime: time.Now()}
+	attributes := exnode.Attributes{Mode: defaultStreamMode, ModTime: time.Now()}
 	if err == nil && u.GetAttributes != nil {
 		attributes, err = u.GetAttributes()
 	}
@@ -125,7 +135,11 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Resu
 		return Result{}, err
 	}
 	u.addProgress(Progress{Files: 1})
-	return Result{Files: 1, Bytes: u.size, TransferredBytes: u.size, Version: saved.Version, Content: saved.Content}, nil
+	result := Result{Files: 1, Bytes: u.size, TransferredBytes: u.size, Version: saved.Version, Content: saved.Content}
+	if u.Retention > 0 {
+		result.ExpiringFiles = 1
+	}
+	return result, nil
 }
 
 // sendBuffer reads the next batch of extents from the input and adds it to file.
@@ -144,6 +158,7 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 		return false, err
 	}
 	u.size = buffer.end
+	u.warnOfTinyExtents(u.size)
 
 	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnRegistered: func(byteCount int64) {
 		buffer.release()

@@ -3,8 +3,7 @@
 package localsource
 
 import (
-	"cmp"
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,22 +13,39 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
-// ErrChanged reports that a file was modified or replaced after its status was read.
-var ErrChanged = errors.New("source changed during the upload")
+var (
+	// ErrChanged reports that a file was modified, replaced or removed after its status was read.
+	ErrChanged = errors.New("source changed during the upload")
+	// ErrLeased reports that another process, such as a file server, has a write lease on a file.
+	// The failed call has asked it to give the lease up.
+	ErrLeased = errors.New("another process has a lease on the file")
+)
 
 const (
-	fingerprintVersion = 1
-
 	// Upper bounds of a filesystem's timestamp resolution, with and without fractional seconds.
 	fineTimestampResolution   = 20 * time.Millisecond
 	coarseTimestampResolution = 2 * time.Second
 
 	// maxFileServerSkew bounds how far the clock that sets a file's ctime may lag this machine's.
 	maxFileServerSkew = 10 * time.Minute
+
+	leasePollInterval = 20 * time.Millisecond
 )
+
+// getCallSlots bounds the goroutines that look at files at once. Each takes a thread, and may take a descriptor.
+var getCallSlots = sync.OnceValue(func() chan struct{} {
+	return make(chan struct{}, max(1, min(64, budget.Get().BlockingCalls/2, budget.Get().LocalFiles/4)))
+})
+
+func acquireCallSlot() (release func()) {
+	getCallSlots() <- struct{}{}
+	return func() { <-getCallSlots() }
+}
 
 // Entry is one version of a local file, directory or symbolic link.
 type Entry struct {
@@ -37,34 +53,23 @@ type Entry struct {
 
 	// Path locates the entry in the local filesystem.
 	Path string
-	// RelativePath is the slash-separated path below the root of the walk; empty for the root.
+	// RelativePath is the slash-separated path below the root of the tree; empty for the root.
 	RelativePath string
 
+	source      *source
 	version     fileVersion
 	readableAt  time.Time
 	isRecent    bool // an older file has no dirty pages left
 	protectOnce sync.Once
 }
 
-// fileVersion changes whenever a file's content does: no system call can set a ctime back.
-type fileVersion struct {
-	Device, Inode                      uint64
-	ChangeTime, ModificationTime, Size int64
-}
-
-func newEntry(path, relativePath string, info fs.FileInfo) *Entry {
+func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entry {
 	version := getFileVersion(info)
 	delay := computeReadDelay(time.Unix(0, version.ChangeTime), clock.Wall())
-	return &Entry{FileInfo: info, Path: path, RelativePath: relativePath, version: version, readableAt: time.Now().Add(delay), isRecent: delay > 0}
-}
-
-func getFileVersion(info fs.FileInfo) fileVersion {
-	version := fileVersion{ModificationTime: info.ModTime().UnixNano(), Size: info.Size()}
-	if status, ok := info.Sys().(*syscall.Stat_t); ok {
-		version.Inode = status.Ino
-		version.Device, version.ChangeTime = getDeviceAndChangeTime(status)
+	return &Entry{
+		FileInfo: info, Path: path, RelativePath: relativePath,
+		source: source, version: version, readableAt: time.Now().Add(delay), isRecent: delay > 0,
 	}
-	return version
 }
 
 // computeReadDelay returns how long after a stat the first read must wait. Two writes within one
@@ -73,38 +78,72 @@ func computeReadDelay(changeTime, now time.Time) time.Duration {
 	switch {
 	case now.Sub(changeTime) > maxFileServerSkew:
 		return 0
-	case changeTime.Nanosecond() == 0:
+	case changeTime.Nanosecond()%int(10*time.Millisecond) == 0:
 		return coarseTimestampResolution
 	default:
 		return fineTimestampResolution
 	}
 }
 
-// Fingerprint identifies this version of the file: equal fingerprints imply equal content, if
-// [Tree.IsFingerprintReliable].
-func (e *Entry) Fingerprint() []byte {
-	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
-	fingerprint = binary.AppendUvarint(fingerprint, e.version.Device)
-	fingerprint = binary.AppendUvarint(fingerprint, e.version.Inode)
-	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime)
-	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime-e.version.ModificationTime)
-	return binary.AppendVarint(fingerprint, e.version.Size)
+// openFile opens the entry's path, which may hold another version by now.
+func (e *Entry) openFile() (*os.File, error) {
+	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
+	file, err := os.OpenFile(e.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		return file, nil
+	} else if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%s: %w", e.Path, ErrLeased)
+	} else if changeErr := e.checkVersion(os.Stat(e.Path)); changeErr != nil {
+		return nil, changeErr
+	}
+	return nil, err
+}
+
+// Open opens a regular file for reads that tolerate changes. If another process has a lease on it,
+// Open calls onWait and waits. The kernel revokes a lease that is not given up, by default after 45 s.
+func (e *Entry) Open(ctx context.Context, onWait func(reason error)) (*os.File, error) {
+	file, err := e.openFile()
+	for attempt := 0; errors.Is(err, ErrLeased); attempt++ {
+		if attempt == 0 {
+			onWait(err)
+		}
+		if err := wait.Sleep(ctx, leasePollInterval); err != nil {
+			return nil, err
+		}
+		file, err = e.openFile()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		_ = file.Close()
+		return nil, e.checkVersion(info, err)
+	}
+	e.prepareRead(file)
+	return file, nil
+}
+
+// prepareRead returns once any further write to the entry's file would change its times.
+func (e *Entry) prepareRead(file *os.File) {
+	if e.isRecent && e.getFilesystem().keepsChangeTime(e.version.ChangeTime) {
+		time.Sleep(time.Until(e.readableAt))
+		e.protectOnce.Do(func() { protectMappedPages(file, e.getFilesystem()) })
+	}
 }
 
 // ReadAt implements io.ReaderAt for a regular file. It returns ErrChanged unless the file is still
 // the entry's version after the read. It holds no descriptor between calls, so the number of files
 // in flight is independent of the process's descriptor limit.
 func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
-	time.Sleep(time.Until(e.readableAt))
-	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
-	file, err := os.OpenFile(e.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if e.HasReliableTimes() {
+		time.Sleep(time.Until(e.readableAt)) // before a descriptor is held
+	}
+	file, err := e.openFile()
 	if err != nil {
-		return 0, cmp.Or(e.checkVersion(os.Stat(e.Path)), err)
+		return 0, err
 	}
 	defer file.Close()
-	if e.isRecent {
-		e.protectOnce.Do(func() { protectMappedPages(file) })
-	}
+	e.prepareRead(file)
 	byteCount, readErr := file.ReadAt(buffer, offset)
 	excessCount := 0
 	if offset+int64(byteCount) >= e.Size() {
@@ -113,27 +152,45 @@ func (e *Entry) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := e.checkVersion(file.Stat()); err != nil {
 		return 0, err
 	}
-	if excessCount > 0 { // as in /proc
-		return 0, fmt.Errorf("%s has more than its stated %d bytes; save it from standard input", e.Path, e.Size())
-	}
-	if errors.Is(readErr, io.EOF) && offset+int64(byteCount) < e.Size() { // as in /sys
-		return 0, fmt.Errorf("%s has fewer than its stated %d bytes; save it from standard input", e.Path, e.Size())
+	// The files of /proc and /sys, and those with a cached status, do not have their stated size.
+	if excessCount > 0 || errors.Is(readErr, io.EOF) && offset+int64(byteCount) < e.Size() {
+		return 0, fmt.Errorf("%s does not have its stated %d bytes: %w", e.Path, e.Size(), ErrChanged)
 	}
 	return byteCount, readErr
 }
 
-// CheckUnchanged returns ErrChanged if the regular file is no longer the entry's version.
+// CheckUnchanged returns ErrChanged if the regular file no longer has the entry's status.
 func (e *Entry) CheckUnchanged() error {
+	if e.Size() == 0 && e.HasReliableTimes() {
+		time.Sleep(time.Until(e.readableAt)) // before a slot is held
+	}
+	defer acquireCallSlot()()
 	if e.Size() == 0 { // nothing else reads an empty file
 		_, err := e.ReadAt(nil, 0)
 		return err
 	}
-	return e.checkVersion(os.Stat(e.Path))
+	if !e.getFilesystem().cachesStatus {
+		return e.checkVersion(os.Stat(e.Path))
+	}
+	file, err := e.openFile() // an open asks the server
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return e.checkVersion(file.Stat())
 }
 
+// IsCurrent reports whether the entry's status is known to be recent, and not that of a cache.
+func (e *Entry) IsCurrent() bool { return !e.getFilesystem().cachesStatus || e.CheckUnchanged() == nil }
+
 func (e *Entry) checkVersion(info fs.FileInfo, statErr error) error {
-	if errors.Is(statErr, fs.ErrNotExist) || statErr == nil && getFileVersion(info) != e.version {
+	if IsAbsent(statErr) || statErr == nil && getFileVersion(info) != e.version {
 		return fmt.Errorf("%s: %w", e.Path, ErrChanged)
 	}
 	return statErr
+}
+
+// IsAbsent reports whether err means that a path no longer leads to an entry.
+func IsAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ESTALE)
 }

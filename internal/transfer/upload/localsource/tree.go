@@ -1,140 +1,192 @@
 package localsource
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"iter"
+	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/base/pattern"
 )
 
-const (
-	// directoryPageSize is the number of names that a walk holds for each open directory.
-	directoryPageSize = 1024
-	namesPerGoroutine = 64
-	// maxCachedEntries is the size of the largest tree that is walked only once.
-	maxCachedEntries = 1 << 16
-)
-
-// Tree is a regular file, or a directory and everything below it.
+// Tree is what one upload saves: a regular file, a directory, or several of them as the contents of a
+// directory. Its methods are safe for concurrent use, except for [Tree.Entries].
 type Tree struct {
-	Root             *Entry
-	cached           []walkResult // all entries, or nil
-	isDeviceReliable sync.Map     // caches IsFingerprintReliable
+	sources []*source
+	byName  map[string][]*source
+	filter  *pattern.Filter
+
+	cached      []walkResult // all entries, or nil
+	filesystems sync.Map     // by device number
+	writers     writerTable
 }
 
-type walkResult struct {
-	entry *Entry
-	err   error
+// source is one path that the user has named. Only there is a symbolic link followed.
+type source struct {
+	tree        *Tree
+	path        string
+	name        string // its relative path in the tree; empty if it is the root
+	isDirectory bool
 }
 
-// OpenTree returns the tree at path. Only there is a symbolic link followed.
-func OpenTree(path string) (*Tree, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.IsDir() && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is neither a regular file nor a directory", path)
-	}
-	return &Tree{Root: newEntry(path, "", info)}, nil
-}
-
-// Lookup returns the entry at relativePath, which is empty for the root. It is safe for concurrent use.
-func (t *Tree) Lookup(relativePath string) (*Entry, error) {
-	if relativePath == "" {
-		return t.Root, nil
-	}
-	return statDescendant(t.Root, relativePath)
-}
-
-// IsFingerprintReliable reports whether every write to a regular file that has been read changes
-// its fingerprint. It is safe for concurrent use.
-func (t *Tree) IsFingerprintReliable(entry *Entry) bool {
-	isReliable, isKnown := t.isDeviceReliable.Load(entry.version.Device)
-	if !isKnown {
-		isReliable = tracksMappedWrites(entry.Path)
-		t.isDeviceReliable.Store(entry.version.Device, isReliable)
-	}
-	return isReliable == true
-}
-
-// Entries yields each directory before its contents, in the order that the filesystem lists them.
-// An entry or directory that cannot be read yields an error, and the walk continues.
-func (t *Tree) Entries() iter.Seq2[*Entry, error] {
-	return func(yield func(*Entry, error) bool) {
-		if t.cached == nil {
-			t.walkAndCache(yield)
-			return
-		}
-		for _, result := range t.cached {
-			if !yield(result.entry, result.err) {
-				return
-			}
-		}
-	}
-}
-
-func (t *Tree) walkAndCache(yield func(*Entry, error) bool) {
-	var results []walkResult
-	isComplete := walkResult{entry: t.Root}.walk(func(entry *Entry, err error) bool {
-		if len(results) <= maxCachedEntries {
-			results = append(results, walkResult{entry, err})
-		}
-		return yield(entry, err)
-	})
-	if isComplete && len(results) <= maxCachedEntries {
-		t.cached = results
-	}
-}
-
-func (r walkResult) walk(yield func(*Entry, error) bool) bool {
-	return yield(r.entry, r.err) && (r.err != nil || !r.entry.IsDir() || walkChildren(r.entry, yield))
-}
-
-func walkChildren(parent *Entry, yield func(*Entry, error) bool) bool {
-	directory, err := os.Open(parent.Path)
-	if err != nil {
-		return yield(nil, err)
-	}
-	defer directory.Close()
-	for {
-		names, err := directory.Readdirnames(directoryPageSize)
-		for _, child := range statChildren(parent, names) {
-			if !child.walk(yield) {
-				return false
-			}
-		}
+// OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below
+// the root under its [GetOwnName].
+func OpenTree(paths, includes, excludes []string) (*Tree, error) {
+	t := &Tree{byName: map[string][]*source{}}
+	var rootPaths []string
+	for _, localPath := range paths {
+		info, err := os.Stat(localPath)
 		if err != nil {
-			return errors.Is(err, io.EOF) || yield(nil, err)
+			return nil, err
+		}
+		if !info.IsDir() && !info.Mode().IsRegular() {
+			return nil, fmt.Errorf("%s is neither a regular file nor a directory", localPath)
+		}
+		added := &source{tree: t, path: localPath, isDirectory: info.IsDir()}
+		if len(paths) > 1 {
+			added.name = GetOwnName(localPath)
+		}
+		isRepeated := func(other *source) bool {
+			otherInfo, err := os.Stat(other.path)
+			return err == nil && os.SameFile(info, otherInfo)
+		}
+		if !slices.ContainsFunc(t.byName[added.name], isRepeated) {
+			t.sources, t.byName[added.name] = append(t.sources, added), append(t.byName[added.name], added)
+		}
+		if !info.IsDir() {
+			localPath = filepath.Dir(localPath)
+		}
+		absolutePath, _ := filepath.Abs(localPath) // without it, only relative patterns match
+		rootPaths = append(rootPaths, localPath, absolutePath)
+	}
+	slices.Sort(rootPaths)
+	var err error
+	if t.filter, err = pattern.NewFilter(includes, excludes, slices.Compact(rootPaths)...); err != nil {
+		return nil, err
+	}
+	return t, t.checkCollisions()
+}
+
+// GetOwnName returns the name under which a path goes into a directory. It is empty for the
+// spellings that mean a directory's contents: "DIR/", "DIR/.", "." and "..".
+func GetOwnName(localPath string) string {
+	if _, name := filepath.Split(localPath); name != "." && name != ".." {
+		return name
+	}
+	return ""
+}
+
+// IsDirectory reports whether the root is a directory.
+func (t *Tree) IsDirectory() bool { return t.sources[0].isDirectory || t.sources[0].name != "" }
+
+// HasMergedDirectories reports whether two sources may have a directory at the same relative path.
+func (t *Tree) HasMergedDirectories() bool {
+	return len(t.sources) > 1 && (len(t.byName) < len(t.sources) || t.byName[""] != nil)
+}
+
+// checkCollisions fails if two sources have an entry at the same relative path, unless both are directories.
+func (t *Tree) checkCollisions() error {
+	if !t.HasMergedDirectories() {
+		return nil
+	}
+	for entry, err := range t.Entries() {
+		if err != nil {
+			continue // the upload reports it
+		}
+		for _, other := range t.findSources(entry.RelativePath) {
+			if other == entry.source {
+				continue
+			}
+			if second, err := other.lookup(entry.RelativePath); err == nil && (!entry.IsDir() || !second.IsDir()) {
+				return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s and %s would both be saved as %q", entry.Path, second.Path, entry.RelativePath))
+			}
 		}
 	}
+	return nil
 }
 
-// statChildren overlaps the calls, each of which is a round trip on a network filesystem.
-func statChildren(parent *Entry, names []string) []walkResult {
-	children := make([]walkResult, len(names))
-	var group sync.WaitGroup
-	for start := 0; start < len(names); start += namesPerGoroutine {
-		group.Go(func() {
-			for index := start; index < min(start+namesPerGoroutine, len(names)); index++ {
-				children[index].entry, children[index].err = statDescendant(parent, names[index])
-			}
-		})
+// findSources returns the sources that may have an entry at relativePath.
+func (t *Tree) findSources(relativePath string) []*source {
+	if name, _, _ := strings.Cut(relativePath, "/"); name != "" && t.byName[name] != nil {
+		return slices.Concat(t.byName[name], t.byName[""])
 	}
-	group.Wait()
-	return children
+	return t.byName[""]
 }
 
-func statDescendant(ancestor *Entry, relativePath string) (*Entry, error) {
-	// filepath.Join would resolve ".." lexically, which is wrong after a symbolic link.
-	localPath := strings.TrimSuffix(ancestor.Path, "/") + "/" + relativePath
-	info, err := os.Lstat(localPath)
+// Lookup returns the current version of the entry at relativePath, which is empty for the root.
+func (t *Tree) Lookup(relativePath string) (entry *Entry, err error) {
+	err = fs.ErrNotExist
+	for _, source := range t.findSources(relativePath) {
+		if entry, err = source.lookup(relativePath); !IsAbsent(err) {
+			break
+		}
+	}
+	return entry, err
+}
+
+// CheckSources fails if one of the paths that the tree was opened with no longer exists.
+func (t *Tree) CheckSources() error {
+	for _, source := range t.sources {
+		if _, err := os.Stat(source.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckMatches fails with the code NotFound if an include pattern has matched nothing in the walks so far.
+func (t *Tree) CheckMatches() error { return t.filter.CheckMatches() }
+
+// lookup treats an entry that the patterns leave out as absent.
+func (s *source) lookup(relativePath string) (*Entry, error) {
+	entry, err := s.statEntry(relativePath)
+	if err == nil && !s.isSelected(relativePath, entry.IsDir()) && (!entry.IsDir() || !s.mayContainSelected(relativePath)) {
+		return nil, fs.ErrNotExist
+	}
+	return entry, err
+}
+
+func (s *source) statEntry(relativePath string) (*Entry, error) {
+	localPath, info, err := s.readStatus(relativePath)
 	if err != nil {
 		return nil, err
 	}
-	return newEntry(localPath, path.Join(ancestor.RelativePath, relativePath), info), nil
+	return newEntry(s, localPath, relativePath, info), nil
+}
+
+func (s *source) readStatus(relativePath string) (localPath string, info fs.FileInfo, err error) {
+	if relativePath == s.name {
+		info, err = os.Stat(s.path)
+		return s.path, info, err
+	}
+	// filepath.Join would resolve ".." lexically, which is wrong after a symbolic link.
+	localPath = strings.TrimSuffix(s.path, "/") + "/" + s.getFilterName(relativePath)
+	info, err = os.Lstat(localPath)
+	return localPath, info, err
+}
+
+// getFilterName returns the name that patterns match: the path below a directory, or the name of a lone file.
+func (s *source) getFilterName(relativePath string) string {
+	switch {
+	case relativePath != s.name:
+		return strings.TrimPrefix(relativePath[len(s.name):], "/")
+	case s.isDirectory:
+		return "."
+	default:
+		return path.Base(s.path)
+	}
+}
+
+func (s *source) isSelected(relativePath string, isDirectory bool) bool {
+	return s.tree.filter.IsSelected(s.getFilterName(relativePath), isDirectory)
+}
+
+func (s *source) mayContainSelected(relativePath string) bool {
+	return s.tree.filter.MayContainSelected(s.getFilterName(relativePath))
 }

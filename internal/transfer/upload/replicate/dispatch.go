@@ -182,7 +182,7 @@ func (s *Scheduler) applyOutcome(t *transfer, extent *Extent, outcome *outcome) 
 	if firstErr != nil {
 		extent.failureCount++
 		extent.lastErr = firstErr
-		extent.blockedTime += time.Since(t.progressedAt)
+		extent.blockedTime += min(time.Since(t.progressedAt), t.stallTimeout) // anything longer was a suspension of this process
 	}
 }
 

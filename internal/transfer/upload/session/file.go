@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 // request costs nearly the same CPU for one extent as for many (journal/depot-data-path.md).
 const registrationPeriod = 50 * time.Millisecond
 
-// Batch is consecutive extents of one file, of at most one depot request's size.
+// Batch is extents of one file in order of offset, of at most one depot request's size.
 type Batch struct {
 	Extents []*replicate.Extent
 	// OnRegistered, if set, is called once the catalog lists the extents and their Data is no longer read.
@@ -45,9 +46,11 @@ type File struct {
 	path    string
 	data    io.ReaderAt
 
+	pendingMode *uint32
 	minReplicas int
 	scheduler   *replicate.Scheduler
 
+	parent        context.Context
 	ctx           context.Context // ends with the file's first error
 	cancel        context.CancelCauseFunc
 	registrations sync.WaitGroup
@@ -66,13 +69,16 @@ type submittedBatch struct {
 }
 
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
-func (s *Session) NewFile(ctx context.Context, path string, data io.ReaderAt) *File {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (s *Session) NewFile(parent context.Context, path string, data io.ReaderAt) *File {
+	ctx, cancel := context.WithCancelCause(parent)
 	return &File{
 		session: s, path: path, data: data, minReplicas: s.Policy.MinReplicas, scheduler: s.scheduler,
-		ctx: ctx, cancel: cancel, committing: make(chan struct{}),
+		parent: parent, ctx: ctx, cancel: cancel, committing: make(chan struct{}),
 	}
 }
+
+// SetPendingMode lets those who may read a file with mode follow this one before its commit. No batch may be in progress.
+func (f *File) SetPendingMode(mode fs.FileMode) { f.pendingMode = new(uint32(mode.Perm())) }
 
 // SetPolicy makes the file place its replicas by a policy that it inherits. No batch may be in progress.
 // Without the call, the commit finds out about a higher k, and repair moves replicas to the pinned sites.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -51,42 +52,62 @@ func (s *Session) checkSavedOrSuperseded(ctx context.Context, content exnode.Con
 
 // FindUnsaved has the leases of contents renewed, and returns those that then fail the health rule or no longer exist.
 func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return checkContents(ctx, s.cluster.Maintenance.RefreshFiles, &pb.CheckFilesRequest{}, contents)
+	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
+	return check.unsaved, check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0)
 }
 
-// FindDamaged is like FindUnsaved, but has the replicas re-read instead of renewed.
-func (s *Session) FindDamaged(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return s.verifyContents(ctx, contents, 0)
+// FindDamaged is like FindUnsaved, and also has the replicas checked. Those of the first rereadBytes are re-read.
+// Of any other that its depot wrote or re-read in the last half repair window, only the file's size and mtime are
+// checked. To miss the loss of an extent, it then takes silent damage at k sites within that time, which is more
+// than the cluster promises to survive.
+func (s *Session) FindDamaged(ctx context.Context, contents []exnode.ContentID, rereadBytes int64) (map[exnode.ContentID]bool, error) {
+	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
+	return check.unsaved, s.refreshAndVerify(ctx, &check, rereadBytes)
 }
 
-// FindDamagedIfDue is like FindDamaged, but of a replica that its depot wrote or re-read in the last
-// half repair window, only the file's size and mtime are checked. To miss the loss of an extent, it
-// takes silent damage at k sites within that time, which is more than the cluster promises to survive.
-func (s *Session) FindDamagedIfDue(ctx context.Context, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	return s.verifyContents(ctx, contents, s.repairWindow/2)
+// FindDamagedExtents is FindDamaged for a pending file. It returns the sites at which each damaged extent is intact, by offset.
+func (s *Session) FindDamagedExtents(ctx context.Context, content exnode.ContentID, rereadBytes int64) (map[int64][]exnode.Site, error) {
+	check := contentCheck{contents: []exnode.ContentID{content}, unsaved: map[exnode.ContentID]bool{}, intactSites: map[int64][]exnode.Site{}}
+	return check.intactSites, s.refreshAndVerify(ctx, &check, rereadBytes)
 }
 
-func (s *Session) verifyContents(ctx context.Context, contents []exnode.ContentID, maxAge time.Duration) (map[exnode.ContentID]bool, error) {
-	ctx = managerclient.WithServerTime(ctx, verifyPageTime)
-	return checkContents(ctx, s.cluster.Maintenance.VerifyFiles, &pb.CheckFilesRequest{MaxAgeNanos: int64(maxAge)}, contents)
+func (s *Session) refreshAndVerify(ctx context.Context, check *contentCheck, rereadBytes int64) error {
+	if err := check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0); err != nil {
+		return err
+	}
+	return check.run(managerclient.WithServerTime(ctx, verifyPageTime), s.cluster.Maintenance.VerifyFiles, rereadBytes, s.repairWindow/2)
+}
+
+// contentCheck collects the failures that requests find in some contents.
+type contentCheck struct {
+	contents    []exnode.ContentID
+	unsaved     map[exnode.ContentID]bool
+	intactSites map[int64][]exnode.Site // if set, the contents may be pending
 }
 
 type checkPageFunc func(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
 
-func checkContents(ctx context.Context, checkPage checkPageFunc, request *pb.CheckFilesRequest, contents []exnode.ContentID) (map[exnode.ContentID]bool, error) {
-	unsaved := map[exnode.ContentID]bool{}
-	for _, content := range contents {
+// run requests every page. Those after the first rereadBytes have maxAge.
+func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc, rereadBytes int64, maxAge time.Duration) error {
+	request := &pb.CheckFilesRequest{IncludePending: c.intactSites != nil}
+	for _, content := range c.contents {
 		request.ContentIds = append(request.ContentIds, uint64(content))
 	}
-	for hasMore := len(contents) > 0; hasMore; hasMore = request.Cursor != nil {
+	for hasMore := len(c.contents) > 0; hasMore; hasMore = request.Cursor != nil {
+		if request.MaxBytes = max(0, rereadBytes); rereadBytes <= 0 {
+			request.MaxAgeNanos = int64(maxAge)
+		}
 		page, err := checkPage(ctx, request)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, content := range page.GetUnsavedContentIds() {
-			unsaved[exnode.ContentID(content)] = true
+			c.unsaved[exnode.ContentID(content)] = true
 		}
-		request.Cursor = page.GetNextCursor()
+		for _, extent := range page.GetDeficientExtents() {
+			c.intactSites[extent.GetOffset()] = pbconv.ConvertStrings[exnode.Site](extent.GetSites())
+		}
+		request.Cursor, rereadBytes = page.GetNextCursor(), rereadBytes-page.GetBytes()
 	}
-	return unsaved, nil
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,16 +19,10 @@ import (
 // is set. It replaces the replicas that the manager cannot confirm, until none is deficient.
 func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (saveReply, error) {
 	s, job := f.session, &batch.job
-	progressedAt, leastDeficientCount, furthestOffset := time.Now(), math.MaxInt, int64(0)
+	stall, leastDeficientCount, furthestOffset := stallClock{}, math.MaxInt, int64(0)
 	for attempt := 0; ; attempt++ {
-		update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit, MinReplicas: uint32(f.minReplicas)}
-		reply, err := s.saveUpdate(f.ctx, update, attempt)
-		// Even after an error the replicas may be listed, so only a manager may free them.
-		f.scheduler.Release(job)
+		reply, err := f.sendJob(job, commit, attempt)
 		if err != nil {
-			if reply.GetContentId() == 0 { // not known to be registered
-				f.scheduler.Abandon(job)
-			}
 			return saveReply{}, err
 		}
 		deficient, err := reply.depots.DecodeExtents(reply.GetDeficientExtents())
@@ -51,11 +44,12 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 
 		// The list may be truncated, so progress is either fewer extents or later ones.
 		if len(deficient) < leastDeficientCount || deficient[0].Offset > furthestOffset {
-			progressedAt = time.Now()
+			stall = stallClock{}
 			leastDeficientCount, furthestOffset = min(leastDeficientCount, len(deficient)), max(furthestOffset, deficient[0].Offset)
-		} else if time.Since(progressedAt) > s.cluster.Timeout {
+		} else if stall.elapsed > s.cluster.Timeout {
 			return saveReply{}, f.newDeficiencyError(deficient[0])
 		}
+		stall.recordAttempt(reply.confirmTimeout + maxRetryInterval)
 		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
 			job, err = &replicate.Job{}, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
@@ -64,6 +58,22 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 			return saveReply{}, err
 		}
 	}
+}
+
+// sendJob sends one update with the replicas of a stored job.
+func (f *File) sendJob(job *replicate.Job, commit *pb.FileCommit, attempt int) (saveReply, error) {
+	update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit, MinReplicas: uint32(f.minReplicas)}
+	if commit == nil {
+		update.PendingMode = f.pendingMode
+	}
+	// The failure of another batch must not end this wait. The update could then follow those of the file's next attempt.
+	reply, err := f.session.saveUpdate(f.parent, update, attempt)
+	// Even after an error the replicas may be listed, so only a manager may free them.
+	f.scheduler.Release(job)
+	if err != nil && reply.GetContentId() == 0 { // not known to be registered
+		f.scheduler.Abandon(job)
+	}
+	return reply, err
 }
 
 func (f *File) newDeficiencyError(extent exnode.Extent) error {

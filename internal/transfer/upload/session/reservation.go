@@ -39,6 +39,8 @@ func (s *Session) Reserve(ctx context.Context, byteCount int64) error {
 	err := s.claimBytes(ctx, byteCount)
 	if err == nil {
 		s.isAdmitted.Store(true)
+	} else {
+		s.reservation.claimedBytes.Add(-byteCount)
 	}
 	return err
 }
@@ -86,22 +88,38 @@ func (s *Session) requestSpace(ctx context.Context, extraBytes int64, sendReques
 // RetryWhileRefused repeats attempt until it is not refused or the timeout has passed.
 // onWait, if set, receives the first refusal.
 func (c Cluster) RetryWhileRefused(ctx context.Context, onWait func(error), attempt func() error) error {
-	deadline := time.Now().Add(c.Timeout)
+	var stall stallClock
 	for retryCount := 0; ; retryCount++ {
 		err := attempt()
+		stall.recordAttempt(2 * maxRetryInterval)
 		switch {
 		case !isRefusal(err):
 			return err
-		case !time.Now().Before(deadline):
+		case stall.elapsed >= c.Timeout:
 			return fmt.Errorf("upload refused after waiting %v: %w", c.Timeout, err)
 		case retryCount == 0 && onWait != nil:
 			onWait(err)
 		}
 		interval := wait.ComputeBackoff(baseRetryInterval, retryCount, maxRetryInterval)
-		if err := wait.Sleep(ctx, min(interval, time.Until(deadline))); err != nil {
+		if err := wait.Sleep(ctx, min(interval, c.Timeout-stall.elapsed)); err != nil {
 			return err
 		}
 	}
 }
 
 func isRefusal(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }
+
+// stallClock measures how long a retry loop has gone without progress. It leaves out the time for which the
+// process was suspended, or one attempt waited for the managers: that outage has a timeout of its own.
+type stallClock struct {
+	elapsed     time.Duration
+	attemptedAt time.Time
+}
+
+// recordAttempt adds the time since the previous attempt, up to the limit that such a round normally takes.
+func (c *stallClock) recordAttempt(limit time.Duration) {
+	if !c.attemptedAt.IsZero() {
+		c.elapsed += min(time.Since(c.attemptedAt), limit)
+	}
+	c.attemptedAt = time.Now()
+}

@@ -53,6 +53,7 @@ type saveReply struct {
 	// The counted replicas of a committed file had at least leaseRemaining left at sentAt.
 	leaseRemaining time.Duration
 	sentAt         time.Time
+	confirmTimeout time.Duration // for which the manager waited for a silent depot
 	// findUnsaved is [Session.FindUnsaved] for all files that the request committed. It runs once.
 	findUnsaved func() (map[exnode.ContentID]bool, error)
 }
@@ -130,7 +131,7 @@ func (q *saver) finishBatch(batch []*queuedUpdate) {
 func (s *Session) sendQueuedUpdates() {
 	for batch := s.saver.takeBatch(); len(batch) > 0; batch = s.saver.takeBatch() {
 		if err := s.sendSaveRequest(batch); err != nil {
-			s.cancel(err)
+			s.fail(err)
 		}
 		s.saver.finishBatch(batch)
 	}
@@ -169,7 +170,7 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	for index, queued := range batch {
 		queued.reply <- saveReply{
 			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved,
-			sentAt: sentAt, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
+			sentAt: sentAt, confirmTimeout: confirmTimeout, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
 		}
 	}
 	return nil

@@ -4,6 +4,8 @@ package session
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -25,8 +27,15 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
-// closeTimeout bounds CloseUpload. If that fails, the catalog ends the upload after its silence.
-const closeTimeout = 5 * time.Second
+const (
+	// closeTimeout bounds the CloseUpload of a failed upload. If that fails, the catalog ends the upload after its silence.
+	closeTimeout = 5 * time.Second
+	// minExpirySilence is below the shortest silence after which the catalog drops an upload.
+	minExpirySilence = time.Minute
+)
+
+// ErrExpired reports that the catalog dropped the upload while its client was suspended or cut off for a long time.
+var ErrExpired = errors.New("the upload expired while this client was silent")
 
 // minConsideredCapacity keeps one tiny depot from making every extent tiny.
 const minConsideredCapacity = 4 << 20
@@ -51,6 +60,7 @@ type Options struct {
 	Root string
 	// Source, if set, makes the upload resumable by a later one with the same Root and Source.
 	Source []byte
+	Kind   pb.UploadKind
 	// Policy takes the cluster's defaults for its zero fields.
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
@@ -73,6 +83,7 @@ type Session struct {
 	minLease     time.Duration
 	repairWindow time.Duration
 
+	parent     context.Context
 	ctx        context.Context // ends with the session, or with the reason that it cannot go on
 	cancel     context.CancelCauseFunc
 	heartbeats sync.WaitGroup
@@ -85,7 +96,8 @@ type Session struct {
 	depotFreeBytes atomic.Int64
 	sentBytes      atomic.Int64
 	repeatedBytes  atomic.Int64
-	isAdmitted     atomic.Bool // a call of Reserve has succeeded
+	answeredAt     atomic.Pointer[time.Time] // when the last heartbeat that the catalog accepted was sent
+	isAdmitted     atomic.Bool               // a call of Reserve has succeeded
 }
 
 // Open starts or resumes an upload, waiting up to the timeout for enough sites. The session works
@@ -99,7 +111,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	var response *pb.OpenUploadResponse
 	err := s.requestSpace(ctx, options.ExpectedBytes, func(remainingBytes int64) (err error) {
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
-			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source,
+			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
 		})
 		return err
@@ -111,6 +123,8 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.token, s.isResumed, s.Policy = response.GetToken(), response.GetResumed(), pbconv.DecodePolicy(response.GetPolicy())
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
+	s.answeredAt.Store(new(time.Now()))
+	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
 		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()),
@@ -159,17 +173,34 @@ const (
 	Incomplete
 )
 
-// Close ends the upload.
-func (s *Session) Close(outcome Outcome) {
+// Close ends the upload. It fails only if the outcome is Completed and readers may still find the root unfinished.
+func (s *Session) Close(outcome Outcome) error {
 	s.cancel(nil)
 	s.heartbeats.Wait()
 	orphanDepots := s.schedulers.close()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), closeTimeout)
-	defer cancel()
+	ctx := s.parent
+	if outcome != Completed || s.options.Kind != pb.UploadKind_UPLOAD_KIND_TREE {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+		defer cancel()
+	}
 	keepResumable := outcome == Incomplete && (s.isResumed || s.isAdmitted.Load())
-	_, _ = s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
+	_, err := s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
 		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: orphanDepots,
 	})
+	if err != nil && outcome == Completed && s.options.Kind == pb.UploadKind_UPLOAD_KIND_TREE {
+		return fmt.Errorf("every file is saved, but %q is still marked as unfinished: %w", s.options.Root, err)
+	}
+	return nil
+}
+
+// fail ends the session. An upload that the catalog no longer knows has expired if this client was long silent.
+// Otherwise it was aborted, or resumed by another client.
+func (s *Session) fail(err error) {
+	if connect.CodeOf(err) == connect.CodeAborted && time.Since(*s.answeredAt.Load()) > minExpirySilence {
+		err = fmt.Errorf("%w: %w", ErrExpired, err)
+	}
+	s.cancel(err)
 }
 
 // Err returns the reason why the session can save no more files, or nil.
@@ -203,12 +234,14 @@ func (s *Session) sendHeartbeats(interval time.Duration) {
 
 // updateUpload sets the reservation and refreshes the list of depots.
 func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
+	sentAt := time.Now()
 	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
 	switch {
 	case err == nil:
+		s.answeredAt.Store(&sentAt)
 		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
 	case connect.CodeOf(err) == connect.CodeAborted:
-		s.cancel(err)
+		s.fail(err)
 	}
 	return err
 }
@@ -225,7 +258,7 @@ func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path s
 		for _, file := range page.GetFiles() {
 			isKept, err := shouldKeep(string(file.GetPath()), exnode.ContentID(file.GetContentId()))
 			if err == nil && !isKept {
-				_, err = s.saveUpdate(ctx, &pb.FileUpdate{Path: file.GetPath(), Restart: true}, 0)
+				err = s.DiscardPendingFile(ctx, string(file.GetPath()))
 			}
 			if err != nil {
 				return err
@@ -234,4 +267,16 @@ func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path s
 		request.Cursor = page.GetNextCursor()
 	}
 	return nil
+}
+
+// DiscardPendingFile discards the extents that are registered for path. No File may be writing it.
+func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Restart: true}, 0)
+	return err
+}
+
+// SetDirectoryProgress sets or clears the upload's unfinished mark on a directory.
+func (s *Session) SetDirectoryProgress(ctx context.Context, path string, progress pb.DirectoryProgress) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Progress: progress}, 0)
+	return err
 }

@@ -22,18 +22,31 @@ func TestWriteToADirtyMappedPageChangesAReliableFingerprint(t *testing.T) {
 			require.NoError(t, file.Close())
 
 			mapping[0] = 1
-			before, err := OpenTree(file.Name())
-			require.NoError(t, err)
-			_, err = before.Root.ReadAt(make([]byte, 1), 0)
+			before := openRoot(t, file.Name())
+			_, err = before.ReadAt(make([]byte, 1), 0)
 			require.NoError(t, err)
 			mapping[0] = 2
 			require.NoError(t, unix.Munmap(mapping))
 
-			after, err := OpenTree(file.Name())
-			require.NoError(t, err)
-			if after.IsFingerprintReliable(after.Root) {
-				require.NotEqual(t, before.Root.Fingerprint(), after.Root.Fingerprint())
+			if after := openRoot(t, file.Name()); after.HasReliableTimes() {
+				require.False(t, after.HasFingerprint(before.Fingerprint()))
 			}
 		})
+	}
+}
+
+func TestWriterIsFoundWithAndWithoutALease(t *testing.T) {
+	for _, kind := range []filesystem{{}, {refusesLeases: true}} {
+		path := t.TempDir() + "/checkpoint"
+		writer, err := os.Create(path)
+		require.NoError(t, err)
+		hasWriter := func() bool {
+			root := openRoot(t, path)
+			root.source.tree.filesystems.Store(root.version.Device, kind)
+			return root.HasWriter()
+		}
+		require.True(t, hasWriter(), kind)
+		require.NoError(t, writer.Close())
+		require.False(t, hasWriter(), kind)
 	}
 }

@@ -1,0 +1,20 @@
+package localsource
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// identifyFilesystem trusts only the type that is known to keep a real ctime.
+func identifyFilesystem(path string) (filesystem, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(path, &status)
+	return filesystem{hasChangeTime: unix.ByteSliceToString(status.Fstypename[:]) == "apfs"}, err
+}
+
+// On macOS, the timestamps of a mapped file are assumed to change when its writer syncs it.
+func protectMappedPages(*os.File, filesystem) {}
+
+func acquireReadLease(*os.File, filesystem) error { return errors.ErrUnsupported }

@@ -1,0 +1,73 @@
+package localsource
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/base/platform"
+)
+
+// The statfs types of the filesystems that are not part of Linux.
+const (
+	beegfsMagic = 0x19830326
+	gpfsMagic   = 0x47504653
+	lustreMagic = 0x0bd00bd0
+	zfsMagic    = 0x2fc12fc1
+)
+
+// identifyFilesystem trusts only the types that are known to keep a real ctime. Among the others, squashfs, erofs
+// and FAT have none, a FUSE server reports what it likes, and tmpfs misses writes through a memory mapping.
+func identifyFilesystem(path string) (filesystem, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return filesystem{}, err
+	}
+	switch uint32(status.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
+		unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
+		return filesystem{hasChangeTime: true}, nil
+	case unix.CEPH_SUPER_MAGIC, gpfsMagic:
+		return filesystem{hasChangeTime: true, refusesLeases: true}, nil
+	case lustreMagic:
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true}, nil
+	case beegfsMagic:
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true, cachesStatus: true}, nil
+	case unix.NFS_SUPER_MAGIC:
+		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true}, nil
+	case unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		return filesystem{cachesStatus: true, refusesLeases: true}, nil
+	default:
+		return filesystem{}, nil
+	}
+}
+
+// protectMappedPages makes every later write through a mapping of file update its ctime. Such a write does so only
+// if it faults, which one to a dirty page does not. Syncing write-protects the pages that it cleans. See
+// journal/put-rerun.md.
+func protectMappedPages(file *os.File, filesystem filesystem) {
+	if acquireReadLease(file, filesystem) == nil {
+		releaseLease(file) // the file is merely new
+	} else {
+		_ = platform.SyncData(file) // a read-only filesystem refuses it, and has no dirty pages
+	}
+}
+
+// acquireReadLease makes the processes of this host that open file for writing wait until the lease is released or
+// file is closed. It returns ErrHasWriter if one has it open, or mapped, already. Any other error means that
+// the caller may not have a lease, as on a file of another user.
+func acquireReadLease(file *os.File, filesystem filesystem) error {
+	if filesystem.refusesLeases {
+		return errors.ErrUnsupported
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if errors.Is(err, unix.EAGAIN) {
+		return ErrHasWriter
+	}
+	return err
+}
+
+func releaseLease(file *os.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file releases it too
+}

@@ -1,0 +1,86 @@
+package localsource
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io/fs"
+	"syscall"
+	"time"
+)
+
+const fingerprintVersion = 1
+
+// fileVersion changes whenever a file's content does, on a filesystem that keeps a real ctime: no
+// system call can set that back.
+type fileVersion struct {
+	Device, Inode                      uint64
+	ChangeTime, ModificationTime, Size int64
+}
+
+func getFileVersion(info fs.FileInfo) fileVersion {
+	version := fileVersion{ModificationTime: info.ModTime().UnixNano(), Size: info.Size()}
+	if status, ok := info.Sys().(*syscall.Stat_t); ok {
+		version.Inode = status.Ino
+		version.Device, version.ChangeTime = getDeviceAndChangeTime(status)
+	}
+	return version
+}
+
+// Fingerprint identifies this version of the file. See [Entry.HasFingerprint].
+func (e *Entry) Fingerprint() []byte {
+	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
+	fingerprint = binary.AppendUvarint(fingerprint, e.version.Device)
+	return e.appendPortableFields(fingerprint)
+}
+
+func (e *Entry) appendPortableFields(fingerprint []byte) []byte {
+	fingerprint = binary.AppendUvarint(fingerprint, e.version.Inode)
+	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime)
+	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime-e.version.ModificationTime)
+	return binary.AppendVarint(fingerprint, e.version.Size)
+}
+
+// HasFingerprint reports whether fingerprint was taken from this version, which implies equal content
+// if [Entry.HasReliableTimes]. It ignores the device number, which differs between the hosts and
+// mounts of one network filesystem.
+func (e *Entry) HasFingerprint(fingerprint []byte) bool {
+	fields, hasVersion := bytes.CutPrefix(fingerprint, []byte{fingerprintVersion})
+	_, deviceLength := binary.Uvarint(fields)
+	return hasVersion && deviceLength > 0 && bytes.HasPrefix(fields[deviceLength:], e.appendPortableFields(nil))
+}
+
+// HasReliableTimes reports whether every write to the file after a read changes its status. If not,
+// only the content tells whether the file has changed.
+func (e *Entry) HasReliableTimes() bool {
+	return e.getFilesystem().keepsChangeTime(e.version.ChangeTime)
+}
+
+// filesystem is what is known about a type of filesystem. The zero value is an unknown type.
+type filesystem struct {
+	// hasChangeTime means that every write sets a file's ctime from a clock.
+	hasChangeTime bool
+	// hasWholeSeconds means that the filesystem keeps no fractions of a second.
+	hasWholeSeconds bool
+	// cachesStatus means that stat may answer from a cache, which only an open refreshes.
+	cachesStatus bool
+	// refusesLeases means that a refused lease does not show that the file has a writer.
+	refusesLeases bool
+}
+
+// keepsChangeTime reports whether changeTime comes from a clock. A round one does not, where the filesystem has
+// nanoseconds: it was written by an image builder, or comes from squashfs or FAT below an overlay or an export.
+func (f filesystem) keepsChangeTime(changeTime int64) bool {
+	return f.hasChangeTime && (f.hasWholeSeconds || changeTime%int64(10*time.Millisecond) != 0)
+}
+
+func (e *Entry) getFilesystem() filesystem {
+	filesystems := &e.source.tree.filesystems
+	if known, isKnown := filesystems.Load(e.version.Device); isKnown {
+		return known.(filesystem) //nolint:forcetypeassert // the map has no other values
+	}
+	identified, err := identifyFilesystem(e.Path)
+	if err == nil && e.Mode().Type() != fs.ModeSymlink { // the target of a link may be on another device
+		filesystems.Store(e.version.Device, identified)
+	}
+	return identified
+}

@@ -1,0 +1,133 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+)
+
+const (
+	maxSnapshotAttempts = 3
+	// A snapshot of up to maxBufferedSnapshotBytes is kept in memory, so that a small file that is
+	// rewritten all the time only has to hold still for two reads.
+	maxBufferedSnapshotBytes = 256 << 10
+	// A snapshot gives up on a file that grows faster than it is read, at twice its size plus maxExtraGrowth.
+	maxExtraGrowth = 256 << 20
+)
+
+// getSnapshotSlots bounds the snapshots of the process, each of which keeps its file open.
+var getSnapshotSlots = sync.OnceValue(func() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(min(64, max(1, budget.Get().LocalFiles/4))))
+})
+
+// snapshot is one true version of a file that may be growing. It needs no timestamps. A first pass hashes the
+// file until a read reaches its end, which shows its length at that moment. The upload is the second pass, and
+// fails unless it finds the same digests. Every byte then had its value both before and after that moment.
+type snapshot struct {
+	data    io.ReaderAt
+	size    int64
+	extents []*replicate.Extent
+}
+
+// shrinkDetector reports the end of a file as a change. A snapshot's second pass reads only what the first has found.
+type shrinkDetector struct{ *os.File }
+
+func (d shrinkDetector) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := d.File.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%s: %w", d.Name(), localsource.ErrChanged)
+	}
+	return byteCount, err
+}
+
+// takeSnapshot makes the first pass over file, from offset on. statedSize is the length in its status.
+func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extentSize int64) (snapshot, error) {
+	taken := snapshot{data: shrinkDetector{file}, size: offset}
+	for isAtEnd := false; !isAtEnd; {
+		extent, err := hashRange(ctx, file, taken.size, extentSize)
+		if err != nil {
+			return snapshot{}, err
+		}
+		if extent.End() > 2*statedSize+maxExtraGrowth {
+			return snapshot{}, fmt.Errorf("%s grows faster than it can be read: %w", file.Name(), localsource.ErrChanged)
+		}
+		if taken.size, isAtEnd = extent.End(), extent.Length < extentSize; extent.Length > 0 {
+			taken.extents = append(taken.extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
+		}
+	}
+	if taken.size <= maxBufferedSnapshotBytes {
+		content := make([]byte, taken.size)
+		if _, err := taken.data.ReadAt(content, 0); err != nil {
+			return snapshot{}, err
+		}
+		taken.data = bytes.NewReader(content)
+	}
+	for _, extent := range taken.extents {
+		extent.Data = taken.data
+	}
+	return taken, nil
+}
+
+// saveSnapshot saves the current version of the regular file that an earlier attempt failed to save.
+func (u *treeUpload) saveSnapshot(earlier savedVersion) (savedVersion, error) {
+	if getSnapshotSlots().Acquire(u.ctx, 1) != nil {
+		return earlier, context.Cause(u.ctx)
+	}
+	defer getSnapshotSlots().Release(1)
+	if err := u.session.DiscardPendingFile(u.ctx, earlier.source.path); err != nil {
+		return earlier, err
+	}
+	entry, err := u.tree.Lookup(earlier.entry.RelativePath)
+	if err != nil {
+		return earlier, err
+	} else if !entry.Mode().IsRegular() {
+		return earlier, fmt.Errorf("%s: %w", entry.Path, localsource.ErrChanged)
+	}
+	file, err := entry.Open(u.ctx, u.reportWait)
+	if err != nil {
+		return earlier, err
+	}
+	defer file.Close()
+	taken, err := takeSnapshot(u.ctx, file, 0, entry.Size(), u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
+	if err != nil {
+		return earlier, err
+	}
+	source := &sourceFile{
+		path: earlier.source.path, replacedPolicy: earlier.source.replacedPolicy, size: taken.size, data: taken.data,
+		extents: withoutErrors(concatenateExtents(taken.extents, nil)),
+	}
+	if source.attributes, err = readSnapshotAttributes(entry, file, taken.size); err != nil {
+		return earlier, err
+	}
+	unusedBytes := earlier.source.size - earlier.source.skippedBytes - earlier.source.queuedBytes // of the reservation
+	u.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: -earlier.source.countedBytes.Load()})
+	version := savedVersion{entry: entry, source: source}
+	if err = u.session.Reserve(u.ctx, max(0, source.size-unusedBytes)); err == nil {
+		version.Saved, err = u.queueFile(source)()
+	}
+	return version, err
+}
+
+// readSnapshotAttributes returns the attributes of file after a snapshot of size bytes. They have a
+// fingerprint only if the snapshot is of entry's version.
+func readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64) (exnode.Attributes, error) {
+	if size == entry.Size() && entry.CheckUnchanged() == nil {
+		return readAttributes(entry)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return exnode.Attributes{}, err
+	}
+	return exnode.Attributes{Type: exnode.TypeFile, Mode: info.Mode().Perm(), ModTime: info.ModTime()}, nil
+}
