@@ -18,7 +18,8 @@ import (
 type Reader struct {
 	store   *Store
 	file    disk.File
-	segment uint32 // the number of file, or zero if it is not a segment
+	segment uint32   // the number of file, or zero if it is not a segment
+	data    dataFile // of the open Content, which spares each one a heap allocation
 }
 
 // Content is an open allocation. It stays readable, even if the allocation is
@@ -93,7 +94,8 @@ func (r *Reader) openEntry(value *entry) (Content, error) {
 			r.segment = value.number
 		}
 	}
-	return Content{Length: int64(value.length), Digest: value.digest, data: &dataFile{entry: *value, store: r.store, file: r.file}}, nil
+	r.data = dataFile{entry: *value, store: r.store, file: r.file}
+	return Content{Length: int64(value.length), Digest: value.digest, data: &r.data}, nil
 }
 
 // recordOpenError records a failure to open the file of seen, and returns the error to report.
