@@ -46,6 +46,9 @@ func testPutSelection(t *testing.T, user harness.User, _ *client.Client) {
 	require.Equal(t, client.PutResult{Files: 3, Bytes: 30}, runPut(user, append(arguments, "--checksum")...))
 	require.Zero(t, runPut(user, append(arguments, "--dry-run")...))
 
+	runPut(user, source+"/a", source+"/log", "/parent/named")
+	require.Contains(t, user.MustRun("ls", "-l", "/parent").Stdout, "drwxr-xr-x")
+
 	runPut(user, source, "/included", "--include", "*.h5")
 	require.Equal(t, []string{"a/", "a/plots/", "a/plots/1.h5"}, listRemoteNames(user, "/included"))
 	user.Run("put", source, "/refused", "--include", "*.hdf").RequireExitCode(3)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -163,6 +164,7 @@ func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
 	if err := u.session.Reserve(u.ctx, size.reservedBytes); err != nil {
 		return err
 	}
+	u.createRoot(destinationExists)
 	u.markUnfinished(size.unfinished)
 	// An entry that has vanished may have been renamed, as a checkpoint is once it is complete.
 	for walkCount := 1; ; walkCount++ {
@@ -175,6 +177,14 @@ func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
 			return err
 		}
 		u.tree.ForgetEntries()
+	}
+}
+
+// createRoot queues the commit of a new directory for several sources, which no local directory stands for.
+func (u *treeUpload) createRoot(destinationExists bool) {
+	if !destinationExists && !u.tree.HasRootEntry() {
+		root := &sourceFile{path: u.root, attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now()}}
+		u.startFile(root, func(saved session.Saved, err error) { u.recordFile(root, saved, err) })
 	}
 }
 

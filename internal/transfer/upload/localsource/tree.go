@@ -85,9 +85,12 @@ func GetOwnName(localPath string) string {
 // IsDirectory reports whether the root is a directory.
 func (t *Tree) IsDirectory() bool { return t.sources[0].isDirectory || t.sources[0].name != "" }
 
+// HasRootEntry reports whether a local entry stands for the root. None does if each source has a name of its own.
+func (t *Tree) HasRootEntry() bool { return t.byName[""] != nil }
+
 // HasMergedDirectories reports whether two sources may have a directory at the same relative path.
 func (t *Tree) HasMergedDirectories() bool {
-	return len(t.sources) > 1 && (len(t.byName) < len(t.sources) || t.byName[""] != nil)
+	return len(t.sources) > 1 && (len(t.byName) < len(t.sources) || t.HasRootEntry())
 }
 
 // checkCollisions fails if two sources have an entry at the same relative path, unless both are directories.

@@ -1,0 +1,143 @@
+//go:build interop
+
+package interop
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// sourceFixture uploads as an ordinary user.
+type sourceFixture struct {
+	cluster *harness.Cluster
+	// homeDirectory holds the user's copy of the binary, the configuration and the credentials.
+	homeDirectory string
+}
+
+func TestSources(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting file systems and acting as other users needs root")
+	}
+	t.Parallel()
+	f := sourceFixture{cluster: harness.StartCluster(t, localcluster.Options{}), homeDirectory: makeDirectory(t, 0o755)}
+	config, err := client.LoadConfig(f.cluster.ConfigPath)
+	require.NoError(t, err)
+	runProgram(t, "install", "-m", "755", f.cluster.Command().Path, f.homeDirectory+"/depotfs")
+	runProgram(t, "install", "-m", "644", config.CredentialsFile, f.homeDirectory+"/credentials")
+	config.CredentialsFile = f.homeDirectory + "/credentials"
+	require.NoError(t, config.Save(f.homeDirectory+"/config.json"))
+	require.NoError(t, os.Chmod(f.homeDirectory+"/config.json", 0o644))
+	for name, test := range map[string]func(*testing.T){
+		"squashfs images":         f.testSquashfsImages,
+		"edit that keeps times":   f.testEditThatKeepsTimes,
+		"edit during the upload":  f.testEditDuringUpload,
+		"writer of a shared file": f.testWriterOfSharedFile,
+	} {
+		t.Run(name, test)
+	}
+}
+
+func (f sourceFixture) newUpload(t *testing.T, arguments ...string) *harness.Command {
+	command := harness.NewCommand(t, f.homeDirectory, append([]string{"put", "--json", "--config", f.homeDirectory + "/config.json"}, arguments...)...)
+	command.Path, command.Dir = f.homeDirectory+"/depotfs", f.homeDirectory
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: firstUser, Gid: firstUser, Groups: []uint32{projectGroup}}}
+	return command
+}
+
+func (f sourceFixture) upload(t *testing.T, arguments ...string) client.PutResult {
+	t.Helper()
+	return harness.DecodeLastLine[client.PutResult](f.newUpload(t, arguments...).Run().RequireExitCode(0))
+}
+
+func (f sourceFixture) readRemoteFile(t *testing.T, remotePath string) string {
+	t.Helper()
+	return f.cluster.ForTest(t).MustRun("cat", remotePath).Stdout
+}
+
+// mountUntrustedFileSystems returns writable directories whose ctime is only a copy of the mtime.
+func mountUntrustedFileSystems(t *testing.T) map[string]string {
+	image := t.TempDir() + "/image"
+	runProgram(t, "truncate", "--size", "128M", image)
+	runProgram(t, "mkfs.exfat", image)
+	return map[string]string{
+		"exfat":  mountFileSystem(t, "mount", "-t", "exfat-fuse", "-o", "loop", image),
+		"bindfs": mountFileSystem(t, "bindfs", "--ctime-from-mtime", makeDirectory(t, 0o777)),
+	}
+}
+
+// overwriteKeepingTimes gives every byte of a file one value, and the file a fixed time.
+func overwriteKeepingTimes(t *testing.T, path string, value byte, size int) (content string) {
+	data, fixedTime := bytes.Repeat([]byte{value}, size), time.Unix(1_700_000_000, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	require.NoError(t, err)
+	_, err = file.Write(data)
+	require.NoError(t, errors.Join(err, file.Close(), os.Chtimes(path, fixedTime, fixedTime)))
+	return string(data)
+}
+
+func (f sourceFixture) testSquashfsImages(t *testing.T) {
+	source, mountPoint := makeDirectory(t, 0o755), makeDirectory(t, 0o755)
+	overwriteKeepingTimes(t, source+"/same", 's', 100)
+	for index, expectedBytes := range []int64{300, 200} {
+		expected, image := overwriteKeepingTimes(t, source+"/differs", 'a'+byte(index), 200), t.TempDir()+"/image"
+		runProgram(t, "mksquashfs", source, image, "-all-time", "1700000000")
+		runProgram(t, "squashfuse", "-o", "allow_other", image, mountPoint)
+		result := f.newUpload(t, mountPoint, "/squashfs").Run()
+		runProgram(t, "umount", mountPoint)
+		sent := harness.DecodeLastLine[client.PutResult](result.RequireExitCode(0))
+		require.Equal(t, expected, f.readRemoteFile(t, "/squashfs/differs"))
+		require.Equal(t, expectedBytes, sent.TransferredBytes-sent.RepeatedBytes)
+	}
+}
+
+func (f sourceFixture) testEditThatKeepsTimes(t *testing.T) {
+	for name, directory := range mountUntrustedFileSystems(t) {
+		for _, value := range []byte("ab") {
+			expected := overwriteKeepingTimes(t, directory+"/file", value, 100)
+			f.upload(t, directory, "/edited/"+name)
+			require.Equal(t, expected, f.readRemoteFile(t, "/edited/"+name+"/file"), name)
+		}
+		require.Zero(t, f.upload(t, directory, "/edited/"+name).TransferredBytes, name)
+	}
+}
+
+// The upload stands still in its progress callback while the whole file is overwritten.
+func (f sourceFixture) testEditDuringUpload(t *testing.T) {
+	const size = 48 << 20
+	for name, directory := range mountUntrustedFileSystems(t) {
+		expected := overwriteKeepingTimes(t, directory+"/file", 'a', size)
+		overwrite := sync.OnceFunc(func() { expected = overwriteKeepingTimes(t, directory+"/file", 'b', size) })
+		_, err := f.cluster.NewClient("site-01").Put(t.Context(), directory+"/file", "/overwritten/"+name, client.PutOptions{
+			OnProgress: func(progress client.PutProgress) {
+				if progress.Bytes > 0 {
+					overwrite()
+				}
+			},
+		})
+		require.NoError(t, err)
+		require.True(t, expected == f.readRemoteFile(t, "/overwritten/"+name), name)
+	}
+}
+
+// A user cannot take a lease on the file of another, so the writer is found among the user's processes.
+func (f sourceFixture) testWriterOfSharedFile(t *testing.T) {
+	path := makeDirectory(t, 0o755) + "/checkpoint"
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	put := f.newUpload(t, path, "/shared")
+	put.ExtraFiles = []*os.File{file}
+	require.Contains(t, put.Run().RequireExitCode(0).Stderr, "still open for writing")
+	require.NoError(t, file.Close())
+	require.NotContains(t, f.newUpload(t, path, "/shared").Run().RequireExitCode(0).Stderr, "still open for writing")
+}
