@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"time"
@@ -33,6 +35,7 @@ type gatewayFlags struct {
 	address                  string
 	certificatePath, keyPath string
 	replicas                 int
+	isPrivate                bool
 }
 
 func (a *app) newGatewayCommand() *cobra.Command {
@@ -56,6 +59,9 @@ gateway. Plain HTTP is served only on a loopback address. --timeout defaults to 
 	flags.StringVar(&f.certificatePath, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.IntVar(&f.replicas, "replicas", 0, "keep new objects at `k` sites or more (default: the cluster's setting)")
+	flags.BoolVar(&f.isPrivate, "private", false, "serve only this user, on a new Unix socket, and stop when standard input ends")
+	command.MarkFlagsMutuallyExclusive("private", "listen")
+	command.MarkFlagsMutuallyExclusive("private", "tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
 		if flags.Changed("replicas") && f.replicas < 1 {
@@ -82,13 +88,26 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 		}
 		config.Certificate = &certificate
 	}
+	if f.isPrivate {
+		// A batch job's $TMPDIR can be longer than a socket's path may be.
+		directory, err := os.MkdirTemp("/tmp", "depotfs-gateway-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		ctx, config.SocketPath = a.cancelAtEndOfInput(ctx), filepath.Join(directory, "s3")
+	}
 	server, err := gateway.Listen(config)
 	if errors.Is(err, gateway.ErrTLSRequired) {
 		return newUsageError("%v; set --tls-cert and --tls-key", err)
 	} else if err != nil {
 		return err
 	}
-	if err := a.printResult(map[string]string{"url": server.URL}, "Serving S3 at %s", server.URL); err != nil {
+	endpoint := struct {
+		URL    string `json:"url,omitempty"`
+		Socket string `json:"socket,omitempty"`
+	}{server.URL, config.SocketPath}
+	if err := a.printResult(endpoint, "Serving S3 at %s", cmp.Or(endpoint.URL, endpoint.Socket)); err != nil {
 		return err
 	}
 	ballast := make([]byte, gatewayBallastBytes)

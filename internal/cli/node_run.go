@@ -115,13 +115,9 @@ stored in DIR/node.json, so later runs need only --dir.`, role, role),
 			return err
 		}
 		slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, nil)))
-		ctx, stop := context.WithCancel(command.Context())
-		defer stop()
+		ctx := command.Context()
 		if *stopOnEOF {
-			go func() {
-				defer stop()
-				_, _ = io.Copy(io.Discard, a.stdin) // a read error ends the input too
-			}()
+			ctx = a.cancelAtEndOfInput(ctx)
 		}
 		return flags.directory.Run(ctx, config, slog.Default())
 	}
@@ -163,4 +159,14 @@ func (a *app) joinCluster(ctx context.Context, flags *nodeFlags, tokenText strin
 		return node.Config{}, err
 	}
 	return config, flags.directory.Join(ctx, node.JoinOptions{Token: token, Name: flags.getName(), Config: config, Timeout: time.Duration(a.timeout)})
+}
+
+// cancelAtEndOfInput returns a context that ends with standard input, as when a supervising process exits.
+func (a *app) cancelAtEndOfInput(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, a.stdin) // a read error ends the input too
+	}()
+	return ctx
 }

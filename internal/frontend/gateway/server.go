@@ -30,7 +30,9 @@ var ErrTLSRequired = errors.New("plain HTTP is served only on a loopback address
 
 // Config describes a gateway.
 type Config struct {
-	Address     string           // host:port
+	Address string // host:port
+	// SocketPath, if set, is a Unix socket to serve plain HTTP on, instead of Address.
+	SocketPath  string
 	Certificate *tls.Certificate // nil selects plain HTTP
 	Credentials sigv4.Credentials
 	Store       objectstore.Store
@@ -41,7 +43,7 @@ type Config struct {
 
 // Server is a gateway that is listening.
 type Server struct {
-	// URL is the endpoint for S3 clients.
+	// URL is the endpoint for S3 clients. It is empty for a Unix socket.
 	URL      string
 	config   Config
 	verifier sigv4.Verifier
@@ -49,7 +51,12 @@ type Server struct {
 }
 
 // Listen opens the gateway's socket. The caller must call Serve.
-func Listen(config Config) (*Server, error) {
+func Listen(config Config) (server *Server, err error) {
+	server = &Server{config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}}
+	if config.SocketPath != "" {
+		server.listener, err = net.Listen("unix", config.SocketPath)
+		return server, err
+	}
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
 		return nil, err
@@ -68,7 +75,8 @@ func Listen(config Config) (*Server, error) {
 		tlsConfig := &tls.Config{Certificates: []tls.Certificate{*config.Certificate}, NextProtos: []string{"http/1.1"}}
 		scheme, listener = "https://", tls.NewListener(listener, tlsConfig)
 	}
-	return &Server{URL: scheme + listener.Addr().String(), config: config, verifier: sigv4.Verifier{Credentials: config.Credentials}, listener: listener}, nil
+	server.URL, server.listener = scheme+listener.Addr().String(), listener
+	return server, nil
 }
 
 // Serve answers requests until ctx ends, and then gives those in progress shutdownTimeout to finish.

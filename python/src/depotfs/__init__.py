@@ -1,0 +1,5 @@
+"""Registers ``depotfs://`` with fsspec. It needs the ``depotfs`` program and a login."""
+
+from depotfs._filesystem import DepotFileSystem
+
+__all__ = ["DepotFileSystem"]

@@ -1,0 +1,30 @@
+"""Starts one local cluster for all tests. The depotfs program must be on the PATH."""
+
+import os
+import subprocess
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    home = tmp_path_factory.mktemp("home")
+    for name in ("XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_CACHE_HOME", "DEPOTFS_CONFIG"):
+        os.environ.pop(name, None)
+    os.environ["HOME"] = str(home)
+    subprocess.run(["depotfs", "cluster", "up", "--sites", "3", "--depots-per-site", "1"], check=True)
+    # Batch nodes often have these, and they must not divert requests from the private gateway.
+    os.environ.update(http_proxy="http://127.0.0.1:9", AWS_ENDPOINT_URL="http://127.0.0.1:9")
+    yield
+    subprocess.run(["depotfs", "cluster", "down"], check=True)
+
+
+@pytest.fixture
+def run_url(tmp_path: Path) -> str:
+    """The URL of an existing directory that no other test uses."""
+    path = f"/runs/{uuid.uuid4().hex}"
+    subprocess.run(["depotfs", "put", str(tmp_path), path], check=True)
+    return f"depotfs://{path}"
