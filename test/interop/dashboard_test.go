@@ -48,7 +48,6 @@ func (b browser) openURL(url string) {
 	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
 }
 
-// followLink reads the link's target in one step, because a refresh may replace the element before a click.
 func (b browser) followLink(selector string) {
 	b.t.Helper()
 	b.openURL(evaluateScript[string](b, "document.querySelector(%q).href", selector))
@@ -128,8 +127,8 @@ func TestDashboardInChromium(t *testing.T) {
 	require.Equal(t, 2, b.countVisible("#depots .offline"))
 
 	t.Log("an open page reports that the server has stopped")
-	require.Zero(t, b.countVisible("#disconnected"))
+	require.Zero(t, b.countVisible("#outdated"))
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	command.Wait().RequireExitCode(0)
-	b.waitUntilVisible("#disconnected")
+	b.waitUntilVisible("#outdated")
 }

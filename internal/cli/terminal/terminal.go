@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize/english"
@@ -18,12 +19,13 @@ import (
 )
 
 // EscapeText replaces control characters and invalid UTF-8 with Go escape sequences, so that a
-// file name cannot move the cursor or forge a line of output.
+// file name cannot move the cursor or forge a line of output. Spaces of every width, and the joiners
+// that Persian and emoji are written with, are ordinary text.
 func EscapeText(text string) string {
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)
-		if strconv.IsPrint(character) && utf8.ValidString(text[:size]) {
+		if (unicode.IsGraphic(character) || unicode.Is(unicode.Join_Control, character)) && utf8.ValidString(text[:size]) {
 			escaped.WriteString(text[:size])
 		} else {
 			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))

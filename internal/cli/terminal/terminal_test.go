@@ -47,3 +47,9 @@ func TestProgressBarLogsRateAndETA(t *testing.T) {
 func TestProgressWithUnknownTotalHasNoETA(t *testing.T) {
 	require.Equal(t, "2.0 KiB, 0 B/s", formatProgress(Progress{Bytes: 2048}, 0))
 }
+
+func TestOrdinaryTextIsNotEscaped(t *testing.T) {
+	for _, name := range []string{"実験\u3000結果", "10.15\u202fAM.png", "a\u00a0b", "نیم\u200cفاصله"} {
+		require.Equal(t, name, EscapeText(name))
+	}
+}

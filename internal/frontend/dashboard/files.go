@@ -2,8 +2,10 @@ package dashboard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strconv"
@@ -40,6 +42,9 @@ type directoryModel struct {
 	// After and NextAfter are the names that this page and the next one start
 	// after. They are empty on the first and the last page respectively.
 	After, NextAfter string
+	// Find is the text that the page starts at, and HasNoMatch says that no name starts with it.
+	Find       string
+	HasNoMatch bool
 }
 
 type fileModel struct {
@@ -49,21 +54,35 @@ type fileModel struct {
 }
 
 func (h *pageHandler) loadPath(request *http.Request) (page, error) {
-	entry, err := h.cluster.Stat(request.Context(), cmp.Or(request.FormValue("path"), "/"))
+	remotePath := cmp.Or(request.FormValue("path"), "/")
+	if text := request.FormValue("find"); text != "" {
+		if !path.IsAbs(text) {
+			text = path.Join(remotePath, text)
+		}
+		if found, err := h.cluster.Stat(request.Context(), text); err == nil {
+			return page{redirect: "files?path=" + url.QueryEscape(found.Path)}, nil
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return page{}, err
+		}
+		// The text may be the start of a name, in the directory that it leads to.
+		text = path.Clean(text)
+		return h.loadDirectory(request, path.Dir(text), path.Base(text))
+	}
+	entry, err := h.cluster.Stat(request.Context(), remotePath)
 	if err != nil {
 		return page{}, err
 	}
 	if entry.Type == exnode.TypeDirectory {
-		return h.loadDirectory(request, entry.Path)
+		return h.loadDirectory(request, entry.Path, "")
 	}
 	return h.loadFile(request, entry)
 }
 
-func (h *pageHandler) loadDirectory(request *http.Request, directory string) (page, error) {
-	model := directoryModel{Path: directory, Breadcrumbs: listBreadcrumbs(directory), After: request.FormValue("after")}
+func (h *pageHandler) loadDirectory(request *http.Request, directory, namePrefix string) (page, error) {
+	model := directoryModel{Path: directory, Breadcrumbs: listBreadcrumbs(directory), After: request.FormValue("after"), Find: namePrefix}
 	prefix, options := exnode.DirectoryPrefix(directory), client.ListOptions{PageSize: directoryPageSize + 1}
-	if model.After != "" {
-		options.StartAfter = prefix + model.After
+	if start := cmp.Or(namePrefix, model.After); start != "" {
+		options.StartAfter = prefix + start
 	}
 	for entry, err := range h.cluster.List(request.Context(), directory, options) {
 		if err != nil {
@@ -79,13 +98,14 @@ func (h *pageHandler) loadDirectory(request *http.Request, directory string) (pa
 		}
 		model.Rows = append(model.Rows, row)
 	}
-	return page{"directory.html", model}, nil
+	model.HasNoMatch = namePrefix != "" && (len(model.Rows) == 0 || !strings.HasPrefix(model.Rows[0].Name, namePrefix))
+	return page{templateName: "directory.html", model: model}, nil
 }
 
 func (h *pageHandler) loadFile(request *http.Request, entry client.Entry) (page, error) {
 	model := fileModel{File: entry.File, Breadcrumbs: listBreadcrumbs(entry.Path)}
 	if entry.ExtentCount == 0 {
-		return page{"file.html", model}, nil
+		return page{templateName: "file.html", model: model}, nil
 	}
 	selected, err := parseExtentRange(request.FormValue("extents"), entry.ExtentCount)
 	if err != nil {
@@ -93,7 +113,7 @@ func (h *pageHandler) loadFile(request *http.Request, entry client.Entry) (page,
 	}
 	startIndex, startOffset := parseCursor(request.FormValue("cursor"), entry.Content, selected)
 	model.Map, err = buildExtentMap(h.cluster.ExtentsFrom(request.Context(), entry, startOffset), startIndex, selected, entry.Policy.MinReplicas)
-	return page{"file.html", model}, err
+	return page{templateName: "file.html", model: model}, err
 }
 
 // parseCursor parses "CONTENT-INDEX-OFFSET", with which a zoom link skips the

@@ -130,7 +130,7 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 	model.PeakBacklogBytes = h.repair.recordBacklog(status.RepairBacklogBytes)
 	model.RepairedBytes = model.PeakBacklogBytes - status.RepairBacklogBytes
 	model.HasLowLease = slices.ContainsFunc(model.Sites, func(site *siteSummary) bool { return site.HasLowLease })
-	return page{"overview.html", model}, nil
+	return page{templateName: "overview.html", model: model}, nil
 }
 
 func (h *pageHandler) loadSite(request *http.Request) (page, error) {
@@ -143,5 +143,5 @@ func (h *pageHandler) loadSite(request *http.Request) (page, error) {
 	if !found {
 		return page{}, fmt.Errorf("site %q: %w", name, client.ErrNotFound)
 	}
-	return page{"site.html", site}, nil
+	return page{templateName: "site.html", model: site}, nil
 }

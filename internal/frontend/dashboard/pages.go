@@ -26,6 +26,8 @@ var (
 type page struct {
 	templateName string
 	model        any
+	// redirect, if set, is the relative URL of the page to show instead.
+	redirect string
 }
 
 // pageHandler loads and renders the pages. All are in one URL directory, so their links are relative.
@@ -61,7 +63,13 @@ func (h *pageHandler) servePage(load func(*http.Request) (page, error)) http.Han
 	return func(writer http.ResponseWriter, request *http.Request) {
 		loaded, err := load(request)
 		if err != nil {
-			loaded = page{"error.html", err.Error()}
+			loaded = page{templateName: "error.html", model: err.Error()}
+		}
+		if loaded.redirect != "" {
+			// http.Redirect would make the URL absolute, without the secret that has been stripped from the request.
+			writer.Header().Set("Location", loaded.redirect)
+			writer.WriteHeader(http.StatusSeeOther)
+			return
 		}
 		var body bytes.Buffer
 		if err := h.templates.ExecuteTemplate(&body, loaded.templateName, loaded.model); err != nil {

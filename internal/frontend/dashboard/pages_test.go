@@ -96,3 +96,15 @@ func TestRepairTotalResetsWhenTheBacklogIsEmpty(t *testing.T) {
 	}
 	require.Equal(t, []int64{50, 100, 100, 0, 20}, peaks)
 }
+
+func TestFindOpensTheNamedEntryOrStartsAtItsPrefix(t *testing.T) {
+	cluster := fakeCluster{paths: []string{"/chk_1", "/plt_1", "/plt_2"}}
+	for _, text := range []string{"plt_1", "/plt_1"} {
+		response := cluster.sendRequest(http.MethodGet, "http://127.0.0.1/SECRET/files?path=/&find="+text)
+		require.Equal(t, "files?path=%2Fplt_1", response.Header().Get("Location"))
+	}
+	body := cluster.getPage(t, "files?path=/&find=plt", http.StatusOK)
+	require.Equal(t, []string{"files?path=%2fplt_1", "files?path=%2fplt_2"}, findLinks(body, `class="name"`))
+	require.NotContains(t, body, "No name")
+	require.Contains(t, cluster.getPage(t, "files?path=/&find=log", http.StatusOK), "No name")
+}

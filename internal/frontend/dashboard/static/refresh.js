@@ -1,35 +1,71 @@
-// Reloads the page's content periodically, without losing the scroll position.
+// Keeps the page current, and says so whenever it is not.
+//
+// A refresh patches the existing nodes instead of replacing them. Focus, selection, scroll positions and a click
+// in progress therefore survive it, and it never has to wait for the user.
 
 const minIntervalMilliseconds = 3000;
 const maxIntervalMilliseconds = 30000;
 // A slow page, such as a large exNode, is reloaded less often, to limit the load on the managers.
 const intervalPerLoadTime = 10;
+// A refresh may take this long, or three times as long as the last one, before the page counts as out of date.
+const minGraceMilliseconds = 4000;
+// This exceeds the default timeout of the dashboard's own requests, whose error is worth showing.
+const requestTimeoutMilliseconds = 90000;
+const tickMilliseconds = 250;
 
-function isUserInteracting() {
-  return document.activeElement.matches("input, main :focus-visible") || !getSelection().isCollapsed;
+// These are wall-clock times, which advance while the computer sleeps.
+let refreshTime, expiryTime;
+let isRefreshing = false;
+
+function patchAttributes(current, replacement) {
+  for (const name of current.getAttributeNames()) {
+    if (!replacement.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of replacement.attributes) {
+    if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  }
 }
 
-async function replaceContent() {
-  const response = await fetch(location.href);
-  const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  for (const selector of ["main", "#updated"]) {
-    const [current, replacement] = [document.querySelector(selector), page.querySelector(selector)];
-    if (!replacement) throw new Error(`response with status ${response.status} has no ${selector} element`);
-    if (!current.isEqualNode(replacement)) current.replaceWith(replacement);
+function patchNode(current, replacement) {
+  if (current.isEqualNode(replacement)) return;
+  if (current.nodeName !== replacement.nodeName) {
+    current.replaceWith(replacement);
+  } else if (current.nodeType !== Node.ELEMENT_NODE) {
+    current.nodeValue = replacement.nodeValue;
+  } else {
+    patchAttributes(current, replacement);
+    const [children, replacements] = [[...current.childNodes], [...replacement.childNodes]];
+    children.forEach((child, index) => (index < replacements.length ? patchNode(child, replacements[index]) : child.remove()));
+    current.append(...replacements.slice(children.length));
   }
+}
+
+function recordLoad(loadMilliseconds) {
+  refreshTime = Date.now() + Math.min(Math.max(minIntervalMilliseconds, intervalPerLoadTime * loadMilliseconds), maxIntervalMilliseconds);
+  expiryTime = refreshTime + Math.max(minGraceMilliseconds, 3 * loadMilliseconds);
 }
 
 async function refreshPage() {
-  const startTime = performance.now();
-  if (!document.hidden && !isUserInteracting()) {
-    document.querySelector("#disconnected").hidden = await replaceContent().then(() => true, () => false);
+  const startTime = Date.now();
+  isRefreshing = true;
+  try {
+    const response = await fetch(location.href, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    for (const selector of ["main", "#updated"]) patchNode(document.querySelector(selector), page.querySelector(selector));
+    recordLoad(Date.now() - startTime);
+  } catch {
+    [refreshTime, expiryTime] = [Date.now() + minIntervalMilliseconds, 0];
   }
-  scheduleRefresh(performance.now() - startTime);
+  isRefreshing = false;
 }
 
-function scheduleRefresh(loadMilliseconds) {
-  const interval = Math.max(minIntervalMilliseconds, intervalPerLoadTime * loadMilliseconds);
-  setTimeout(refreshPage, Math.min(interval, maxIntervalMilliseconds));
+function checkAge() {
+  const isOutdated = Date.now() > expiryTime;
+  document.querySelector("#outdated").hidden = !isOutdated;
+  document.body.classList.toggle("outdated", isOutdated);
+  if (!isRefreshing && !document.hidden && Date.now() >= refreshTime) refreshPage();
 }
 
-scheduleRefresh(performance.getEntriesByType("navigation")[0].responseEnd);
+recordLoad(performance.getEntriesByType("navigation")[0].responseEnd);
+setInterval(checkAge, tickMilliseconds);
+document.addEventListener("visibilitychange", checkAge);

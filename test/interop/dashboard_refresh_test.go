@@ -1,0 +1,66 @@
+//go:build interop
+
+package interop
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func (b browser) waitForRefresh() {
+	b.t.Helper()
+	before := b.getText("#updated")
+	harness.WaitUntil(b.t, "the page is refreshed", func() bool { return b.getText("#updated") != before })
+}
+
+func TestDashboardNeverShowsOldFiguresAsCurrent(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, MaxLease: time.Hour})
+	command, url := startDashboard(t, c.User)
+	b := startBrowser(t)
+	b.openURL(url)
+
+	t.Log("a page with focus and a selection is refreshed, and keeps both")
+	evaluateScript[bool](b, `document.querySelector("#sites a").focus({focusVisible: true}), getSelection().selectAllChildren(document.querySelector("#sites h2")), true`)
+	c.Kill(c.Depots()[2])
+	b.waitUntilVisible("#sites i.offline")
+	require.True(t, evaluateScript[bool](b, `document.activeElement.matches("#sites a")`))
+	require.Equal(t, "Sites", evaluateScript[string](b, "getSelection().toString()"))
+
+	t.Log("a stalled connection makes the page out of date until it recovers")
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+	b.waitUntilVisible("#outdated")
+	require.Equal(t, "grayscale(1)", evaluateScript[string](b, `getComputedStyle(document.querySelector("main")).filter`))
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	harness.WaitUntil(t, "the page is current", func() bool { return b.countVisible("#outdated") == 0 })
+}
+
+func TestDashboardFitsAPhone(t *testing.T) {
+	t.Parallel()
+	const width, name = 375, "実験\u3000結果.dat"
+	c, source := harness.StartCluster(t, localcluster.Options{Sites: 3, MaxLease: time.Hour}), t.TempDir()
+	harness.WriteRandomFile(t, source+"/"+name, 100)
+	c.MustRun("put", source, "/run")
+	_, url := startDashboard(t, c.User)
+	b := startBrowser(t)
+	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(width, 700)))
+	for _, page := range []string{"", "site?name=site-01", "files?path=/run", "files?path=/run&find=" + name} {
+		b.openURL(url + page)
+		rightEdge := evaluateScript[float64](b, `Math.max(...[...document.querySelectorAll("td")].map(cell => cell.getBoundingClientRect().right))`)
+		require.LessOrEqual(t, rightEdge, float64(width), page)
+	}
+	require.Equal(t, name, b.getText(".breadcrumbs a:last-child"))
+	require.Contains(t, b.getText("footer"), "lease margin")
+
+	const mapSection = `document.querySelector("section:has(#extent-map)")`
+	evaluateScript[int](b, mapSection+".scrollLeft = 50")
+	b.waitForRefresh()
+	require.Equal(t, 50, evaluateScript[int](b, mapSection+".scrollLeft"))
+}
