@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,9 @@ func (a *app) printNewToken(ctx context.Context, connection *access.Connection, 
 	text, err := token.Encode()
 	if err != nil {
 		return err
+	}
+	if token.IsNewSite {
+		fmt.Fprintf(a.stderr, "depotfs: %s is a new site, which counts as a failure domain of its own. Discard the token if that name is a mistake.\n", flags.grant.GetSite())
 	}
 	a.printProgress("Pass this token privately. Within %v, its holder runs: %s", flags.validity, usage)
 	return a.printResult(tokenReport{text}, "%s", text)

@@ -2,9 +2,10 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/internal/base/version"
 )
 
 type buildInfo struct {
@@ -13,13 +14,8 @@ type buildInfo struct {
 	Platform string `json:"platform"`
 }
 
-// getBuildInfo returns the module version that the Go toolchain derived from the repository's tags.
 func getBuildInfo() buildInfo {
-	info := buildInfo{Version: "(devel)", Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		info.Version = build.Main.Version
-	}
-	return info
+	return buildInfo{Version: version.Get(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 }
 
 func (a *app) newVersionCommand() *cobra.Command {

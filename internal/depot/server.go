@@ -27,6 +27,9 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
+// maxRequestCount bounds the memory of the transfers in progress.
+const maxRequestCount = 4096
+
 // Config describes a depot.
 type Config struct {
 	Directory string
@@ -65,6 +68,7 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
 	s := &Server{config: config, id: allocations.GetSecret().DepotID(), store: allocations, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
 	s.registerMetrics()
 	s.registerRoutes()
@@ -99,7 +103,10 @@ func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pat
 
 // Serve answers requests until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	server := transport.Server{Credentials: s.config.Dialer.Credentials, Revocations: s.config.Revocations, Handler: newHandler(s.routeRequest)}
+	server := transport.Server{
+		Credentials: s.config.Dialer.Credentials, Revocations: s.config.Revocations, Handler: newHandler(s.routeRequest),
+		Limits: transport.Limits{RequestCount: min(maxRequestCount, transport.GetDescriptorShare())}, // each request may open a file
+	}
 	return server.Serve(ctx, listener)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/collector"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/manager/inventory"
 	"github.com/suvela/depotfs/internal/manager/maintenanceservice"
 	"github.com/suvela/depotfs/internal/manager/reachability"
@@ -44,44 +45,52 @@ type Config struct {
 	// MembershipPath is a file outside DataDirectory; see [consensus.Config].
 	MembershipPath string
 
+	fault  failstop.Fault
 	logger *slog.Logger // of the consensus node; nil selects slog.Default()
 }
 
 // manager is the set of running components.
 type manager struct {
 	*storage
-	registry    *prometheus.Registry
-	depots      *depotclient.Client
-	resolver    *renewal.Resolver
-	renewer     *renewal.Renewer
-	auditor     *audit.Auditor
-	keeper      inventory.Keeper
-	prober      reachability.Service
-	access      *accessservice.Service
-	maintenance *maintenanceservice.Service
+	registry *prometheus.Registry
+	// Renewal has connections of its own, so that it never waits for those that clients keep busy.
+	depots, renewalDepots *depotclient.Client
+	resolver              *renewal.Resolver
+	renewer               *renewal.Renewer
+	auditor               *audit.Auditor
+	keeper                inventory.Keeper
+	prober                reachability.Service
+	watcher               *reachability.Watcher
+	access                *accessservice.Service
+	maintenance           *maintenanceservice.Service
 	// requests is read-locked by each request that may use the catalog.
 	requests sync.RWMutex
 }
 
-// Run serves until ctx ends or the manager's storage fails.
+// Run serves until ctx ends or a component fails. If the storage fails, it replaces the program; see storagefault.go.
 func Run(ctx context.Context, config Config) error {
+	config.fault = failstop.GetFault()
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registerDiskMetrics(registry, config.DataDirectory)
 	stored, err := openStorage(config, registry)
 	if err != nil {
+		config.handleFault(err)
 		return err
 	}
 	m := newManager(config, stored, registry)
 	defer m.depots.Close()
+	defer m.renewalDepots.Close()
 	err = m.runComponents(ctx, config)
+	config.handleFault(err)
 	m.requests.Lock() // never unlocked: no request may open a view from here on
 	return errors.Join(err, m.store.Close())
 }
 
 func newManager(config Config, stored *storage, registry *prometheus.Registry) *manager {
 	logger, name := slog.Default(), config.Dialer.Credentials.Identity.Name
-	m := &manager{storage: stored, registry: registry, depots: depotclient.New(config.Dialer)}
+	limitedDialer := config.Dialer
+	limitedDialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
+	m := &manager{storage: stored, registry: registry, depots: depotclient.New(limitedDialer), renewalDepots: depotclient.New(config.Dialer)}
 	listPeers := func() []consensus.Member {
 		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
 	}
@@ -96,11 +105,21 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	}
 	m.renewer = renewal.New(renewal.Config{
 		Name: name, ListPeers: listPeers, Catalog: m.catalog, ReadLogTail: m.node.UnappliedEntries,
-		Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry,
+		Resolver: m.resolver, Depots: m.renewalDepots, Logger: logger, Registerer: registry,
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
 	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
-	m.prober = reachability.Service{Catalog: m.catalog, Depots: m.depots}
+	m.prober = reachability.Service{Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status}
+	peerClient := config.Dialer.NewClient(identity.RoleManager)
+	m.watcher = &reachability.Watcher{
+		Directory: m.resolver.Directory, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
+		ListPeers: func() (peers []reachability.Peer) {
+			for _, member := range listPeers() {
+				peers = append(peers, reachability.NewPeer(peerClient, member))
+			}
+			return peers
+		},
+	}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
 	}
@@ -125,10 +144,11 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{
 		Group: m.node, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
-		GetProber: func(peer consensus.Member) reachability.Prober { return reachability.NewRemoteProber(peerClient, peer) },
+		GetProber: func(peer consensus.Member) reachability.Prober { return reachability.NewPeer(peerClient, peer) },
 	}
 	metrics := clustermetrics.New(clustermetrics.Config{GetStatus: m.maintenance.GetStatus, ListDepots: m.listDepots, Logger: logger})
 	m.registry.MustRegister(metrics)
+	m.registerHealthMetrics()
 	group, ctx := errgroup.WithContext(ctx)
 	// The server outlives the consensus node, which needs it to transfer leadership.
 	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(ctx))
@@ -138,14 +158,12 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		return m.node.Run(ctx)
 	})
 	group.Go(func() error {
-		if err := m.access.LoadRevocations(); err != nil {
-			return err
-		}
+		m.access.LoadRevocations()
 		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: m.newHandler(ctx.Done())}
 		return server.Serve(serverCtx, config.Listener)
 	})
-	group.Go(func() error { return m.access.Run(ctx) })
 	for _, runLoop := range []func(context.Context){
+		m.access.Run,
 		m.resolver.Directory.Run,
 		m.resolver.Gossip.Run,
 		m.renewer.Run,
@@ -155,6 +173,9 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.auditor.Run,
 		reconciler.Run,
 		monitor.Run,
+		m.watcher.Run,
+		m.disk.Run,
+		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		m.keeper.Run,
 		metrics.Run,
 	} {

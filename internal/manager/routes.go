@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -44,7 +45,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
-		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, Stopping: stopping,
+		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, GetMinLease: m.getMinLease, Stopping: stopping,
 	}, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
 	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))
@@ -52,8 +53,8 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 
 	// The methods of these two services narrow the roles further.
 	mountFor(identity.AllRoles...)(pbconnect.NewAccessServiceHandler(m.access, small))
-	mountFor(identity.RoleAdmin, identity.RoleManager)(pbconnect.NewGroupServiceHandler(groupservice.Service{
-		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.keeper,
+	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(pbconnect.NewGroupServiceHandler(groupservice.Service{
+		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.keeper, DescribeHealth: m.describeHealth,
 	}, small))
 
 	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
@@ -93,4 +94,13 @@ func (m *manager) listManagerAddresses() []string {
 		addresses = append(addresses, member.Address)
 	}
 	return addresses
+}
+
+func (m *manager) getMinLease() time.Duration {
+	view := m.catalog.OpenLocalView()
+	defer view.Close()
+	if view.Revision() == 0 {
+		return 0 // an empty catalog has only the default settings
+	}
+	return view.Settings().MinLease
 }

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/diskspace"
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/manager/renewal/lease"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -23,30 +27,60 @@ const (
 	logDirectory     = "raft"
 )
 
-// storage is a manager's catalog copy, the log that feeds it, and the lease table that observes it.
+// storage is a manager's catalog copy, the log that feeds it, the lease table that observes it, and their disk.
 type storage struct {
 	store   *catalog.Store
 	node    *consensus.Node
 	catalog *catalog.Catalog
 	leases  *lease.Table
+	disk    *diskspace.Monitor
+	fault   failstop.Fault
 }
 
 // openStorage loads the data directory. The caller must run the node and then close the store.
 func openStorage(config Config, registerer prometheus.Registerer) (*storage, error) {
 	leases := lease.NewTable()
-	store, err := catalog.OpenStore(renewal.AttachLeaseTable(leases, catalog.StoreConfig{
-		Directory:  filepath.Join(config.DataDirectory, catalogDirectory),
-		FileSystem: config.newFileSystem(),
-		Registerer: registerer,
-	}))
+	storeConfig := renewal.AttachLeaseTable(leases, config.buildStoreConfig(registerer))
+	store, err := catalog.OpenStore(storeConfig)
+	if err != nil && config.fault.Kind != "" {
+		slog.Error("the catalog is unreadable, so this manager cannot renew leases", "error", err)
+		storeConfig.FileSystem, storeConfig.ReadOnly = vfs.NewMem(), false
+		store, err = catalog.OpenStore(storeConfig)
+	}
 	if err != nil {
 		return nil, addRecoveryHint(err, config)
 	}
-	node, err := consensus.Open(config.buildConsensusConfig(store, registerer))
+	disk, nodeConfig := diskspace.NewMonitor(config.DataDirectory, registerer), config.buildConsensusConfig(store, registerer)
+	nodeConfig.GetDiskState = func() pb.DiskState { return disk.GetUsage().GetState() }
+	node, err := consensus.Open(nodeConfig)
 	if err != nil {
 		return nil, errors.Join(addRecoveryHint(err, config), store.Close())
 	}
-	return &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases}, nil
+	stored := &storage{store: store, node: node, catalog: catalog.New(store, node), leases: leases, disk: disk, fault: config.fault}
+	stored.catalog.GuardDiskSpace(node.CheckDiskSpace)
+	return stored, nil
+}
+
+// newFileSystem returns the file system of the catalog and the log. No write to a full or broken disk returns.
+func (c Config) newFileSystem() vfs.FS {
+	if c.fault.Kind != "" {
+		return failstop.WithoutLocks(vfs.Default)
+	}
+	return failstop.WrapFileSystem(vfs.Default, func(err error) {
+		c.handleFault(err)
+		slog.Error("the data directory cannot be written; free space or repair the disk", "directory", c.DataDirectory, "error", err.Error())
+		os.Exit(1)
+	})
+}
+
+func (c Config) buildStoreConfig(registerer prometheus.Registerer) catalog.StoreConfig {
+	return catalog.StoreConfig{
+		Directory:    filepath.Join(c.DataDirectory, catalogDirectory),
+		FileSystem:   c.newFileSystem(),
+		ReadOnly:     c.fault.Kind != "",
+		OnCorruption: c.handleFault,
+		Registerer:   registerer,
+	}
 }
 
 // addRecoveryHint leaves the decision to the operator, because a damaged copy may be the last one.
@@ -60,6 +94,8 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 		Self:           consensus.Member{Name: self.Name, Site: self.Site, Address: c.Address},
 		Directory:      filepath.Join(c.DataDirectory, logDirectory),
 		LogFileSystem:  c.newFileSystem(),
+		StorageFault:   c.fault.String(),
+		OnCorruption:   c.handleFault,
 		MembershipPath: c.MembershipPath,
 		StateMachine:   store,
 		GetPolicy: func() consensus.Policy {
@@ -75,7 +111,7 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
 func withStoppedManager(config Config, operation func(consensus.Config, *catalog.Store) error) error {
-	store, err := catalog.OpenStore(catalog.StoreConfig{Directory: filepath.Join(config.DataDirectory, catalogDirectory), FileSystem: config.newFileSystem()})
+	store, err := catalog.OpenStore(config.buildStoreConfig(nil))
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/base/version"
 	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -81,6 +82,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 		GetStatus: func() directory.Status {
 			status := server.GetStatus()
 			return directory.Status{
+				Version:       version.Get(),
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,

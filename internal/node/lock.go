@@ -76,6 +76,9 @@ type announcingListener struct {
 }
 
 func newAnnouncingListener(listener net.Listener, lock *os.File) net.Listener {
+	if lock == nil {
+		return listener
+	}
 	return announcingListener{listener, sync.OnceValue(func() error {
 		return unix.FcntlFlock(lock.Fd(), unix.F_SETLK, describeLock(servingByte))
 	})}

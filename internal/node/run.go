@@ -26,7 +26,8 @@ type runningNode struct {
 // Run serves as the node until ctx ends or the node fails.
 func (d Directory) Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	lock, err := d.lockDirectory()
-	if err != nil {
+	// A manager on a read-only disk still renews leases, and no other process can change its files.
+	if err != nil && (config.Role != identity.RoleManager || !errors.Is(err, syscall.EROFS)) {
 		return err
 	}
 	defer lock.Close()

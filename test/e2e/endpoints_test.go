@@ -44,7 +44,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"EnrollmentService":   {identity.RoleManager, anyCaller},
 	"FileService":         {identity.RoleManager, usersOnly},
 	"GroupService":        {identity.RoleManager, adminsOnly},
-	"GetGroupStatus":      {identity.RoleManager, slices.Concat(adminsOnly, managersOnly)},
+	"GetGroupStatus":      {identity.RoleManager, slices.Concat(usersOnly, managersOnly)},
 	"LeaseService":        {identity.RoleManager, managersOnly},
 	"ReachabilityService": {identity.RoleManager, managersOnly},
 	"MaintenanceService":  {identity.RoleManager, usersOnly},

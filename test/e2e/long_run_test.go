@@ -15,7 +15,7 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-var runLongTests = flag.Bool("long", false, "run the test that needs 600 processes, 21 GiB in $TMPDIR and about 4 minutes")
+var runLongTests = flag.Bool("long", false, "run the slow tests, one of which needs 600 processes and 21 GiB in $TMPDIR")
 
 func TestFilesOutliveTenLeasePeriodsOn600Depots(t *testing.T) {
 	if !*runLongTests {

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -30,38 +31,41 @@ type Service struct {
 }
 
 // Run copies the catalog's revoked names to s.Revocations until ctx ends.
-func (s *Service) Run(ctx context.Context) error {
-	for ticks := time.Tick(revocationInterval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		if err := s.LoadRevocations(); err != nil {
-			return err
-		}
+func (s *Service) Run(ctx context.Context) {
+	for wait.Sleep(ctx, revocationInterval) == nil {
+		s.LoadRevocations()
 	}
 }
 
 // LoadRevocations copies the catalog's revoked names to s.Revocations. Call it before serving.
-func (s *Service) LoadRevocations() error {
+// A catalog that cannot be read serves no request, and must not stop the renewal of leases.
+func (s *Service) LoadRevocations() {
 	view := s.Catalog.OpenLocalView()
 	defer view.Close()
 	for name, err := range view.ScanRevokedNames() {
 		if err != nil {
-			return err
+			s.Logger.Debug("reading the revoked names failed", "error", err)
+			return
 		}
 		s.Revocations.Add(name)
 	}
-	return nil
 }
 
-// CreateToken records a token.
+// CreateToken records a token, unless its site's name looks misspelt.
 func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	view, err := s.openViewAsAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	isNewSite, err := view.CheckSiteName(request.GetGrant())
+	if err != nil {
+		return nil, err
+	}
 	if err := s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}); err != nil {
 		return nil, err
 	}
-	return &pb.CreateTokenResponse{Managers: s.listEndpoints()}, nil
+	return &pb.CreateTokenResponse{Managers: s.listEndpoints(), IsNewSite: isNewSite}, nil
 }
 
 // ListPrincipals returns every user and node.
@@ -101,7 +105,8 @@ func (s *Service) RevokePrincipal(ctx context.Context, request *pb.RevokePrincip
 		return nil, err
 	}
 	s.Logger.Info("principal revoked", "name", request.GetName(), "admin", transport.GetPeer(ctx).Name)
-	return &pb.RevokePrincipalResponse{}, s.LoadRevocations()
+	s.LoadRevocations()
+	return &pb.RevokePrincipalResponse{}, nil
 }
 
 // SetQuota limits the bytes that a user stores.

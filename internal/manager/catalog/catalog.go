@@ -48,6 +48,7 @@ type Catalog struct {
 	store     *Store
 	log       Log
 	bulkBytes *semaphore.Weighted
+	diskGuard *diskGuard // may be nil
 }
 
 // New returns a Catalog. The store must be the state machine of log.
@@ -70,6 +71,9 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	}
 	if caller := GetCaller(ctx); caller != nil {
 		command.Caller = caller
+	}
+	if err := c.checkDiskSpace(ctx, command); err != nil {
+		return nil, err
 	}
 	encoded, err := proto.Marshal(command)
 	if err != nil {

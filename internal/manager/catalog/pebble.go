@@ -7,12 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const (
 	// cacheSize bounds the block cache and the memtables together.
 	cacheSize    = 384 << 20
 	memTableSize = 32 << 20
+	maxOpenFiles = 1000
 	// bloomBitsPerKey gives 1% false positives. Most lookups of an upload are for keys that do not exist.
 	bloomBitsPerKey = 10
 )
@@ -23,6 +26,7 @@ func newPebbleOptions(config StoreConfig) *pebble.Options {
 		ReadOnly:                    config.ReadOnly,
 		Logger:                      pebbleLogger{cmp.Or(config.Logger, slog.Default())},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		MaxOpenFiles:                min(maxOpenFiles, transport.GetDescriptorShare()),
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,

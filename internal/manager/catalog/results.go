@@ -10,12 +10,12 @@ func encodeResultKey(at Time, command *pb.Command) key {
 	return encodePeriodKey(at).withString(command.GetCaller().GetName()).withString("\x00").withBytes(command.GetRequestId())
 }
 
-func (t *transaction) getResult(command *pb.Command) (*pb.CommandResult, bool, error) {
-	result, found, err := getRow(&t.reader, encodeResultKey(t.time, command), decodeMessage[pb.CommandResult])
-	if found || err != nil || t.time < resultPeriod {
+func (r *reader) getResult(command *pb.Command) (*pb.CommandResult, bool, error) {
+	result, found, err := getRow(r, encodeResultKey(r.time, command), decodeMessage[pb.CommandResult])
+	if found || err != nil || r.time < resultPeriod {
 		return result, found, err
 	}
-	return getRow(&t.reader, encodeResultKey(t.time-resultPeriod, command), decodeMessage[pb.CommandResult])
+	return getRow(r, encodeResultKey(r.time-resultPeriod, command), decodeMessage[pb.CommandResult])
 }
 
 // expireResults deletes the results that became too old when the time advanced from previous.

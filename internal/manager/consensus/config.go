@@ -60,8 +60,14 @@ type Config struct {
 	// a smaller group from forming a quorum of its own.
 	MembershipPath string
 	StateMachine   StateMachine
-	// GetPolicy must not block. Only a running node needs it.
-	GetPolicy func() Policy
+	// GetPolicy and GetDiskState must not block. Only a running node needs them.
+	GetPolicy    func() Policy
+	GetDiskState func() pb.DiskState
+	// StorageFault, if set, says why the node must not write. It then takes no part in
+	// the group and refuses every request, but still reports its members and its log.
+	StorageFault string
+	// OnCorruption is optional; see [raftlog.Options].
+	OnCorruption func(error)
 	// Client connects to the other managers. It must have no overall timeout.
 	Client *http.Client
 	// LogFileSystem defaults to the operating system's.
@@ -91,7 +97,9 @@ func (c Config) getSpoolDirectory() string { return filepath.Join(c.Directory, "
 // come from different times, and the node starts as an empty one.
 func (c Config) openLog() (*raftlog.Log, *pb.RaftCheckpoint, error) {
 	appliedIndex := c.StateMachine.AppliedIndex()
-	log, err := raftlog.Open(c.LogFileSystem, filepath.Join(c.Directory, "log"), appliedIndex, newLibraryLogger(c.Logger))
+	log, err := raftlog.Open(filepath.Join(c.Directory, "log"), appliedIndex, raftlog.Options{
+		FileSystem: c.LogFileSystem, Logger: newLibraryLogger(c.Logger), ReadOnly: c.StorageFault != "", OnCorruption: c.OnCorruption,
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -105,4 +113,15 @@ func (c Config) openLog() (*raftlog.Log, *pb.RaftCheckpoint, error) {
 		}
 	}
 	return log, applied, nil
+}
+
+// openLogOrSubstitute gives a node with a storage fault an empty log in memory if its own is unusable.
+func (c Config) openLogOrSubstitute() (*raftlog.Log, *pb.RaftCheckpoint, error) {
+	log, applied, err := c.openLog()
+	if err == nil || c.StorageFault == "" {
+		return log, applied, err
+	}
+	c.Logger.Warn("the Raft log is unreadable", "error", err)
+	c.LogFileSystem, c.StorageFault = vfs.NewMem(), ""
+	return c.openLog()
 }

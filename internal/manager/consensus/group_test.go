@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // Tests run on synctest's simulated clock, so these durations do not depend on the machine.
@@ -52,6 +53,7 @@ type testMember struct {
 	config    Config
 	disk      testDisk
 	syncDelay atomic.Int64 // nanoseconds added to each sync of the log
+	diskState observable[pb.DiskState]
 	node      atomic.Pointer[Node]
 	// stopProcess is nil while the member is stopped.
 	stopProcess func(isGraceful bool)
@@ -99,7 +101,7 @@ func (m *testMember) getNode() *Node { return m.node.Load() }
 
 func (m *testMember) getConfig() Config {
 	config := m.config
-	config.StateMachine = m.disk.state
+	config.StateMachine, config.GetDiskState = m.disk.state, m.diskState.load
 	config.LogFileSystem = errorfs.Wrap(m.disk.log, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
 			time.Sleep(time.Duration(m.syncDelay.Load()))

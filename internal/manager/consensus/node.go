@@ -61,7 +61,7 @@ type Node struct {
 // directory waits until a leader contacts it. The caller must call Run.
 func Open(config Config) (*Node, error) {
 	config = config.applyDefaults()
-	log, applied, err := config.openLog()
+	log, applied, err := config.openLogOrSubstitute()
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,12 @@ func Open(config Config) (*Node, error) {
 		stopped:     make(chan struct{}),
 	}
 	node.loop, err = newEventLoop(node, applied)
-	if err := errors.Join(err, os.RemoveAll(config.getSpoolDirectory()), os.MkdirAll(config.getSpoolDirectory(), 0o700)); err != nil {
+	spoolErr := errors.Join(os.RemoveAll(config.getSpoolDirectory()), os.MkdirAll(config.getSpoolDirectory(), 0o700))
+	if config.StorageFault != "" {
+		spoolErr = nil
+		node.leadership.store(leadership{isUnavailable: true})
+	}
+	if err := errors.Join(err, spoolErr); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	node.registerMetrics()
@@ -91,6 +96,10 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.applyTasks.processBatches(workerCtx, n.processApplyTasks) })
 	group.Go(func() error {
 		defer close(n.stopped)
+		if n.config.StorageFault != "" {
+			<-ctx.Done()
+			return errStopped
+		}
 		return n.loop.run(workerCtx, group, ctx.Done())
 	})
 	err := group.Wait()
@@ -108,7 +117,9 @@ func (n *Node) Handler() (string, http.Handler) {
 	mux := http.NewServeMux()
 	for path, consume := range map[string]func(io.Reader) error{envelopesPath: n.receiveEnvelopes, snapshotPath: n.receiveSnapshot} {
 		mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) {
-			if err := peerstream.Receive(writer, request, n.stopped, consume); err != nil {
+			if n.config.StorageFault != "" {
+				http.Error(writer, n.config.StorageFault, http.StatusServiceUnavailable)
+			} else if err := peerstream.Receive(writer, request, n.stopped, consume); err != nil {
 				n.config.Logger.Debug("stream from manager ended", "path", path, "error", err)
 			}
 		})

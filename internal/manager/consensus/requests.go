@@ -204,7 +204,7 @@ func sendToLeader[T any](ctx context.Context, n *Node, result <-chan T, send fun
 			delay = minResendDelay
 		case <-time.After(delay):
 			if current.isUnavailable {
-				return value, fmt.Errorf("%w: %s", ErrUnavailable, n.Status().describeOutage(n.config.Self.Name))
+				return value, fmt.Errorf("%w: %s", ErrUnavailable, n.describeOutage())
 			}
 			delay = min(2*delay, maxResendDelay)
 		case <-n.stopped:

@@ -35,6 +35,7 @@ type MemberStatus struct {
 
 	// failedTickCount is the time since the member was last caught up.
 	failedTickCount int
+	diskState       pb.DiskState
 }
 
 func (m MemberStatus) hasFailed() bool { return m.failedTickCount > replacementTicks }
@@ -89,13 +90,16 @@ func (s Status) listVoters() (live, silent []string) {
 	return live, silent
 }
 
-func (s Status) describeOutage(selfName string) string {
-	state := "has no leader"
-	if s.Recovering {
+func (n *Node) describeOutage() string {
+	if n.config.StorageFault != "" {
+		return fmt.Sprintf("manager %s only renews leases, because %s", n.config.Self.Name, n.config.StorageFault)
+	}
+	status, state := n.Status(), "has no leader"
+	if status.Recovering {
 		state = "is recovering after a start"
 	}
-	live, silent := s.listVoters()
-	return fmt.Sprintf("manager %s %s (live voters %v, unreachable voters %v)", selfName, state, live, silent)
+	live, silent := status.listVoters()
+	return fmt.Sprintf("manager %s %s (live voters %v, unreachable voters %v)", n.config.Self.Name, state, live, silent)
 }
 
 func (l *eventLoop) isCaughtUp(peer *peer) bool {
@@ -109,7 +113,9 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 	for i, member := range members {
 		statuses[i].Member = member
 		if member.Name == l.config.Self.Name {
-			statuses[i] = MemberStatus{Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex()}
+			statuses[i] = MemberStatus{
+				Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex(), diskState: l.config.GetDiskState(),
+			}
 		} else if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
 			statuses[i] = MemberStatus{
 				Member:          member,
@@ -118,6 +124,7 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 				CaughtUp:        l.isCaughtUp(peer),
 				AppliedIndex:    peer.status.GetApplied().GetIndex(),
 				failedTickCount: l.tick - peer.caughtUpTick,
+				diskState:       peer.status.GetDiskState(),
 			}
 		}
 	}
@@ -173,7 +180,7 @@ func (l *eventLoop) publishDurableIndexes(indexes []uint64) {
 }
 
 func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
-	status := &pb.RaftPeerStatus{Term: l.raft.BasicStatus().GetTerm(), Last: l.node.log.LastPosition(), Applied: l.applied}
+	status := &pb.RaftPeerStatus{Term: l.raft.BasicStatus().GetTerm(), Last: l.node.log.LastPosition(), Applied: l.applied, DiskState: l.config.GetDiskState()}
 	if l.floor != nil {
 		status.HasFloor = true
 		status.Last = maxPosition(status.GetLast(), l.floor.position)

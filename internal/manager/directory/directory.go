@@ -15,6 +15,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (
@@ -38,6 +39,7 @@ type Status struct {
 	AllocationCount int64
 	MaxLease        time.Duration // L
 	ActiveTransfers int
+	Version         string // of its program; empty if that is too old to report one
 	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
 	DamagedAllocations int64
 	LastDamageAt       time.Time
@@ -68,6 +70,9 @@ type Entry struct {
 	LastHealthyAt time.Time
 	// LastGrantAt is the latest time accepted by [Directory.ReportGrant], or zero.
 	LastGrantAt time.Time
+
+	// blocker is what keeps the depot offline although its heartbeats arrive.
+	blocker string
 }
 
 // IsOffline reports whether the depot is known to be down.
@@ -80,9 +85,13 @@ type record struct {
 	heartbeatCount uint64
 	heardAt        time.Duration // in Directory.runningTime
 	renewalFailing bool
+	isPortClosed   bool
 	heartbeatAt    time.Duration // in Directory.runningTime
 	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
 	isHeartbeatLate bool
+	// directBeat is the last heartbeat that was not relayed, or nil once its connection has closed.
+	directBeat   *pb.HeartbeatRequest
+	directBeatAt time.Duration // in Directory.runningTime
 }
 
 // Directory is one manager's list of depots. It is safe for concurrent use.
@@ -121,7 +130,11 @@ func (d *Directory) Get(id exnode.DepotID) Entry {
 
 func (d *Directory) getEntry(id exnode.DepotID) Entry {
 	if record, found := d.records[id]; found {
-		return record.Entry
+		entry := record.Entry
+		if entry.IsOffline() && d.isHeard(record) {
+			entry.blocker = record.getBlocker()
+		}
+		return entry
 	}
 	if d.runningTime > d.getSilenceTimeout() {
 		return Entry{OfflineSince: d.startedAt}
@@ -168,6 +181,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
 		record.LastGrantAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
 		if grantedAt.After(record.OfflineSince) {
+			record.isPortClosed = false
 			d.markOnline(id)
 		}
 	}
@@ -221,6 +235,8 @@ type heartbeat struct {
 	status      Status
 	incarnation uint64
 	uptime      time.Duration
+	// direct is the request itself, unless another manager has relayed it.
+	direct *pb.HeartbeatRequest
 }
 
 // recordHeartbeat returns the heartbeat's number and the time until the next is due. A heartbeat that
@@ -236,18 +252,21 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 	if record.Online && record.Address != beat.depot.Address && d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
 		return 0, 0, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
 	}
-	if !record.Online || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
+	if (!record.Online && record.getBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
 	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.runningTime
 	record.heartbeatCount++
+	if beat.direct != nil {
+		record.directBeat, record.directBeatAt = beat.direct, d.runningTime
+	}
 	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
 	record.heartbeatAt, record.uptime = d.runningTime, beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
 	record.LastHealthyAt = time.Time{}
-	if !record.renewalFailing {
+	if record.getBlocker() == "" {
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
 	}
@@ -260,6 +279,7 @@ func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if record := d.records[id]; record.heartbeatCount == heartbeatNumber && !record.isHeartbeatLate {
+		record.directBeat = nil
 		d.markOffline(id, "the heartbeat connection closed")
 	}
 }

@@ -24,7 +24,7 @@ var (
 )
 
 func newService() *Service {
-	return &Service{Directory: New(testLogger, &identity.Revocations{}), ListManagers: func() []string { return nil }}
+	return &Service{Directory: New(testLogger, &identity.Revocations{}), ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return time.Minute }}
 }
 
 func newRequest() *pb.HeartbeatRequest {

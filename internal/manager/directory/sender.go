@@ -57,6 +57,7 @@ type senderSession struct {
 	incarnation uint64
 	startedAt   time.Time
 	updates     chan clusterUpdate
+	problems    problemLog
 
 	workers sync.WaitGroup
 	cancels map[string]context.CancelFunc // by manager address
@@ -71,6 +72,7 @@ func (s Sender) Run(ctx context.Context) {
 		incarnation: rand.Uint64(),
 		startedAt:   time.Now(),
 		updates:     make(chan clusterUpdate),
+		problems:    problemLog{problems: make(map[string]string)},
 		cancels:     make(map[string]context.CancelFunc),
 		lists:       make(map[string][]string),
 	}
@@ -153,6 +155,7 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 			continue
 		}
 		retryDelay = minRetryDelay
+		s.problems.recordReply(s.Logger, manager, response.GetProblem())
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()
 			select {
@@ -176,6 +179,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		AllocationCount:    status.AllocationCount,
 		MaxLeaseNanos:      int64(status.MaxLease),
 		ActiveTransfers:    uint32(status.ActiveTransfers),
+		Version:            status.Version,
 		ClusterDigest:      clusterDigest,
 		DamagedAllocations: status.DamagedAllocations,
 		LastDamageAgeNanos: int64(status.GetLastDamageAge()),

@@ -25,6 +25,8 @@ type Service struct {
 	Directory *Directory
 	// ListManagers returns the address of every manager.
 	ListManagers func() []string
+	// GetMinLease returns the lease that an upload needs (T).
+	GetMinLease func() time.Duration
 	// Stopping is closed when the manager stops, which releases the held requests.
 	Stopping <-chan struct{}
 
@@ -41,17 +43,20 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	beat.direct = request
 	number, interval, err := s.Directory.recordHeartbeat(beat)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
 	}
 	s.watchConnection(ctx, beat.depot.ID, number, interval)
+	response := &pb.HeartbeatResponse{Problem: s.Directory.Get(beat.depot.ID).DescribeProblem(s.GetMinLease())}
 	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
-		return &pb.HeartbeatResponse{Cluster: cluster}, nil
+		response.Cluster = cluster
+		return response, nil
 	}
 	select {
 	case <-time.After(computeHoldTime(beat.depot.ID, interval, clock.Wall())):
-		return &pb.HeartbeatResponse{}, nil
+		return response, nil
 	case <-s.Stopping:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))
 	case <-ctx.Done():
@@ -113,6 +118,7 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		AllocationCount: request.GetAllocationCount(),
 		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
 		ActiveTransfers: int(request.GetActiveTransfers()),
+		Version:         request.GetVersion(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

@@ -3,7 +3,7 @@
 // Pebble does not return such an error to its caller. It panics if its log cannot be
 // written, and retries a flush forever, even while it opens the database. A failed sync
 // must not be retried either, because the kernel may have dropped the unwritten pages.
-// The safe response is to exit, which to the stored data is an ordinary crash.
+// The safe response is to exit or to [Restart], which to the stored data is an ordinary crash.
 package failstop
 
 import (
@@ -16,6 +16,11 @@ import (
 
 var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
 
+// IsDiskError reports whether err comes from a disk that is full, over quota, read-only or broken.
+func IsDiskError(err error) bool {
+	return slices.ContainsFunc(diskErrors, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
+}
+
 // WrapFileSystem returns inner, except that it calls exit with the error of a write or sync that
 // failed because of the disk. exit must not return, and may be called from several goroutines.
 func WrapFileSystem(inner vfs.FS, exit func(error)) vfs.FS { return &fileSystem{FS: inner, exit: exit} }
@@ -26,7 +31,7 @@ type fileSystem struct {
 }
 
 func (s *fileSystem) checkError(err error) error {
-	if errno := syscall.Errno(0); errors.As(err, &errno) && slices.Contains(diskErrors, errno) {
+	if IsDiskError(err) {
 		s.exit(err)
 	}
 	return err

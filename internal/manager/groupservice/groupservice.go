@@ -20,18 +20,18 @@ const backupChunkBytes = 256 << 10
 
 // Service implements pbconnect.GroupServiceHandler.
 type Service struct {
-	Node      *consensus.Node
-	Store     *catalog.Store
-	Catalog   *catalog.Catalog
-	Inventory inventory.Keeper
+	Node           *consensus.Node
+	Store          *catalog.Store
+	Catalog        *catalog.Catalog
+	Inventory      inventory.Keeper
+	DescribeHealth func() *pb.ManagerHealth
 }
 
 // GetGroupStatus returns this manager's own view.
-func (s Service) GetGroupStatus(ctx context.Context, _ *pb.GetGroupStatusRequest) (*pb.GetGroupStatusResponse, error) {
-	if err := transport.CheckRole(ctx, identity.RoleAdmin, identity.RoleManager); err != nil {
-		return nil, err
-	}
-	return s.Node.EncodeStatus(), nil
+func (s Service) GetGroupStatus(context.Context, *pb.GetGroupStatusRequest) (*pb.GetGroupStatusResponse, error) {
+	status := s.Node.EncodeStatus()
+	status.Health = s.DescribeHealth()
+	return status, nil
 }
 
 // RemoveManager removes a manager from the group. An absent one is not an error.

@@ -1,9 +1,10 @@
-// Package reachability keeps leadership on a manager that reaches the depots.
+// Package reachability deals with connections that fail between some nodes, or in one direction.
 //
 // Repair, augment, trim, drain, the audit cycle and frees all run on the leader,
-// but Raft requires only that a leader reaches other managers. The directory
-// cannot show the difference: heartbeats travel from depot to manager, and a
+// but Raft requires only that a leader reaches a majority of the managers. The
+// directory cannot show the difference: heartbeats travel from depot to manager, and a
 // lease granted to any manager marks a depot online. So the managers send probes.
+// [Monitor] moves leadership by their results, and [Watcher] corrects the directory.
 package reachability
 
 import (
@@ -37,7 +38,7 @@ type Group interface {
 	TransferLeadership(name string)
 }
 
-// Monitor transfers leadership to a voter that reaches clearly more depots. All fields are required.
+// Monitor transfers leadership to a voter that reaches clearly more depots, or more managers. All fields are required.
 type Monitor struct {
 	Group       Group
 	ListDepots  func() []catalog.Depot
@@ -59,7 +60,7 @@ func (m Monitor) Run(ctx context.Context) {
 
 // transferLeadership reports whether this manager has stopped leading.
 func (m Monitor) transferLeadership(ctx context.Context, successor string) bool {
-	m.Logger.Warn("transferring leadership to a manager that reaches more depots", "manager", successor)
+	m.Logger.Warn("transferring leadership to a manager that reaches more nodes", "manager", successor)
 	m.Group.TransferLeadership(successor)
 	return wait.Sleep(ctx, minCheckInterval) == nil && !m.Group.IsLeader()
 }
@@ -68,12 +69,15 @@ func (m Monitor) transferLeadership(ctx context.Context, successor string) bool 
 // and the number of distinct depots probed. A voter must win three comparisons in a row.
 // The first, on a sample, keeps dead depots from causing probes of every depot.
 func (m Monitor) findSuccessor(ctx context.Context) (name string, probeCount int) {
-	candidates := listCandidates(m.Group.Status())
+	status := m.Group.Status()
+	candidates := listCandidates(status)
 	if !m.Group.IsLeader() || len(candidates) == 0 {
 		return "", 0
 	}
 	sample, all := buildRequests(m.ListDepots())
-	if probeCount = len(sample.GetDepotNumbers()); measureReach(ctx, m.LocalProber, sample).depotCount == probeCount {
+	probeCount = len(sample.GetDepotNumbers())
+	managerSiteCount := status.CountSites(func(consensus.MemberStatus) bool { return true })
+	if measureReach(ctx, m.LocalProber, sample) == (reach{siteCount: probeCount, managerSiteCount: managerSiteCount, depotCount: probeCount}) {
 		return "", probeCount
 	}
 	for _, request := range []*pb.ProbeDepotsRequest{sample, all, all} {
@@ -108,7 +112,7 @@ func measureReach(ctx context.Context, prober Prober, request *pb.ProbeDepotsReq
 	if err != nil {
 		return reach{}
 	}
-	return reach{siteCount: int(response.GetSiteCount()), depotCount: int(response.GetDepotCount())}
+	return reach{siteCount: int(response.GetSiteCount()), managerSiteCount: int(response.GetManagerSiteCount()), depotCount: int(response.GetDepotCount())}
 }
 
 // buildRequests returns the probes of one random depot at each site, and of every depot.

@@ -16,10 +16,14 @@ import (
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const testSiteCount, testDepotsPerSite = 4, 10
+
+// otherManager takes the place of a depot's number in isBlocked.
+const otherManager = testSiteCount * testDepotsPerSite
 
 // simulation has the voters "a" (the first leader), "b" and "c", and the standby "d".
 type simulation struct {
@@ -68,7 +72,7 @@ func (m simulatedManager) Status() consensus.Status {
 	defer m.mutex.Unlock()
 	status := consensus.Status{Leader: m.leaders[len(m.leaders)-1]}
 	for _, name := range []string{"d", "a", "b", "c"} {
-		status.Members = append(status.Members, consensus.MemberStatus{Member: consensus.Member{Name: name, Voter: name != "d"}, CaughtUp: true})
+		status.Members = append(status.Members, consensus.MemberStatus{Member: consensus.Member{Name: name, Site: exnode.Site(name), Voter: name != "d"}, CaughtUp: true})
 	}
 	return status
 }
@@ -89,7 +93,10 @@ func (m simulatedManager) ProbeDepots(_ context.Context, request *pb.ProbeDepots
 			response.DepotCount++
 		}
 	}
-	response.SiteCount = uint32(len(sites))
+	response.SiteCount, response.ManagerSiteCount = uint32(len(sites)), 4
+	if m.isBlocked(m.name, otherManager, time.Since(m.startedAt)) {
+		response.ManagerSiteCount--
+	}
 	return response, nil
 }
 
@@ -107,6 +114,11 @@ func TestLeadershipMovesOnlyToAVoterThatReachesClearlyMore(t *testing.T) {
 		s := runSimulation(t, func(manager string, depot uint32, _ time.Duration) bool { return depot < test.blockedCounts[manager] })
 		require.Equal(t, test.expectedLeaders, s.leaders, "the leader reaches %s", name)
 	}
+}
+
+func TestLeadershipMovesToAVoterThatReachesMoreManagers(t *testing.T) {
+	s := runSimulation(t, func(manager string, node uint32, _ time.Duration) bool { return node == otherManager && manager != "c" })
+	require.Equal(t, []string{"a", "c"}, s.leaders)
 }
 
 func TestNoManagerLeadsTwiceOnAStaticNetwork(t *testing.T) {
@@ -150,9 +162,12 @@ func TestServiceCountsTheDepotsThatAnswer(t *testing.T) {
 	c.Depots[2].Site = c.Depots[1].Site
 	c.Catalog.RegisterDepots(c.Depots[2].Depot)
 	c.Depots[3].Stop() // the directory still lists it as online
-	service := Service{Catalog: c.Catalog.Catalog, Depots: c.DepotClient}
+	service := Service{
+		Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Directory: c.Resolver.Directory, GetGroupStatus: func() consensus.Status { return consensus.Status{} },
+	}
+	request := &pb.ProbeDepotsRequest{DepotNumbers: []uint32{0, 1, 2, 3, 99}}
+	c.WaitUntil("depots 1 and 2 answer in time", func() bool { return measureReach(t.Context(), service, request) == reach{siteCount: 1, depotCount: 2} })
 
-	c.WaitUntil("depots 1 and 2 answer in time", func() bool {
-		return measureReach(t.Context(), service, &pb.ProbeDepotsRequest{DepotNumbers: []uint32{0, 1, 2, 3, 99}}) == reach{siteCount: 1, depotCount: 2}
-	})
+	service.Directory = directory.New(c.Logger, &c.Revocations)
+	require.Zero(t, measureReach(t.Context(), service, request), "no heartbeat arrives")
 }

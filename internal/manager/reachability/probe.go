@@ -1,15 +1,20 @@
 package reachability
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -18,18 +23,25 @@ import (
 // probeTimeout covers a new connection across the world, with one lost packet.
 const probeTimeout = 2 * time.Second
 
-// Prober counts the depots that one manager reaches. [Service] and its RPC client implement it.
-type Prober = pbconnect.ReachabilityServiceClient
+// Prober counts the depots that one manager reaches. [Service] and [Peer] implement it.
+type Prober interface {
+	ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error)
+}
 
-// NewRemoteProber returns the Prober of another manager.
-func NewRemoteProber(client *http.Client, manager consensus.Member) Prober {
+// Peer is the Service of another manager.
+type Peer = pbconnect.ReachabilityServiceClient
+
+// NewPeer returns the client of another manager's Service.
+func NewPeer(client *http.Client, manager consensus.Member) Peer {
 	return pbconnect.NewReachabilityServiceClient(client, "https://"+manager.Address, transport.WithoutCompression())
 }
 
-// Service probes depots from this manager. The caller must restrict it to managers.
+// Service tells other managers what this one reaches. The caller must restrict it to managers.
 type Service struct {
-	Catalog *catalog.Catalog
-	Depots  *depotclient.Client
+	Catalog        *catalog.Catalog
+	Depots         *depotclient.Client
+	Directory      *directory.Directory
+	GetGroupStatus func() consensus.Status
 }
 
 func (s Service) getDepotTable() *catalog.DepotTable {
@@ -41,25 +53,50 @@ func (s Service) getDepotTable() *catalog.DepotTable {
 // ListDepots returns the registered depots.
 func (s Service) ListDepots() []catalog.Depot { return s.getDepotTable().List() }
 
-// ProbeDepots counts the depots that answer within probeTimeout.
+// ProbeDepots lists the depots that answer within probeTimeout, and counts those whose heartbeats also arrive.
 func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	table, answers := s.getDepotTable(), make(chan exnode.Site, len(request.GetDepotNumbers()))
+	table, answers := s.getDepotTable(), make(chan catalog.Depot, len(request.GetDepotNumbers()))
 	var probes sync.WaitGroup
 	for _, number := range request.GetDepotNumbers() {
 		if depot, found := table.Get(catalog.DepotNumber(number)); found {
 			probes.Go(func() {
+				// Without a quorum, only the directory knows a depot's new address.
+				depot.Address = cmp.Or(s.Directory.Get(depot.ID).Address, depot.Address)
 				if _, err := s.Depots.GetStatus(ctx, depot.Depot); err == nil {
-					answers <- depot.Site
+					answers <- depot
 				}
 			})
 		}
 	}
 	probes.Wait()
-	depotCount, sites := len(answers), map[exnode.Site]bool{}
-	for range depotCount {
-		sites[<-answers] = true
+	close(answers)
+	response, sites := &pb.ProbeDepotsResponse{ManagerSiteCount: uint32(s.GetGroupStatus().CountSites(isConnected))}, map[exnode.Site]bool{}
+	for depot := range answers {
+		response.AnsweredDepotNumbers = append(response.AnsweredDepotNumbers, uint32(depot.Number))
+		if s.Directory.IsHeard(depot.ID) {
+			response.DepotCount++
+			sites[depot.Site] = true
+		}
 	}
-	return &pb.ProbeDepotsResponse{DepotCount: uint32(depotCount), SiteCount: uint32(len(sites))}, nil
+	response.SiteCount = uint32(len(sites))
+	return response, nil
+}
+
+func isConnected(member consensus.MemberStatus) bool { return member.Connected }
+
+// RelayHeartbeats returns the recent heartbeats that the depots sent to this manager.
+func (s Service) RelayHeartbeats(_ context.Context, request *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error) {
+	response := &pb.RelayHeartbeatsResponse{}
+	for _, encodedID := range request.GetDepotIds() {
+		id, err := exnode.ParseBytes[exnode.DepotID](encodedID)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("depot_ids: %w", err))
+		}
+		if relayed := s.Directory.EncodeRelay(id); relayed != nil {
+			response.Heartbeats = append(response.Heartbeats, relayed)
+		}
+	}
+	return response, nil
 }

@@ -102,6 +102,9 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			MaxLeaseNanos:   int64(depot.MaxLease),
 			AllocationCount: entry.AllocationCount,
 			ActiveTransfers: uint32(entry.ActiveTransfers),
+			NodeName:        depot.NodeName,
+			Version:         entry.Version,
+			Problem:         entry.DescribeProblem(view.Settings().MinLease),
 			// The listed bytes stand in for a depot that has not reported its own figure.
 			UsedBytes:          cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes),
 			DamagedAllocations: entry.DamagedAllocations,

@@ -385,7 +385,7 @@ func (m *simulatedManager) listReplicas(t *testing.T) (replicas []exnode.Replica
 }
 
 func (m *simulatedManager) receiveHeartbeat(t *testing.T, depot *simulatedDepot, incarnation uint64) {
-	service := directory.Service{Directory: m.resolver.Directory, ListManagers: func() []string { return nil }}
+	service := directory.Service{Directory: m.resolver.Directory, ListManagers: func() []string { return nil }, GetMinLease: func() time.Duration { return 0 }}
 	_, err := service.Heartbeat(transport.WithPeer(t.Context(), identity.Identity{Name: depot.Address}), &pb.HeartbeatRequest{
 		DepotSecret: depot.secret[:], Address: depot.Address, Incarnation: incarnation, MaxLeaseNanos: int64(testMaxLease),
 	})

@@ -33,6 +33,9 @@ type Token struct {
 	secret    []byte
 	authority *x509.Certificate
 	managers  []*pb.ManagerEndpoint
+
+	// IsNewSite, which is not encoded, means that the token is the first at its site.
+	IsNewSite bool
 }
 
 // CreateToken registers a new token that expires after validity.
@@ -43,7 +46,7 @@ func (c *Connection) CreateToken(ctx context.Context, grant *pb.Grant, validity 
 	if err != nil {
 		return Token{}, err
 	}
-	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers()}, nil
+	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers(), IsNewSite: response.GetIsNewSite()}, nil
 }
 
 // Encode returns the token as one line of text, which contains its secret.

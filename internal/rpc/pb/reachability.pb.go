@@ -226,7 +226,6 @@ type RelayedHeartbeat struct {
 	Request       *HeartbeatRequest      `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	NodeName      string                 `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // from the depot's certificate, like site
 	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	AgeNanos      int64                  `protobuf:"varint,4,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,13 +281,6 @@ func (x *RelayedHeartbeat) GetSite() string {
 	return ""
 }
 
-func (x *RelayedHeartbeat) GetAgeNanos() int64 {
-	if x != nil {
-		return x.AgeNanos
-	}
-	return 0
-}
-
 var File_depotfs_v1_reachability_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_reachability_proto_rawDesc = "" +
@@ -309,14 +301,14 @@ const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\x17RelayHeartbeatsResponse\x12<\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1c.depotfs.v1.RelayedHeartbeatR\n" +
-	"heartbeats\"\x98\x01\n" +
+	"heartbeats\"{\n" +
 	"\x10RelayedHeartbeat\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.depotfs.v1.HeartbeatRequestR\arequest\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\x12\x1b\n" +
-	"\tage_nanos\x18\x04 \x01(\x03R\bageNanos2e\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site2\xc1\x01\n" +
 	"\x13ReachabilityService\x12N\n" +
-	"\vProbeDepots\x12\x1e.depotfs.v1.ProbeDepotsRequest\x1a\x1f.depotfs.v1.ProbeDepotsResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\vProbeDepots\x12\x1e.depotfs.v1.ProbeDepotsRequest\x1a\x1f.depotfs.v1.ProbeDepotsResponse\x12Z\n" +
+	"\x0fRelayHeartbeats\x12\".depotfs.v1.RelayHeartbeatsRequest\x1a#.depotfs.v1.RelayHeartbeatsResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_reachability_proto_rawDescOnce sync.Once
@@ -343,9 +335,11 @@ var file_depotfs_v1_reachability_proto_depIdxs = []int32{
 	4, // 0: depotfs.v1.RelayHeartbeatsResponse.heartbeats:type_name -> depotfs.v1.RelayedHeartbeat
 	5, // 1: depotfs.v1.RelayedHeartbeat.request:type_name -> depotfs.v1.HeartbeatRequest
 	0, // 2: depotfs.v1.ReachabilityService.ProbeDepots:input_type -> depotfs.v1.ProbeDepotsRequest
-	1, // 3: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	2, // 3: depotfs.v1.ReachabilityService.RelayHeartbeats:input_type -> depotfs.v1.RelayHeartbeatsRequest
+	1, // 4: depotfs.v1.ReachabilityService.ProbeDepots:output_type -> depotfs.v1.ProbeDepotsResponse
+	3, // 5: depotfs.v1.ReachabilityService.RelayHeartbeats:output_type -> depotfs.v1.RelayHeartbeatsResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name

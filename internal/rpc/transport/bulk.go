@@ -87,10 +87,6 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-type bulkListener struct{ net.Listener }
-
-func (l bulkListener) Accept() (net.Conn, error) { return wrapBulkConn(l.Listener.Accept()) }
-
 func wrapBulkConn(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err

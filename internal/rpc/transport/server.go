@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -9,16 +8,12 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
 const (
-	// DefaultMaxConnections is the connection limit of a Server that sets none.
-	DefaultMaxConnections = 16384
-	maxHeaderBytes        = 16 << 10
-	shutdownTimeout       = time.Second
+	maxHeaderBytes  = 16 << 10
+	shutdownTimeout = time.Second
 )
 
 // Server serves HTTP/1.1 and HTTP/2 to the members of a cluster. A client
@@ -28,8 +23,7 @@ type Server struct {
 	Credentials *identity.Credentials
 	Revocations *identity.Revocations
 	Handler     http.Handler
-	// MaxConnections limits open connections; further ones wait in the accept queue.
-	MaxConnections int
+	Limits      Limits
 }
 
 // Serve accepts connections until ctx ends, then gives requests in progress shutdownTimeout to finish.
@@ -40,8 +34,9 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return s.Credentials.Certificate(), nil
 	}
+	guard := newOverloadGuard(s.Credentials.Identity.Role, s.Limits)
 	server := &http.Server{
-		Handler:           authenticateRequests(s.Handler, s.Revocations),
+		Handler:           authenticateRequests(guard.guardRequests(s.Handler), s.Revocations),
 		TLSConfig:         config,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
@@ -49,9 +44,8 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	trackConnections(server)
-	listener = netutil.LimitListener(listener, cmp.Or(s.MaxConnections, DefaultMaxConnections))
-
-	return ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(bulkListener{listener}, "", "") })
+	listener = inboundListener{listener, guard.connections}
+	return ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.ServeTLS(listener, "", "") })
 }
 
 // ServeUntilDone calls serve, which must run server. When ctx ends, it gives requests

@@ -41,12 +41,28 @@ type Log struct {
 	index     entryIndex
 }
 
+// Options describe a log's storage.
+type Options struct {
+	FileSystem vfs.FS
+	Logger     pebble.Logger
+	// ReadOnly opens an existing log without any write.
+	ReadOnly bool
+	// OnCorruption, if set, is called by any goroutine that reads a damaged table. If it returns, the read fails.
+	OnCorruption func(error)
+}
+
 // Open opens or creates the log in directory. appliedIndex is the state
 // machine's: it decides the outcome of an interrupted InstallCheckpoint.
-func Open(filesystem vfs.FS, directory string, appliedIndex uint64, logger pebble.Logger) (*Log, error) {
+func Open(directory string, appliedIndex uint64, options Options) (*Log, error) {
+	listener := &pebble.EventListener{}
+	if options.OnCorruption != nil {
+		listener.DataCorruption = func(info pebble.DataCorruptionInfo) { options.OnCorruption(info.Details) }
+	}
 	db, err := pebble.Open(directory, &pebble.Options{
-		FS:                 filesystem,
-		Logger:             logger,
+		FS:                 options.FileSystem,
+		Logger:             options.Logger,
+		ReadOnly:           options.ReadOnly,
+		EventListener:      listener,
 		MemTableSize:       memTableBytes,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 	})
@@ -54,7 +70,7 @@ func Open(filesystem vfs.FS, directory string, appliedIndex uint64, logger pebbl
 		return nil, fmt.Errorf("open Raft log %s: %w", directory, err)
 	}
 	log := &Log{db: db, hardState: &raftpb.HardState{}}
-	if err := log.load(appliedIndex); err != nil {
+	if err := log.load(appliedIndex, options.ReadOnly); err != nil {
 		return nil, errors.Join(fmt.Errorf("load Raft log %s: %w", directory, err), db.Close())
 	}
 	return log, nil
@@ -63,7 +79,7 @@ func Open(filesystem vfs.FS, directory string, appliedIndex uint64, logger pebbl
 // Close releases the database.
 func (l *Log) Close() error { return l.db.Close() }
 
-func (l *Log) load(appliedIndex uint64) error {
+func (l *Log) load(appliedIndex uint64, isReadOnly bool) error {
 	version := wrapperspb.UInt32(formatVersion)
 	if err := l.readRecord(formatVersionKey, version); err != nil {
 		return err
@@ -73,7 +89,6 @@ func (l *Log) load(appliedIndex uint64) error {
 	}
 	checkpoint, pending := &pb.RaftCheckpoint{}, &pb.RaftCheckpoint{}
 	if err := errors.Join(
-		writeRecord(l.db, []byte(formatVersionKey), version),
 		l.readRecord(hardStateKey, l.hardState),
 		l.readRecord(checkpointKey, checkpoint),
 		l.readRecord(pendingCheckpointKey, pending),
@@ -88,7 +103,10 @@ func (l *Log) load(appliedIndex uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := visitEntries(iterator, l.index.addEntry); err != nil {
+	if err := visitEntries(iterator, l.index.addEntry); err != nil || isReadOnly {
+		return err
+	}
+	if err := writeRecord(l.db, []byte(formatVersionKey), version); err != nil {
 		return err
 	}
 	// Left in place, the record would discard the log if a later start found the same appliedIndex.

@@ -28,7 +28,7 @@ type testLog struct {
 
 func openTestLog(t *testing.T) *testLog {
 	filesystem := vfs.NewCrashableMem()
-	opened, err := Open(filesystem, "log", 0, quietLogger{pebble.DefaultLogger})
+	opened, err := Open("log", 0, Options{FileSystem: filesystem, Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	log := &testLog{opened, filesystem}
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
@@ -39,7 +39,7 @@ func (l *testLog) reopenAfterPowerLoss(t *testing.T, appliedIndex uint64) {
 	l.filesystem = l.filesystem.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, l.Close())
 	var err error
-	l.Log, err = Open(l.filesystem, "log", appliedIndex, quietLogger{pebble.DefaultLogger})
+	l.Log, err = Open("log", appliedIndex, Options{FileSystem: l.filesystem, Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 }
 
@@ -115,6 +115,6 @@ func TestInterruptedInstallFollowsStateMachine(t *testing.T) {
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	log := openTestLog(t)
 	require.NoError(t, errors.Join(writeRecord(log.db, []byte(formatVersionKey), wrapperspb.UInt32(2)), log.db.Flush()))
-	_, err := Open(log.filesystem.CrashClone(vfs.CrashCloneCfg{}), "log", 0, quietLogger{pebble.DefaultLogger})
+	_, err := Open("log", 0, Options{FileSystem: log.filesystem.CrashClone(vfs.CrashCloneCfg{}), Logger: quietLogger{pebble.DefaultLogger}})
 	require.ErrorContains(t, err, "format version is 2, expected 1")
 }

@@ -36,12 +36,17 @@ const (
 	// ReachabilityServiceProbeDepotsProcedure is the fully-qualified name of the ReachabilityService's
 	// ProbeDepots RPC.
 	ReachabilityServiceProbeDepotsProcedure = "/depotfs.v1.ReachabilityService/ProbeDepots"
+	// ReachabilityServiceRelayHeartbeatsProcedure is the fully-qualified name of the
+	// ReachabilityService's RelayHeartbeats RPC.
+	ReachabilityServiceRelayHeartbeatsProcedure = "/depotfs.v1.ReachabilityService/RelayHeartbeats"
 )
 
 // ReachabilityServiceClient is a client for the depotfs.v1.ReachabilityService service.
 type ReachabilityServiceClient interface {
 	// ProbeDepots sends a request to each of the depots, and counts those that answer.
 	ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error)
+	// RelayHeartbeats returns the last heartbeat that each of the depots sent to this manager, if it is recent.
+	RelayHeartbeats(context.Context, *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error)
 }
 
 // NewReachabilityServiceClient constructs a client for the depotfs.v1.ReachabilityService service.
@@ -61,12 +66,19 @@ func NewReachabilityServiceClient(httpClient connect.HTTPClient, baseURL string,
 			connect.WithSchema(reachabilityServiceMethods.ByName("ProbeDepots")),
 			connect.WithClientOptions(opts...),
 		),
+		relayHeartbeats: connect.NewClient[pb.RelayHeartbeatsRequest, pb.RelayHeartbeatsResponse](
+			httpClient,
+			baseURL+ReachabilityServiceRelayHeartbeatsProcedure,
+			connect.WithSchema(reachabilityServiceMethods.ByName("RelayHeartbeats")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // reachabilityServiceClient implements ReachabilityServiceClient.
 type reachabilityServiceClient struct {
-	probeDepots *connect.Client[pb.ProbeDepotsRequest, pb.ProbeDepotsResponse]
+	probeDepots     *connect.Client[pb.ProbeDepotsRequest, pb.ProbeDepotsResponse]
+	relayHeartbeats *connect.Client[pb.RelayHeartbeatsRequest, pb.RelayHeartbeatsResponse]
 }
 
 // ProbeDepots calls depotfs.v1.ReachabilityService.ProbeDepots.
@@ -78,10 +90,21 @@ func (c *reachabilityServiceClient) ProbeDepots(ctx context.Context, req *pb.Pro
 	return nil, err
 }
 
+// RelayHeartbeats calls depotfs.v1.ReachabilityService.RelayHeartbeats.
+func (c *reachabilityServiceClient) RelayHeartbeats(ctx context.Context, req *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error) {
+	response, err := c.relayHeartbeats.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReachabilityServiceHandler is an implementation of the depotfs.v1.ReachabilityService service.
 type ReachabilityServiceHandler interface {
 	// ProbeDepots sends a request to each of the depots, and counts those that answer.
 	ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error)
+	// RelayHeartbeats returns the last heartbeat that each of the depots sent to this manager, if it is recent.
+	RelayHeartbeats(context.Context, *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error)
 }
 
 // NewReachabilityServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -97,10 +120,18 @@ func NewReachabilityServiceHandler(svc ReachabilityServiceHandler, opts ...conne
 		connect.WithSchema(reachabilityServiceMethods.ByName("ProbeDepots")),
 		connect.WithHandlerOptions(opts...),
 	)
+	reachabilityServiceRelayHeartbeatsHandler := connect.NewUnaryHandlerSimple(
+		ReachabilityServiceRelayHeartbeatsProcedure,
+		svc.RelayHeartbeats,
+		connect.WithSchema(reachabilityServiceMethods.ByName("RelayHeartbeats")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.ReachabilityService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ReachabilityServiceProbeDepotsProcedure:
 			reachabilityServiceProbeDepotsHandler.ServeHTTP(w, r)
+		case ReachabilityServiceRelayHeartbeatsProcedure:
+			reachabilityServiceRelayHeartbeatsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -112,4 +143,8 @@ type UnimplementedReachabilityServiceHandler struct{}
 
 func (UnimplementedReachabilityServiceHandler) ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.ReachabilityService.ProbeDepots is not implemented"))
+}
+
+func (UnimplementedReachabilityServiceHandler) RelayHeartbeats(context.Context, *pb.RelayHeartbeatsRequest) (*pb.RelayHeartbeatsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.ReachabilityService.RelayHeartbeats is not implemented"))
 }

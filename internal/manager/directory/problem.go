@@ -1,0 +1,67 @@
+package directory
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// DescribeProblem returns why a running depot cannot take uploads that need minLease (T), or "".
+func (e Entry) DescribeProblem(minLease time.Duration) string {
+	if e.Online && e.MaxLease/2 < minLease {
+		return fmt.Sprintf("its maximum lease is %v, and uploads need %v; raise --max-lease", e.MaxLease, 2*minLease)
+	}
+	return e.blocker
+}
+
+// getBlocker returns what keeps the depot offline despite its heartbeats, or "".
+func (r *record) getBlocker() string {
+	switch {
+	case r.isPortClosed:
+		return fmt.Sprintf("no manager can connect to %s; open the port, or correct --address", r.Address)
+	case r.renewalFailing:
+		return reasonRenewalFailing
+	default:
+		return ""
+	}
+}
+
+// SetPortClosed keeps a depot offline, despite its heartbeats, while no manager can connect to it.
+func (d *Directory) SetPortClosed(id exnode.DepotID, isClosed bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	record := d.ensureRecord(id)
+	if record.isPortClosed = isClosed; isClosed {
+		d.markOffline(id, record.getBlocker())
+	}
+}
+
+// problemLog writes what the managers say about a depot to its own log, once for each change.
+type problemLog struct {
+	mutex    sync.Mutex
+	problems map[string]string // by manager address; never empty strings
+}
+
+func (l *problemLog) recordReply(logger *slog.Logger, manager, problem string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if problem == "" {
+		if l.problems[manager] != "" {
+			delete(l.problems, manager)
+			if len(l.problems) == 0 {
+				logger.Info("this depot is usable again")
+			}
+		}
+		return
+	}
+	isKnown := false
+	for _, known := range l.problems {
+		isKnown = isKnown || known == problem
+	}
+	if l.problems[manager] = problem; !isKnown {
+		logger.Error("this depot is unusable", "reason", problem, "manager", manager)
+	}
+}

@@ -1,0 +1,195 @@
+package reachability
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	watchInterval = 500 * time.Millisecond
+	relayTimeout  = time.Second
+	// A depot's port is checked once in portCheckIntervalPerDepot times the depot
+	// count, which is 10 checks a second, and ten times as often after a failure.
+	portCheckIntervalPerDepot = 100 * time.Millisecond
+	minPortCheckInterval      = 5 * time.Second
+	maxPortChecksPerRound     = 100
+	// closedPortFailureCount checks in a row must fail at every manager, so that a busy depot stays online.
+	closedPortFailureCount = 3
+	// A depot counts as running for relayValidity after another manager has relayed its heartbeat.
+	relayValidity = 15 * time.Second
+)
+
+// Watcher corrects a manager's directory for connections that work in only one direction.
+// It fetches the heartbeats that reach only other managers, and finds the depots
+// that send heartbeats but accept no connection. All exported fields are required.
+type Watcher struct {
+	Directory   *directory.Directory
+	ListDepots  func() []catalog.Depot
+	LocalProber Prober
+	// ListPeers returns the other managers.
+	ListPeers func() []Peer
+	Logger    *slog.Logger
+
+	mutex sync.Mutex
+	links map[exnode.DepotID]link
+}
+
+// link is what is known about the connections between one depot and this manager.
+type link struct {
+	relayedAt   time.Time
+	nextCheckAt time.Time
+	// isSilent means that the depot did not answer this manager's last check.
+	isSilent bool
+	// failureCount is the number of checks in a row in which it answered no manager.
+	failureCount int
+}
+
+// Run watches until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, runRound := range []func(context.Context){w.fetchHeartbeats, w.checkPorts} {
+		loops.Go(func() {
+			for wait.Sleep(ctx, watchInterval) == nil {
+				runRound(ctx)
+			}
+		})
+	}
+	loops.Wait()
+}
+
+func (w *Watcher) getLink(id exnode.DepotID) link {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.links[id]
+}
+
+func (w *Watcher) updateLink(id exnode.DepotID, update func(*link)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.links == nil {
+		w.links = map[exnode.DepotID]link{}
+	}
+	updated := w.links[id]
+	update(&updated)
+	w.links[id] = updated
+}
+
+func (w *Watcher) isRunning(id exnode.DepotID) bool {
+	return w.Directory.IsHeard(id) || time.Since(w.getLink(id).relayedAt) < relayValidity
+}
+
+// fetchHeartbeats records the late heartbeats that a peer has, if their depots answer this manager.
+func (w *Watcher) fetchHeartbeats(ctx context.Context) {
+	request, numbers := &pb.RelayHeartbeatsRequest{}, map[exnode.DepotID]uint32{}
+	for _, depot := range w.ListDepots() {
+		if w.Directory.NeedsRelay(depot.ID) {
+			request.DepotIds, numbers[depot.ID] = append(request.DepotIds, depot.ID[:]), uint32(depot.Number)
+		}
+	}
+	if len(numbers) == 0 {
+		return
+	}
+	relays := map[uint32]*pb.RelayedHeartbeat{}
+	for _, response := range askPeers(ctx, w.ListPeers(), relayTimeout, Peer.RelayHeartbeats, request) {
+		for _, relayed := range response.GetHeartbeats() {
+			if depot, err := directory.DecodeRelay(relayed); err == nil {
+				w.updateLink(depot.ID, func(l *link) { l.relayedAt = time.Now() })
+				if !w.getLink(depot.ID).isSilent {
+					relays[numbers[depot.ID]] = relayed
+				}
+			}
+		}
+	}
+	for _, number := range w.probeLocally(ctx, slices.Collect(maps.Keys(relays))) {
+		if err := w.Directory.RecordRelay(relays[number]); err != nil {
+			w.Logger.Debug("ignoring a relayed heartbeat", "depot_number", number, "error", err)
+		}
+	}
+}
+
+// probeLocally returns the numbers of the depots that answer this manager.
+func (w *Watcher) probeLocally(ctx context.Context, numbers []uint32) []uint32 {
+	response, _ := w.LocalProber.ProbeDepots(ctx, &pb.ProbeDepotsRequest{DepotNumbers: numbers}) // a failure leaves no answers
+	return response.GetAnsweredDepotNumbers()
+}
+
+// checkPorts probes the running depots that are due, and has the peers probe those that are silent.
+func (w *Watcher) checkPorts(ctx context.Context) {
+	depots, due := w.ListDepots(), map[uint32]exnode.DepotID{}
+	for _, depot := range depots {
+		if len(due) < maxPortChecksPerRound && w.isRunning(depot.ID) && !time.Now().Before(w.getLink(depot.ID).nextCheckAt) {
+			due[uint32(depot.Number)] = depot.ID
+		}
+	}
+	numbers := slices.Collect(maps.Keys(due))
+	answered := w.probeLocally(ctx, numbers)
+	silent := slices.DeleteFunc(numbers, func(number uint32) bool { return slices.Contains(answered, number) })
+	if len(silent) > 0 {
+		for _, response := range askPeers(ctx, w.ListPeers(), 2*probeTimeout, Peer.ProbeDepots, &pb.ProbeDepotsRequest{DepotNumbers: silent}) {
+			answered = append(answered, response.GetAnsweredDepotNumbers()...)
+		}
+	}
+	interval := max(minPortCheckInterval, time.Duration(len(depots))*portCheckIntervalPerDepot)
+	for number, id := range due {
+		// A depot that has stopped meanwhile is down, which says nothing about its port.
+		hasFailed := !slices.Contains(answered, number) && w.Directory.IsHeard(id) && ctx.Err() == nil
+		w.updateLink(id, func(l *link) { l.recordCheck(slices.Contains(silent, number), hasFailed, interval) })
+		w.Directory.SetPortClosed(id, w.getLink(id).failureCount >= closedPortFailureCount)
+	}
+}
+
+func (l *link) recordCheck(isSilent, hasFailed bool, interval time.Duration) {
+	if l.failureCount++; !hasFailed {
+		l.failureCount = 0
+	}
+	if l.isSilent = isSilent; isSilent {
+		interval /= 10
+	}
+	l.nextCheckAt = time.Now().Add(interval)
+}
+
+// ListBlockedSites returns the sites with running depots of which none answers this
+// manager although one answers another, and those of which none sends it heartbeats.
+func (w *Watcher) ListBlockedSites() (outbound, inbound []string) {
+	isOutboundOpen, isInboundOpen := map[exnode.Site]bool{}, map[exnode.Site]bool{}
+	for _, depot := range w.ListDepots() {
+		if link := w.getLink(depot.ID); w.isRunning(depot.ID) && link.failureCount == 0 && w.Directory.Get(depot.ID).DescribeProblem(0) == "" {
+			isOutboundOpen[depot.Site] = isOutboundOpen[depot.Site] || !link.isSilent
+			isInboundOpen[depot.Site] = isInboundOpen[depot.Site] || w.Directory.IsHeard(depot.ID)
+		}
+	}
+	listClosed := func(isOpen map[exnode.Site]bool) (sites []string) {
+		for _, site := range slices.Sorted(maps.Keys(isOpen)) {
+			if !isOpen[site] {
+				sites = append(sites, string(site))
+			}
+		}
+		return sites
+	}
+	return listClosed(isOutboundOpen), listClosed(isInboundOpen)
+}
+
+// askPeers calls every peer at once. The response of one that fails is nil.
+func askPeers[Request, Response any](
+	ctx context.Context, peers []Peer, timeout time.Duration, call func(Peer, context.Context, *Request) (*Response, error), request *Request,
+) []*Response {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	responses := make([]*Response, len(peers))
+	var calls sync.WaitGroup
+	for index, peer := range peers {
+		calls.Go(func() { responses[index], _ = call(peer, ctx, request) })
+	}
+	calls.Wait()
+	return responses
+}

@@ -1,0 +1,60 @@
+package reachability
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+type blockedProber struct{}
+
+func (blockedProber) ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
+	return nil, errors.New("blocked")
+}
+
+// newWatcher returns the Watcher of a manager with ownDirectory. Its one peer has the cluster's directory.
+func newWatcher(c *audittest.Cluster, ownDirectory *directory.Directory) *Watcher {
+	peer := Service{
+		Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Directory: c.Resolver.Directory, GetGroupStatus: func() consensus.Status { return consensus.Status{} },
+	}
+	own := peer
+	own.Directory = ownDirectory
+	return &Watcher{Directory: ownDirectory, ListDepots: own.ListDepots, LocalProber: own, ListPeers: func() []Peer { return []Peer{peer} }, Logger: c.Logger}
+}
+
+func TestManagerThatGetsNoHeartbeatsUsesThoseOfItsPeer(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.Depots[2].Stop()
+	watcher := newWatcher(c, directory.New(c.Logger, &c.Revocations))
+	c.RunInBackground(watcher.Directory.Run)
+	c.RunInBackground(watcher.Run)
+	c.WaitUntil("the heartbeat is relayed", func() bool { return watcher.Directory.Get(c.Depots[1].ID).Online })
+	require.EqualValues(t, 1<<20, watcher.Directory.Get(c.Depots[1].ID).CapacityBytes)
+	require.False(t, watcher.Directory.Get(c.Depots[2].ID).Online, "a depot that does not answer")
+	_, inbound := watcher.ListBlockedSites()
+	require.Contains(t, inbound, "site-01")
+}
+
+func TestDepotIsUnusableOnlyIfNoManagerConnectsToIt(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.Depots[2].Stop()
+	watcher := newWatcher(c, c.Resolver.Directory)
+	watcher.LocalProber = blockedProber{}
+	c.RunInBackground(watcher.Run)
+	c.WaitUntil("the closed port is found", func() bool { return watcher.Directory.Get(c.Depots[2].ID).IsOffline() })
+	c.SendHeartbeat(2)
+	require.Contains(t, watcher.Directory.Get(c.Depots[2].ID).DescribeProblem(time.Second), "no manager can connect to "+c.Depots[2].Address)
+	require.True(t, watcher.Directory.Get(c.Depots[1].ID).Online)
+	outbound, _ := watcher.ListBlockedSites()
+	require.Equal(t, []string{"site-01"}, outbound)
+}

@@ -1,0 +1,108 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/suvela/depotfs/internal/base/platform"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/failstop"
+	"github.com/suvela/depotfs/internal/manager/groupclient"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+)
+
+// A manager whose storage fails restarts itself with the storage read-only. It then
+// takes no part in the catalog but renews leases from its copy, until it can
+// restart again: when the disk is writable, or with a damaged copy moved aside.
+
+const (
+	// damagedDirectory, in the data directory, keeps a damaged copy until its replacement has caught up.
+	damagedDirectory = "damaged"
+	recoveryInterval = time.Second
+	// The delay before a recovery doubles with each fault in a row, so that sweeps have time to finish.
+	maxRecoveryDelay = 10 * time.Minute
+	surveyTimeout    = 5 * time.Second
+)
+
+// handleFault restarts a running manager whose storage has worked so far, if err comes from a failed disk or from damaged data.
+func (c Config) handleFault(err error) {
+	if c.Listener == nil || c.fault.Kind != "" {
+		return
+	}
+	kind := failstop.Unwritable
+	if pebble.IsCorruptionError(err) {
+		kind = failstop.Damaged
+	} else if !failstop.IsDiskError(err) {
+		return
+	}
+	slog.Error("the data directory is "+string(kind)+"; this manager only renews leases until it has recovered", "directory", c.DataDirectory, "error", err.Error())
+	failstop.Restart(kind, err.Error())
+}
+
+// recoverStorage restarts the manager once its fault can be overcome. If it has none, it deletes any damaged copy.
+func (m *manager) recoverStorage(ctx context.Context, config Config) {
+	if config.fault.Kind == "" {
+		m.deleteDamagedCopy(ctx, filepath.Join(config.DataDirectory, damagedDirectory))
+		return
+	}
+	peers := groupclient.Client{HTTP: config.Dialer.NewClient(identity.RoleManager), Addresses: m.listManagerAddresses(), Timeout: surveyTimeout}
+	for delay := wait.ComputeBackoff(recoveryInterval, config.fault.Count, maxRecoveryDelay); wait.Sleep(ctx, delay) == nil; delay = recoveryInterval {
+		if !m.disk.IsWritable() {
+			continue
+		}
+		if config.fault.Kind == failstop.Damaged {
+			if !slices.ContainsFunc(peers.SurveyManagers(ctx), m.hasReplacementCatalog) {
+				continue
+			}
+			if err := moveDataAside(config.DataDirectory); err != nil {
+				slog.Error("cannot move the damaged catalog aside", "directory", config.DataDirectory, "error", err)
+				continue
+			}
+		}
+		slog.Info("restarting to rejoin the catalog", "fault", config.fault.Kind)
+		failstop.Restart("", "")
+	}
+}
+
+// hasReplacementCatalog reports whether the manager that sent reply is intact, and has every entry that this one knows to be committed.
+func (m *manager) hasReplacementCatalog(reply groupclient.Reply) bool {
+	committedIndex := max(m.store.AppliedIndex(), m.node.Status().CommitIndex, 1)
+	return reply.Status.GetHealth().GetStorageFault() == "" && reply.Status.GetLast().GetIndex() >= committedIndex
+}
+
+// moveDataAside moves the catalog first, because a log without its catalog is discarded at the next start.
+func moveDataAside(dataDirectory string) error {
+	destination := filepath.Join(dataDirectory, damagedDirectory)
+	if err := errors.Join(os.RemoveAll(destination), os.Mkdir(destination, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{catalogDirectory, logDirectory} {
+		if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(destination, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return platform.SyncDirectory(dataDirectory)
+}
+
+func (m *manager) deleteDamagedCopy(ctx context.Context, path string) {
+	if _, err := os.Stat(path); err != nil {
+		return
+	}
+	for m.node.ReadBarrier(ctx) != nil {
+		if wait.Sleep(ctx, recoveryInterval) != nil {
+			return
+		}
+	}
+	slog.Info("the damaged catalog is replaced by a copy from the other managers")
+	if err := os.RemoveAll(path); err != nil {
+		slog.Warn("cannot delete the damaged catalog", "directory", path, "error", err)
+	}
+}
