@@ -1,9 +1,9 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -121,7 +121,8 @@ func TestRestoreRefusesTheBackupOfAnotherCluster(t *testing.T) {
 		source.MustRun("catalog", "backup", path)
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path+".1", content[bytes.Index(content, []byte("depotfs catalog snapshot")):], 0o600))
+		snapshot := regexp.MustCompile(`^depotfs catalog backup .*\n`).ReplaceAll(content, nil)
+		require.NoError(t, os.WriteFile(path+".1", snapshot, 0o600))
 		return []string{path, path + ".1"}
 	}
 	ownPaths, manager := writeBackups(c), c.Managers()[0]

@@ -14,7 +14,7 @@ import (
 func TestLowDiskSpaceRefusesOnlyNewGrowth(t *testing.T) {
 	f, ctx := catalogtest.New(t), catalogtest.WithUser(t.Context(), "mira")
 	var spaceErr error
-	f.Catalog.GuardDiskSpace(func() error { return spaceErr })
+	f.GuardDiskSpace(func() error { return spaceErr })
 	newMakeDirectory := func(path string) *pb.Command {
 		return &pb.Command{RequestId: []byte(path), Operation: &pb.Command_MakeDirectory{MakeDirectory: &pb.MakeDirectoryRequest{
 			Path: []byte(path), Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY},
@@ -23,7 +23,7 @@ func TestLowDiskSpaceRefusesOnlyNewGrowth(t *testing.T) {
 	f.MustPropose(ctx, newMakeDirectory("/first"))
 
 	spaceErr = errors.New("too little disk space is left at manager-01")
-	_, err := f.Catalog.Propose(ctx, newMakeDirectory("/second"))
+	_, err := f.Propose(ctx, newMakeDirectory("/second"))
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
 	require.ErrorContains(t, err, "manager-01")
 	require.True(t, f.MustPropose(ctx, newMakeDirectory("/first")).GetReplayed())
