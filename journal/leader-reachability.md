@@ -19,3 +19,13 @@ With nftables dropping the leader's connections to the depots of six of seven si
 change. After it, leadership moved once, and the augment took 8.6 and 8.8 s in two runs: four probe timeouts of 2 s.
 
 **Not covered.** If no voter reaches every site, the work that needs the missing one waits. A standby is not promoted for its reach.
+
+## The other direction
+
+Probes travel from manager to depot, so a leader that depots could not connect to passed them all, saw no depot online and repaired nothing.
+A depot now counts only if its heartbeats also arrive, and the comparison includes the managers that each voter exchanges messages with.
+
+Handing over leaves the old leader answering `status` and `put` from an empty directory. Polling the depots instead of waiting for heartbeats
+would fix that, but would also bring online a depot that can connect nowhere, and so cannot forward. Instead a manager fetches late heartbeats from
+its peers. Taking those at face value was the first design: a manager cut off from a site in both directions would then have offered that site
+to uploads that it could not confirm. So it records one only after the depot has answered it.

@@ -29,3 +29,22 @@ restarts, did not prevent that start.
 282 MiB are Pebble's preallocated and recycled logs. So managers alone can exhaust the depots' reserve on a small shared disk.
 
 **Cost.** If every manager's disk fills, nothing renews leases until an operator frees space. Hence the disk metrics and their alert.
+
+## Renewing without a writable disk
+
+That cost turned out to be reachable by one user: 170,000 long symlinks filled every manager's 1 GiB, all exited, and every lease lapsed.
+A flipped bit in a table had the opposite fault: Pebble's panic was recovered by the HTTP server, and the manager stayed "ready".
+
+| Option | Verdict |
+|---|---|
+| Block the failed write, and retry it | Renewal continues, but a manager that *starts* on a full disk still needs a read-only mode, so this would be a second mechanism |
+| Close Pebble and reopen it read-only | It cannot be closed while a write is stuck, and it panics if the write returns an error |
+| Exit, and start read-only | Needs a supervisor, and a place to record the fault when no disk works |
+| **`execve` itself, with the fault in the environment** | Built; the others were only considered. To the data it is a crash. The same path serves a start on a full disk, and damage |
+
+Refusing growth when *any* manager is low would let one foreign file stop all uploads. Refusing only when a majority is low would let a
+user fill the smaller disks one by one. So the rule asks whose files fill the disk. Rejected commands also store a result, so users' other
+commands are paced while space is low.
+
+With three managers on 1 GiB each and rounds of 20,000 symlinks of 4,000 bytes, free space went 629, 574, 499 MiB, and the fourth round
+exited 4 (one run).

@@ -67,7 +67,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Manager {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left, and exits when it has none.
+          summary: Manager {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left.
 
       - alert: DepotfsSiteDown
         expr: max by (site) (depotfs_site_online_depots and on (instance) depotfs_raft_is_leader == 1) == 0

@@ -149,4 +149,4 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "Manager a has 1GiB of disk space left, and exits when it has none."}
+            exp_annotations: {summary: "Manager a has 1GiB of disk space left."}

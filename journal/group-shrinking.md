@@ -1,0 +1,21 @@
+# Shrinking the group
+
+**Problem.** A restarted voter [counts as failed](manager-restart.md) until others vouch for it. With five voters and no standby, one permanent
+loss followed a window later by two ordinary restarts left two trusted voters of five, and no leader until `manager recover`.
+
+**Demoting the dead voter** fixes that case: the restarted two then hear from all four. Three more cases followed from reasoning, and each has a test.
+
+| Case | Options | Choice |
+|---|---|---|
+| Four voters; one dies and one restarts at once. Two of four is no majority | Keep the count odd: with three voters, one trusted is no evidence either. Or accept half, which intersects every majority of four | Half |
+| Three voters; one is dead for good, and much later one restarts | Stop at k, and need an operator at the next upgrade. Shrink to two at once, and lose the group if a second fails while the first is merely cut off. Or shrink after W/2 | After W/2. The quorum is two either way |
+| Three voters commit on two disks, both of which are then wiped. Five voters with two dead had needed all three | Hold back the commit, inside Raft's flow control. Or hold back the reply | The reply waits for every caught-up site, up to k |
+
+**A wrong guess: half is enough by itself.** It intersects the majorities of one membership, but not those of its neighbours. The library applies
+a change only once it is committed, so a leader can commit later entries with three of the old five, none of them in the surveyed half. Waiting until
+the survey's members have applied the change does not help, since a new leader may not yet know that it is committed. So the leader commits the same
+membership a second time, and half counts only for that one, and only if no surveyed log holds a later one.
+
+**Remaining gap.** In a group of three, a reader can see a change a moment before the third disk has it. It is lost only if both other disks are.
+
+**Result.** 40 seeds of each random fault test passed: with a standby, without one, and on top of two permanent losses.
