@@ -35,7 +35,7 @@ func TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations(t *testing.T) {
 	putMarkerFile(c, "/removed")
 	c.MustRun("catalog", "backup", backupPath)
 
-	c.MustRun("rm", "/removed")
+	c.MustRun("rm", "--purge", "/removed")
 	c.MustRun("augment", "/moved", "--site", "site-03", "--site", "site-04")
 	c.MustRun("trim", "/moved", "--site", "site-01", "--site", "site-02")
 	lostVersion := putMarkerFile(c, "/newer")
@@ -56,7 +56,7 @@ func TestRestoreFindsMovedReplicasAndHoldsUnlistedAllocations(t *testing.T) {
 	c.Run("cat", "/removed").RequireExitCode(5)
 	c.Run("stat", "/newer").RequireExitCode(3)
 	require.Greater(t, putMarkerFile(c, "/held"), lostVersion)
-	c.MustRun("rm", "/held")
+	c.MustRun("rm", "--purge", "/held")
 
 	time.Sleep(maxLease) // every lease from before the restore ends
 	inventory := takeInventory(c)
