@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // maxColumnCount keeps each column several pixels wide, so that one damaged extent is visible and clickable.
 const maxColumnCount = 128
+
+// maxLostRanges bounds the size of a page.
+const maxLostRanges = 200
 
 // statesBySeverity orders the replica states from best to worst.
 var statesBySeverity = []exnode.ReplicaState{
@@ -36,6 +40,36 @@ type extentMap struct {
 	MinLeaseRemaining time.Duration
 	// Replicas is set if the range is a single extent.
 	Replicas []replicaRow
+	// LostRanges are the first maxLostRanges, and HasMoreLostRanges says that zooming in shows others.
+	LostRanges        []lostRange
+	HasMoreLostRanges bool
+}
+
+// lostRange is consecutive extents that have no readable replica, and whose unreachable replicas are on the same depots.
+type lostRange struct {
+	Offset, Length int64
+	// Depots would each make the range readable by returning within TimeLeft, before its leases end.
+	Depots   []exnode.Depot
+	TimeLeft time.Duration // zero if no lease is known
+}
+
+func (m *extentMap) addLostExtent(extent exnode.Extent) {
+	lost := lostRange{Offset: extent.Offset, Length: extent.Length}
+	for _, replica := range extent.Replicas {
+		if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
+			lost.Depots, lost.TimeLeft = append(lost.Depots, replica.Depot), selectShorterLease(lost.TimeLeft, replica.LeaseRemaining)
+		}
+	}
+	slices.SortFunc(lost.Depots, func(a, b exnode.Depot) int { return cmp.Compare(a.Address, b.Address) })
+	if count := len(m.LostRanges); count > 0 {
+		if last := &m.LostRanges[count-1]; last.Offset+last.Length == lost.Offset && slices.Equal(last.Depots, lost.Depots) {
+			last.Length, last.TimeLeft = last.Length+lost.Length, selectShorterLease(last.TimeLeft, lost.TimeLeft)
+			return
+		}
+	}
+	if m.HasMoreLostRanges = len(m.LostRanges) == maxLostRanges; !m.HasMoreLostRanges {
+		m.LostRanges = append(m.LostRanges, lost)
+	}
 }
 
 type damageCounts struct {
@@ -120,6 +154,9 @@ func (m *extentMap) addExtent(index int64, extent exnode.Extent, minReplicas int
 	health := exnode.AssessHealth(extent.Replicas, 0)
 	column.addHealth(health, minReplicas)
 	m.addHealth(health, minReplicas)
+	if health.IsLost() {
+		m.addLostExtent(extent)
+	}
 	for _, replica := range extent.Replicas {
 		m.addReplica(index, columnIndex, replica)
 	}

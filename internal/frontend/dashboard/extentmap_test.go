@@ -97,3 +97,18 @@ func FuzzParseExtentRange(f *testing.F) {
 		}
 	})
 }
+
+func TestLostRangesAreExactAndSayHowLongTheirDepotsHave(t *testing.T) {
+	extents := []exnode.Extent{newExtent(0, "a"), newExtent(1, "b"), newExtent(2, "b"), newExtent(3, "b")}
+	for index, lease := range map[int]time.Duration{1: time.Hour, 2: time.Minute} {
+		extents[index].Replicas[0].State, extents[index].Replicas[0].LeaseRemaining = exnode.StateUnreachable, lease
+	}
+	extents[3].Replicas[0].State = exnode.StateCorrupt
+	m, err := buildExtentMap(exnode.IterateExtents(extents), 0, extentRange{0, 3}, 1)
+	require.NoError(t, err)
+	require.Equal(t, []lostRange{
+		{Offset: 64, Length: 128, Depots: []exnode.Depot{extents[1].Replicas[0].Depot}, TimeLeft: time.Minute},
+		{Offset: 192, Length: 64},
+	}, m.LostRanges)
+	require.Contains(t, fakeCluster{paths: []string{"/file"}, extents: extents}.getPage(t, "files?path=/file", 200), "No replica is left")
+}
