@@ -7,12 +7,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -86,8 +89,8 @@ func waitForManagers(ctx context.Context, admin *access.Connection, managers []l
 			if hasLeader && !status.GetRecovering() && status.GetLeader() == leader.Status.GetName() && status.GetAppliedIndex() >= requiredIndex {
 				readyCount++
 			}
-			states = append(states, fmt.Sprintf("%s: leader %q, recovering %t, applied index %d, error %v",
-				reply.Address, status.GetLeader(), status.GetRecovering(), status.GetAppliedIndex(), reply.Err))
+			states = append(states, fmt.Sprintf("%s: leader %q, recovering %t, applied %d of %d, error %v",
+				reply.Address, status.GetLeader(), status.GetRecovering(), status.GetAppliedIndex(), status.GetLast().GetIndex(), reply.Err))
 		}
 		if readyCount == len(managers) {
 			return leader.Status.GetName(), nil
@@ -96,6 +99,27 @@ func waitForManagers(ctx context.Context, admin *access.Connection, managers []l
 			return "", fmt.Errorf("%d of %d managers are ready %v after their faults: %s", readyCount, len(managers), timeout, strings.Join(states, "; "))
 		}
 	}
+}
+
+// saveProfiles writes the goroutines and a CPU profile of each manager beside its log.
+func saveProfiles(admin *access.Connection, managers []localcluster.Node) error {
+	httpClient := admin.Dialer.NewClient(identity.RoleManager)
+	httpClient.Timeout = observerTimeout
+	var group errgroup.Group
+	for _, manager := range managers {
+		for name, query := range map[string]string{"goroutines.txt": "goroutine?debug=1", "cpu.pprof": "profile?seconds=2"} {
+			group.Go(func() error {
+				response, err := httpClient.Get("https://" + manager.Address + "/debug/pprof/" + query)
+				if err != nil {
+					return err
+				}
+				defer response.Body.Close()
+				profile, err := io.ReadAll(response.Body)
+				return errors.Join(err, os.WriteFile(filepath.Join(string(manager.Directory), name), profile, 0o600))
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // describeFreeSpace returns a manager's view of each depot, which helps to explain a missed repair.

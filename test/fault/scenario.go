@@ -153,7 +153,10 @@ func (s *scenario) waitUntilReady(ctx context.Context) (err error) {
 	}
 	s.leaderName, err = waitForManagers(ctx, s.admin, s.planner.ListManagers(), s.record.RepairWindow)
 	s.record.Assert(history.CatalogIsAvailable, err)
-	return err
+	if err != nil {
+		return errors.Join(err, saveProfiles(s.admin, s.planner.ListManagers()))
+	}
+	return nil
 }
 
 // runWithDeadDepots kills step.Nodes while the directory lists them as online, and requires full repair after step.Duration.
