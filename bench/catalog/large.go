@@ -55,7 +55,7 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		{"augment", "/large"},
 		{"trim", "/large"},
 		{"mv", "/large", "/moved"},
-		{"rm", "-r", "/moved"},
+		{"rm", "-r", "--purge", "/moved"},
 	} {
 		if err := b.timeStep(ctx, arguments[0], b.newCommand(ctx, arguments...).Run); err != nil {
 			return err

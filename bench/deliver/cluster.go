@@ -44,7 +44,7 @@ func (c *depotCluster) BuildGetCommand(readerIndex int, name, destination string
 }
 
 func (c *depotCluster) BuildRemoveCommand(name string) []string {
-	return c.buildCommand(c.Sites()[0], "rm", "-r", "/"+name)
+	return c.buildCommand(c.Sites()[0], "rm", "-r", "--purge", "/"+name)
 }
 
 func (c *depotCluster) ListServerPIDs() ([]int, error) { return measure.ListPIDs(c.Nodes()...) }

@@ -21,7 +21,7 @@ import (
 func TestNamespace(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{})
-	t.Run("move and remove a tree of several batches", func(t *testing.T) { testMoveAndRemoveTree(t, cluster) })
+	t.Run("move and purge a tree of several batches", func(t *testing.T) { testMoveAndRemoveTree(t, cluster) })
 	t.Run("conditional puts through every manager", func(t *testing.T) { testConditionalIncrements(t, cluster) })
 }
 
@@ -40,7 +40,7 @@ func testMoveAndRemoveTree(t *testing.T, cluster *harness.Cluster) {
 	require.Equal(t, string(sampledata.GenerateBytes("8", 10)), other.MustRun("cat", "/archive/new/1/8").Stdout)
 
 	other.Run("rm", "/archive").RequireExitCode(1)
-	other.MustRun("rm", "-r", "/archive")
+	other.MustRun("rm", "-r", "--purge", "/archive")
 	c := cluster.NewClient(cluster.Sites()[0])
 	harness.WaitUntil(t, "every allocation is freed", func() bool {
 		depots, err := c.ListDepots(t.Context())

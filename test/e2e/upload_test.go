@@ -83,7 +83,7 @@ func testPutBoundarySizes(t *testing.T, user harness.User, _ *client.Client) {
 	exported := filepath.Join(t.TempDir(), "sizes.exnode")
 	user.MustRun("export", "/sizes", exported)
 	user.MustRun("import", exported, "/imported")
-	user.MustRun("rm", "-r", "/sizes")
+	user.MustRun("rm", "-r", "--purge", "/sizes")
 	attemptCount := 0
 	harness.WaitUntil(t, "the exported allocations are freed", func() bool {
 		attemptCount++ // an import skips what an earlier one has saved at the same destination

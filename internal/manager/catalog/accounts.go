@@ -91,11 +91,19 @@ type contentCharge struct {
 	size, extentCount int64
 	policy            exnode.Policy
 	additions         []ReplicaAddition
-	isTrashed         bool
+	directory         DirectoryID // of its entry; zero for a pending content
 }
 
 func (c Content) getCharge() contentCharge {
-	return contentCharge{c.Owner, c.Size, c.ExtentCount, c.Policy, c.Additions, c.Trashed}
+	return contentCharge{c.Owner, c.Size, c.ExtentCount, c.Policy, c.Additions, c.directory}
+}
+
+// equals spares a repair, which changes no charge, the rewriting of every ancestor's summary.
+func (c contentCharge) equals(other contentCharge) bool {
+	isSameAddition := func(a, b ReplicaAddition) bool { return a.User == b.User && a.Replicas == b.Replicas }
+	return c.owner == other.owner && c.size == other.size && c.extentCount == other.extentCount && c.directory == other.directory &&
+		c.policy.MinReplicas == other.policy.MinReplicas && c.policy.TargetReplicas == other.policy.TargetReplicas &&
+		slices.Equal(c.policy.PinnedSites, other.policy.PinnedSites) && slices.EqualFunc(c.additions, other.additions, isSameAddition)
 }
 
 // charges collects changes to the accounts and to the ledger. The zero value is empty.
@@ -111,35 +119,72 @@ func (c *charges) addToAccount(user string, change account) {
 	c.accounts[user] = c.accounts[user].add(change)
 }
 
-// addContent charges for a content if sign is 1, or refunds it if sign is -1.
-func (c *charges) addContent(charge contentCharge, sign int64) {
-	byteCount := sign * charge.size
-	if charge.isTrashed {
-		c.space.trash.AddBytes(charge.policy, byteCount)
-		return
-	}
+// visitAccounts calls add with what a content costs each user if sign is 1, or with the refund if sign is -1.
+func (c contentCharge) visitAccounts(sign int64, add func(user string, change account)) {
+	byteCount := sign * c.size
 	if byteCount == 0 {
 		return
 	}
-	c.space.live.AddBytes(charge.policy, byteCount)
-	ownerCopies := 1 + charge.policy.TargetReplicas - charge.policy.MinReplicas
-	for _, addition := range charge.additions {
-		c.addToAccount(addition.User, account{dataBytes: byteCount * int64(addition.Replicas)})
+	ownerCopies := 1 + c.policy.TargetReplicas - c.policy.MinReplicas
+	for _, addition := range c.additions {
+		add(addition.User, account{dataBytes: byteCount * int64(addition.Replicas)})
 		ownerCopies -= addition.Replicas
 	}
-	c.addToAccount(charge.owner, account{byteCount * int64(ownerCopies), sign * charge.extentCount * extentCost})
+	add(c.owner, account{byteCount * int64(ownerCopies), sign * c.extentCount * extentCost})
 }
 
-// replaceCharge refunds what a content was last charged, and charges next instead.
+// getCharge returns what the entry's row costs its owner.
+func (e Entry) getCharge() account {
+	return account{catalogBytes: int64(entryCost + len(e.name) + proto.Size(e.Attributes))}
+}
+
+// addContent charges for a content outside the trash if sign is 1, or refunds it if sign is -1.
+func (c *charges) addContent(charge contentCharge, sign int64) {
+	if charge.size != 0 {
+		c.space.live.AddBytes(charge.policy, sign*charge.size)
+		charge.visitAccounts(sign, c.addToAccount)
+	}
+}
+
+// replaceCharge refunds what a content outside the trash was last charged, and charges next instead.
 func (c *charges) replaceCharge(content *Content, next contentCharge) {
 	c.addContent(content.charged, -1)
 	c.addContent(next, 1)
 	content.charged = next
 }
 
-// chargeEntry charges owner for an entry of the namespace if sign is 1, or refunds it if sign is -1.
-func (t *transaction) chargeEntry(owner, name string, attributes *pb.Attributes, sign int64) {
-	t.charges.addToAccount(owner, account{catalogBytes: sign * int64(entryCost+len(name)+proto.Size(attributes))})
+// rechargeContent refunds what a content was last charged, and charges next instead. A saved
+// content is charged through its directory, so that its charges follow a tree into the trash.
+func (t *transaction) rechargeContent(content *Content, next contentCharge) {
+	if content.charged.equals(next) {
+		return
+	}
+	t.chargeContent(content.charged, -1)
+	t.chargeContent(next, 1)
+	content.charged = next
+}
+
+func (t *transaction) chargeContent(charge contentCharge, sign int64) {
+	if charge.directory == 0 {
+		t.charges.addContent(charge, sign)
+	} else {
+		t.getTreeChange(charge.directory).summary.addContent(charge, sign)
+	}
+}
+
+// chargeSummary accounts for a change below the root if isLive is set, and otherwise below a hidden directory.
+func (t *transaction) chargeSummary(change summary, isLive bool) {
+	if !isLive {
+		t.charges.space.trash = admission.SumDemands(t.charges.space.trash, change.space)
+		return
+	}
+	t.charges.space.live = admission.SumDemands(t.charges.space.live, change.space)
+	for user, share := range change.users {
+		t.charges.addToAccount(user, share.account)
+	}
+	if totals := change.sumTotals(); !t.isMigrating {
+		t.counters.Files, t.counters.Bytes = t.counters.Files+totals.Files, t.counters.Bytes+totals.Bytes
+	}
 }
 
 // flushCharges writes each changed account once, however often the command changed it.
@@ -160,31 +205,4 @@ func (t *transaction) flushCharges() error {
 	}
 	t.charges = charges{}
 	return nil
-}
-
-// rebuildAccounts computes the accounts and the ledger from the primary records.
-func (t *transaction) rebuildAccounts() error {
-	t.deleteRange(withPrefix(newKey(tableUsage)))
-	t.ledger, t.charges = ledger{}, charges{}
-	for content, err := range scanRows(&t.reader, withPrefix(newKey(tableContent)), decodeContent) {
-		if err != nil {
-			return err
-		}
-		t.charges.addContent(content.charged, 1)
-	}
-	return t.flushCharges()
-}
-
-// addMissingLedger upgrades a catalog that was written before the ledger existed.
-func (s *Store) addMissingLedger() error {
-	t := s.beginTransaction(s.state.revision, nil)
-	defer t.close()
-	record, found, err := getRow(&t.reader, newKey(tableState), decodeMessage[pb.StateRecord])
-	if !found || record.GetLedger() != nil {
-		return err
-	}
-	if err := t.rebuildAccounts(); err != nil {
-		return err
-	}
-	return s.commitTransaction(t)
 }

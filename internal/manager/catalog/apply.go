@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -44,6 +45,26 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 	case *pb.Command_Remove:
 		value, err := t.removeTree(operation.Remove)
 		return &pb.CommandResult{Value: &pb.CommandResult_Remove{Remove: value}}, err
+	case *pb.Command_ChangeAccess:
+		value, err := t.changeAccess(operation.ChangeAccess)
+		return &pb.CommandResult{Value: &pb.CommandResult_ChangeAccess{ChangeAccess: value}}, err
+	case *pb.Command_SetChecksums:
+		value, err := t.setChecksums(operation.SetChecksums)
+		return &pb.CommandResult{Value: &pb.CommandResult_SetChecksums{SetChecksums: value}}, err
+	case *pb.Command_RestoreTrash:
+		value, err := t.restoreTrash(operation.RestoreTrash)
+		return &pb.CommandResult{Value: &pb.CommandResult_RestoreTrash{RestoreTrash: value}}, err
+	case *pb.Command_EmptyTrash:
+		value, err := t.emptyTrash(operation.EmptyTrash)
+		return &pb.CommandResult{Value: &pb.CommandResult_EmptyTrash{EmptyTrash: value}}, err
+	case *pb.Command_PurgeTrash:
+		value, err := t.purgeTrash(operation.PurgeTrash)
+		return &pb.CommandResult{Value: &pb.CommandResult_PurgeTrash{PurgeTrash: value}}, err
+	case *pb.Command_AbortUploads:
+		value, err := t.abortUploads(operation.AbortUploads)
+		return &pb.CommandResult{Value: &pb.CommandResult_AbortUploads{AbortUploads: value}}, err
+	case *pb.Command_CollectEntries:
+		return &pb.CommandResult{}, t.collectEntries()
 	case *pb.Command_OpenUpload:
 		value, err := t.openUpload(operation.OpenUpload)
 		return &pb.CommandResult{Value: &pb.CommandResult_OpenUpload{OpenUpload: value}}, err
@@ -113,9 +134,17 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return result, s.commitTransaction(t)
 	}
 
-	t.space = command.GetSpace()
+	if command.GetFormat() < t.commandFormat {
+		// An earlier release proposed it just before it stopped. The result is not stored, so a retry can succeed.
+		result = &pb.CommandResult{Revision: entry.Index}
+		result.ErrorCode, result.ErrorMessage = encodeRejection(wrapUnavailable(errors.New("the command came from a manager that has not been upgraded")))
+		return result, s.commitTransaction(t)
+	}
+	if err := t.beginCommand(command); err != nil {
+		return nil, err
+	}
 	if result, err = t.executeCommand(command); err == nil {
-		err = t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()])
+		err = s.checkCallerQuota(t)
 	}
 	if errors.Is(err, errStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
@@ -125,10 +154,37 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		// take effect after its caller was told that it had failed.
 		t.close()
 		t = s.beginTransaction(Revision(entry.Index), nil)
+		if err := t.beginCommand(command); err != nil {
+			return nil, err
+		}
 		result = &pb.CommandResult{}
 		result.ErrorCode, result.ErrorMessage = encodeRejection(err)
 	}
 	result.Revision = entry.Index
 	t.setMessage(encodeResultKey(t.time, command), result)
 	return result, s.commitTransaction(t)
+}
+
+// beginCommand selects the rules of a command's format.
+func (t *transaction) beginCommand(command *pb.Command) error {
+	t.space, t.isFormat1Command = command.GetSpace(), command.GetFormat() == 0
+	switch {
+	case command.GetFormat() > FormatVersion:
+		return errUnknownCommand
+	case t.isFormat1Command:
+		t.access, t.format1Space = t.NewAccess(nil), cmp.Or(command.GetOpenUpload().GetFormat1Space(), command.GetUpdateUpload().GetFormat1Space())
+	case t.commandFormat == 0:
+		return t.beginFormat2()
+	}
+	return nil
+}
+
+func (s *Store) checkCallerQuota(t *transaction) error {
+	if err := t.propagateChanges(); err != nil {
+		return err
+	}
+	if t.isFormat1Command {
+		return t.checkFormat1Growth(&reader{source: s.db, state: s.state})
+	}
+	return t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()])
 }

@@ -35,7 +35,7 @@ func benchmarkApply(b *testing.B, unit string, newUpdates func(first int, extent
 			extents[index] = catalogtest.NewExtent(first+index, uint32(chain[0]+1), uint32(chain[1]+1), uint32(chain[2]+1))
 		}
 		command := s.NewSaveCommand(s.ctx, s.token, newUpdates(first, extents)...)
-		command.RequestId, command.Caller = fmt.Append(nil, first), &pb.Caller{Name: "alice"}
+		command.RequestId, command.Caller, command.Format = fmt.Append(nil, first), &pb.Caller{Name: "alice"}, catalog.FormatVersion
 		encoded, err := proto.Marshal(command)
 		require.NoError(b, err)
 		b.StartTimer()

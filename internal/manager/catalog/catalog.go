@@ -75,6 +75,7 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
+	command.Format = FormatVersion
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, reject(connect.CodeInvalidArgument, "encode command: %v", err)
@@ -111,9 +112,17 @@ func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 }
 
 // OpenStaleView is [Catalog.OpenLocalView] on behalf of the authenticated peer
-// of ctx. It fails if the view includes that peer's revocation.
+// of ctx. It fails if the view includes that peer's revocation, and waits for a migration to end.
 func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 	view := c.store.OpenView()
+	for ; view.isMigrating; view = c.store.OpenView() {
+		view.Close()
+		select {
+		case <-view.Superseded():
+		case <-ctx.Done():
+			return nil, wrapUnavailable(fmt.Errorf("migrating to format %d: %w", FormatVersion, ctx.Err()))
+		}
+	}
 	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
 		view.Close()
 		return nil, err

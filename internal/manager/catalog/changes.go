@@ -7,11 +7,17 @@ type ChangeKind uint8
 
 // The kinds of change.
 const (
-	// EntryWritten means that an entry was saved at Path, or moved there.
+	// EntryWritten means that the entry at Path was saved, changed or moved there.
 	EntryWritten ChangeKind = iota
+	// EntryRemoved means that the file or tree at Path was removed, moved away or expired.
+	EntryRemoved
+	// TreeExposed means that entries which have no change of their own may have become visible below Path,
+	// or hidden, because a tree was moved there or its directory has a new owner, group or mode.
+	TreeExposed
 	// ExtentRegistered means that Extent was registered for the pending file at Path.
 	ExtentRegistered
-	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed.
+	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed,
+	// or that a mark at or below Path was set or cleared.
 	UploadChanged
 )
 
@@ -21,6 +27,10 @@ type Change struct {
 	Revision Revision
 	Path     string
 	Extent   ExtentID
+
+	// These describe an EntryRemoved.
+	Destination   string // empty unless it was moved
+	WasUnfinished bool
 }
 
 // maxRetainedChanges bounds the memory of the change log. A follower who falls

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -19,34 +21,37 @@ func checkManagerSites(liveSites uint32, policy exnode.Policy) error {
 	return nil
 }
 
-// prepareCommit returns the entry that a commit would write, and the one that
-// it would replace, if any. It rejects a commit whose conditions do not hold.
-func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (entry Entry, existing *Entry, err error) {
-	if err := validateAttributes(commit.GetAttributes()); err != nil {
-		return Entry{}, nil, err
+// prepareCommit returns the target of a commit. It rejects a commit whose conditions do not hold.
+func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (target, error) {
+	if err := cmp.Or(validateAttributes(commit.GetAttributes()), validateChecksums(commit.GetChecksums())); err != nil {
+		return target{}, err
 	}
 	if err := t.checkRequiredDirectory(string(commit.GetRequiredDirectory())); err != nil {
-		return Entry{}, nil, err
+		return target{}, err
 	}
-	entry = Entry{Path: path, Attributes: commit.GetAttributes(), Owner: t.caller.GetName()}
-	if existing, err = t.getReplacedEntry(entry); err == nil && commit.IfVersion != nil {
-		err = t.checkUnchangedSince(path, existing, exnode.Version(commit.GetIfVersion()))
+	destination, err := t.findCommitTarget(path, commit.GetAttributes().GetType())
+	if err == nil && commit.IfVersion != nil {
+		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfVersion()))
 	}
-	return entry, existing, err
+	return destination, err
 }
 
-func (t *transaction) checkRequiredDirectory(path string) error {
-	if path == "" {
-		return nil
-	}
-	entry, err := t.RequireEntry(path)
-	if err == nil && !entry.IsDirectory() {
-		return reject(connect.CodeNotFound, "%q is not a directory", path)
+func (t *transaction) checkRequiredDirectory(path string) (err error) {
+	if path != "" {
+		_, err = t.requireDirectory(path)
 	}
 	return err
 }
 
-func (t *transaction) checkUnchangedSince(path string, existing *Entry, version exnode.Version) error {
+func (t *transaction) requireDirectory(path string) (Entry, error) {
+	entry, err := t.access.RequireEntry(path)
+	if err == nil && !entry.IsDirectory() {
+		err = reject(connect.CodeNotFound, "%q is not a directory", path)
+	}
+	return entry, err
+}
+
+func (r *reader) checkUnchangedSince(path string, existing *Entry, version exnode.Version) error {
 	if existing == nil {
 		if version != 0 {
 			return reject(connect.CodeAborted, "%q does not exist, expected version %d", path, version)
@@ -55,41 +60,50 @@ func (t *transaction) checkUnchangedSince(path string, existing *Entry, version 
 	}
 	changed := existing.Revision
 	if existing.IsFile() {
-		content, err := t.RequireContent(existing.Content)
+		content, err := r.RequireContent(existing.Content)
 		if err != nil {
 			return err
 		}
-		changed = content.PolicyVersion
+		changed = NewFile(*existing, content).PolicyVersion
 	}
-	return t.checkVersionCondition(path, changed, version)
+	return r.checkVersionCondition(path, changed, version)
 }
 
 // commitAttributes saves a directory, a symlink, or new attributes and retention for a saved file.
-func (t *transaction) commitAttributes(path string, commit *pb.FileCommit, retention time.Duration) error {
-	entry, existing, err := t.prepareCommit(path, commit)
+func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
+	destination, err := s.prepareCommit(path, commit)
 	if err != nil {
 		return err
 	}
+	entry, existing := Entry{Attributes: commit.GetAttributes()}, destination.existing
 	if !entry.IsFile() {
-		return t.replaceEntry(existing, entry)
+		if entry, err = s.putEntry(destination, entry); err != nil || existing != nil && existing.IsDirectory() {
+			return err
+		}
+		return s.recordSavedEntry(entry)
 	}
 	if existing == nil || existing.Content != exnode.ContentID(commit.GetKeepContentId()) {
 		return reject(connect.CodeAborted, "%q no longer has content %d", path, commit.GetKeepContentId())
 	}
-	content, err := t.RequireContent(existing.Content)
+	content, err := s.RequireContent(existing.Content)
 	if err != nil {
 		return err
 	}
-	content.Version, existing.Attributes = t.revision, entry.Attributes
-	t.setRetention(&content, retention, content)
-	t.writeContent(&content)
-	t.writeEntry(*existing)
+	updated := *existing
+	if updated.Attributes = proto.CloneOf(entry.Attributes); !s.mayModify(existing.Owner) {
+		updated.Attributes.Mode = existing.Attributes.GetMode() // only the owner changes it
+	}
+	content.Version = s.revision
+	s.setRetention(&content, s.upload.Policy.Retention, content)
+	s.writeContent(&content)
+	s.updateEntry(*existing, updated)
 	return nil
 }
 
-// getReplacedContent returns the content of existing, or the zero value unless it is a regular file.
+// getReplacedContent returns the content of existing, or the zero value unless it is a regular
+// file. A command of format 1 inherits nothing from it, and so gets the zero value too.
 func (t *transaction) getReplacedContent(existing *Entry) (Content, error) {
-	if existing == nil || !existing.IsFile() {
+	if existing == nil || !existing.IsFile() || t.isFormat1Command {
 		return Content{}, nil
 	}
 	return t.RequireContent(existing.Content)
@@ -100,18 +114,18 @@ func (t *transaction) getReplacedContent(existing *Entry) (Content, error) {
 // policy of the file at its path. It stays pending if that has raised its k, which the command
 // has then not been confirmed for.
 func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, extents Scan[Extent], health *healthCheck) error {
-	entry, existing, err := t.prepareCommit(content.Path, commit)
+	destination, err := t.prepareCommit(content.Path, commit)
 	if err != nil {
 		return err
 	}
-	replaced, err := t.getReplacedContent(existing)
+	replaced, err := t.getReplacedContent(destination.existing)
 	if err != nil {
 		return err
 	}
 	confirmedReplicas := content.Policy.MinReplicas
 	if replaced.ID != 0 {
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
-		health.minReplicas = content.Policy.MinReplicas
+		content.Additions, health.minReplicas = fitAdditions(replaced.Additions, content.Policy), content.Policy.MinReplicas
 	}
 	var end int64
 	var unsettled []Extent
@@ -134,7 +148,7 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if !commit.GetIsSameContent() {
 		replaced = Content{}
 	}
-	if err := t.publishContent(content, entry, existing, replaced); err != nil {
+	if err := t.publishContent(content, commit, destination, replaced); err != nil {
 		return err
 	}
 	for _, extent := range unsettled {
@@ -157,18 +171,15 @@ func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
 	return verified
 }
 
-// publishContent makes content the saved file at the path of entry. If it is rejected, it has written nothing.
-// unchanged is as in setRetention.
-func (t *transaction) publishContent(content *Content, entry Entry, existing *Entry, unchanged Content) error {
-	entry.Content, entry.Size = content.ID, content.Size
-	if err := t.replaceEntry(existing, entry); err != nil {
+// publishContent makes content the saved file at the result of prepareCommit. unchanged is as in setRetention.
+func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, destination target, unchanged Content) error {
+	entry, err := t.putEntry(destination, Entry{Attributes: commit.GetAttributes(), Content: content.ID, Size: content.Size})
+	if err != nil {
 		return err
 	}
-	content.Upload, content.Version, content.PolicyVersion = 0, t.revision, t.revision
+	content.Checksums = commit.GetChecksums()
 	t.setRetention(content, content.Policy.Retention, unchanged)
-	t.writeContent(content)
-	t.counters.Files++
-	t.counters.Bytes += content.Size
+	t.linkContent(content, entry)
 	return nil
 }
 
@@ -177,6 +188,9 @@ func (t *transaction) publishContent(content *Content, entry Entry, existing *En
 func (t *transaction) setRetention(content *Content, retention time.Duration, unchanged Content) {
 	if content.ExpiresAt != 0 {
 		t.deleteRow(encodeExpiryKey(*content))
+	}
+	if t.isFormat1Command {
+		unchanged = Content{}
 	}
 	if unchanged.ID != 0 && unchanged.ExpiresAt == 0 {
 		retention = 0

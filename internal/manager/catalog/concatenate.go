@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -18,22 +20,22 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if err := ValidatePath(path); err != nil {
 		return nil, err
 	}
-	entry, existing, err := t.prepareCommit(path, request.GetCommit())
+	destination, err := t.prepareCommit(path, request.GetCommit())
 	if err != nil {
 		return nil, err
 	}
-	if !entry.IsFile() || len(request.GetSources()) == 0 {
+	if request.GetCommit().GetAttributes().GetType() != pb.FileType_FILE_TYPE_FILE || len(request.GetSources()) == 0 {
 		return nil, reject(connect.CodeInvalidArgument, "%q must be a regular file with at least one source", path)
 	}
 	confirmed, err := t.decodeConfirmation(command.GetConfirmation())
 	if err != nil {
 		return nil, err
 	}
-	replaced, err := t.getReplacedContent(existing)
+	replaced, err := t.getReplacedContent(destination.existing)
 	if err != nil {
 		return nil, err
 	}
-	content := Content{ID: t.allocateContentID(), Path: path, Owner: entry.Owner}
+	content := Content{ID: t.allocateContentID(), Path: path, Owner: t.caller.GetName()}
 	for index, message := range request.GetSources() {
 		source, err := t.unlinkSource(message)
 		if err != nil {
@@ -45,9 +47,10 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 			// The parts have too few replicas to inherit a higher k, but repair reaches that many.
 			content.Policy = content.Policy.Inherit(replaced.Policy, true)
 			content.Policy.TargetReplicas = max(content.Policy.TargetReplicas, source.Policy.TargetReplicas, replaced.Policy.TargetReplicas)
+			content.Additions = fitAdditions(replaced.Additions, content.Policy)
 		}
 		if source.Path == path {
-			existing = nil
+			destination.existing = nil
 		}
 		if err := t.appendExtents(&content, source, confirmed); err != nil {
 			return nil, err
@@ -59,17 +62,20 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 	if size := request.GetCommit().GetSize(); size != content.Size {
 		return nil, reject(connect.CodeFailedPrecondition, "%q has size %d, but its sources hold %d bytes", path, size, content.Size)
 	}
-	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.publishContent(&content, entry, existing, Content{})
+	if err := cmp.Or(t.publishContent(&content, request.GetCommit(), destination, Content{}), t.propagateChanges()); err != nil {
+		return nil, err
+	}
+	return &pb.ConcatenateResponse{Version: uint64(t.revision)}, t.admitChange(t.space, t.charges.space.live)
 }
 
 // unlinkSource deletes the entry and the content record of a source, but not its extents.
 func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Content, error) {
-	entry, err := t.RequireEntry(string(source.GetPath()))
+	entry, err := t.access.RequireEntry(string(source.GetPath()))
 	if err != nil {
 		return Content{}, err
 	}
-	if err := t.checkOwner(entry); err != nil {
-		return Content{}, err
+	if !t.mayModify(entry.Owner) {
+		return Content{}, t.access.refuse(entry, "concatenate")
 	}
 	if !entry.IsFile() || entry.Content != exnode.ContentID(source.GetContentId()) {
 		return Content{}, reject(connect.CodeAborted, "%q no longer has content %d", entry.Path, source.GetContentId())
@@ -78,9 +84,10 @@ func (t *transaction) unlinkSource(source *pb.ConcatenateRequest_Source) (Conten
 	if err != nil {
 		return Content{}, err
 	}
-	t.deleteRow(encodeEntryKey(entry.Path))
+	content.Path = entry.Path
+	t.removeRow(entry)
 	t.deleteContent(content)
-	return content, nil
+	return content, t.recordRemoval(entry, "")
 }
 
 // appendExtents moves the extents of source to the end of content.

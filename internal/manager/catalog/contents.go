@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -10,7 +12,8 @@ import (
 
 // Content is the part of an exNode that belongs to a file's bytes, not to its name.
 type Content struct {
-	ID          exnode.ContentID
+	ID exnode.ContentID
+	// Path is set for a pending content, and in a [File]. Otherwise GetContentPath finds it.
 	Path        string
 	Owner       string
 	Size        int64 // the total length of the extents
@@ -24,10 +27,12 @@ type Content struct {
 	Upload        UploadID // zero once the file is saved
 	// Additions says who asked for the replicas above k. The owner is charged for any others.
 	Additions []ReplicaAddition
-	// Trashed means that the content counts against no quota, and that its space counts as free.
-	Trashed bool
+	Checksums *pb.Checksums // nil if none is known
 
-	charged contentCharge // as of the stored record; writeContent charges the difference
+	directory   DirectoryID // of a saved content's entry
+	name        string
+	pendingMode uint32        // the mode that a pending content's file will have
+	charged     contentCharge // as of the stored record; writeContent charges the difference
 }
 
 // IsPending reports whether the content belongs to an open upload and is not saved yet.
@@ -47,13 +52,16 @@ func decodeContent(suffix, value []byte) (Content, error) {
 		PolicyVersion: exnode.Version(record.GetPolicyVersion()),
 		Upload:        UploadID(record.GetUploadId()),
 		Additions:     decodeAdditions(record.GetAdditions()),
-		Trashed:       record.GetTrashed(),
+		Checksums:     record.GetChecksums(),
+		directory:     DirectoryID(record.GetDirectoryId()),
+		name:          string(record.GetName()),
+		pendingMode:   record.GetPendingMode(),
 	}
 	content.charged = content.getCharge()
 	return content, err
 }
 
-// GetContent returns a saved or pending content. It is not found once its file is replaced or removed.
+// GetContent returns a saved or pending content. It is found until its file has been purged.
 func (r *reader) GetContent(id exnode.ContentID) (Content, bool, error) {
 	return getRow(r, newKey(tableContent).withContent(id), decodeContent)
 }
@@ -62,9 +70,34 @@ func (r *reader) GetContent(id exnode.ContentID) (Content, bool, error) {
 func (r *reader) RequireContent(id exnode.ContentID) (Content, error) {
 	content, found, err := r.GetContent(id)
 	if err == nil && !found {
-		err = reject(connect.CodeNotFound, "content %d has been replaced or removed", id)
+		err = newRemovedContentError(id)
 	}
 	return content, err
+}
+
+func newRemovedContentError(id exnode.ContentID) error {
+	return reject(connect.CodeNotFound, "content %d has been replaced or removed", id)
+}
+
+// GetContentPath returns the path of a content's file, and false if that has been replaced or removed.
+func (r *reader) GetContentPath(content Content) (path string, isLive bool, err error) {
+	if content.directory == 0 {
+		return content.Path, true, nil
+	}
+	top, parentPath, err := r.getDirectoryPath(content.directory)
+	if top != rootDirectory {
+		return "", false, err
+	}
+	return joinPath(parentPath, content.name), true, err
+}
+
+// DescribeContentPath is GetContentPath for a report, which also covers the contents in the trash.
+func (r *reader) DescribeContentPath(content Content) (string, error) {
+	path, isLive, err := r.GetContentPath(content)
+	if !isLive {
+		path = fmt.Sprintf("(content %d in the trash)", content.ID)
+	}
+	return path, err
 }
 
 // allocateContentID returns an unused ID. IDs keep up with the revision, which
@@ -75,9 +108,8 @@ func (t *transaction) allocateContentID() exnode.ContentID {
 }
 
 func (t *transaction) writeContent(content *Content) {
-	t.charges.replaceCharge(content, content.getCharge())
-	t.setMessage(newKey(tableContent).withContent(content.ID), &pb.ContentRecord{
-		Path:          []byte(content.Path),
+	t.rechargeContent(content, content.getCharge())
+	record := &pb.ContentRecord{
 		Owner:         content.Owner,
 		Size:          content.Size,
 		ExtentCount:   content.ExtentCount,
@@ -87,20 +119,24 @@ func (t *transaction) writeContent(content *Content) {
 		PolicyVersion: uint64(content.PolicyVersion),
 		UploadId:      uint64(content.Upload),
 		Additions:     encodeAdditions(content.Additions),
-		Trashed:       content.Trashed,
-	})
+		Checksums:     content.Checksums,
+		DirectoryId:   uint64(content.directory),
+		Name:          []byte(content.name),
+	}
+	if content.IsPending() {
+		record.Path, record.PendingMode = []byte(content.Path), content.pendingMode
+	}
+	t.setMessage(newKey(tableContent).withContent(content.ID), record)
 }
 
 // deleteContent deletes a content's record and leaves its extents to the caller.
 func (t *transaction) deleteContent(content Content) {
 	t.deleteRow(newKey(tableContent).withContent(content.ID))
-	t.charges.replaceCharge(&content, contentCharge{})
+	t.rechargeContent(&content, contentCharge{})
 	if content.IsPending() {
 		t.deleteRow(encodePendingKey(content.Upload, content.Path))
 		return
 	}
-	t.counters.Files--
-	t.counters.Bytes -= content.Size
 	if content.ExpiresAt != 0 {
 		t.deleteRow(encodeExpiryKey(content))
 	}

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -12,20 +11,33 @@ import (
 
 const rootPath = "/"
 
-// Entry is a name in the namespace: a regular file, a directory or a symlink.
-// Every ancestor of an entry is a directory entry.
+// Entry is a name in the namespace: a regular file, a directory or a symlink. It is keyed by its
+// parent's ID and its name, so moving a directory rewrites none of its descendants.
 type Entry struct {
-	Path       string
+	Path       string // by which the entry was reached; it is not stored
 	Attributes *pb.Attributes
 	Owner      string
-	Revision   Revision         // of the last write to the entry; a file's version is in its Content
-	Content    exnode.ContentID // zero unless the entry is a regular file
-	Size       int64
+	Group      string
+	// Revision is that of the last write to the entry, or its LinkRevision if that is later.
+	// A file's version is in its Content.
+	Revision Revision
+	// LinkRevision is the last revision that created or moved a directory on Path, including the entry itself.
+	LinkRevision Revision
+	Content      exnode.ContentID // zero unless the entry is a regular file
+	Size         int64
+	Directory    DirectoryID // zero unless the entry is a directory
+
+	parent DirectoryID
+	name   string
 }
 
-// newDirectoryEntry returns a directory for which nobody has given attributes.
-func newDirectoryEntry(path, owner string) Entry {
-	return Entry{Path: path, Owner: owner, Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o755}}
+// newRootEntry returns the entry of a directory that has no parent, and so no row.
+func newRootEntry(id DirectoryID) Entry {
+	return Entry{Path: rootPath, Directory: id, Attributes: newDirectoryAttributes(sharedDirectoryMode)}
+}
+
+func newDirectoryAttributes(mode uint32) *pb.Attributes {
+	return &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: mode}
 }
 
 // IsDirectory reports whether the entry is a directory.
@@ -43,42 +55,33 @@ func (e Entry) SortKey() string {
 	return e.Path
 }
 
-func encodeEntryKey(sortKey string) key { return newKey(tableEntry).withString(sortKey) }
-
-func decodeEntry(sortKey, value []byte) (Entry, error) {
-	record, err := decodeMessage[pb.EntryRecord](sortKey, value)
-	return Entry{
-		Path:       strings.TrimSuffix(string(sortKey), "/"),
-		Attributes: record.GetAttributes(),
-		Owner:      record.GetOwner(),
-		Revision:   Revision(record.GetRevision()),
-		Content:    exnode.ContentID(record.GetContentId()),
-		Size:       record.GetSize(),
-	}, err
+// getSortName returns the last element of the sort key, which is also the end of the row's key.
+func (e Entry) getSortName() string {
+	if e.IsDirectory() {
+		return e.name + "/"
+	}
+	return e.name
 }
 
-// GetEntry returns the entry at a canonical path. The root always exists.
-func (r *reader) GetEntry(path string) (Entry, bool, error) {
-	if path == rootPath {
-		return newDirectoryEntry(rootPath, ""), true, nil
-	}
-	if entry, found, err := getRow(r, encodeEntryKey(path), decodeEntry); found || err != nil {
-		return entry, found, err
-	}
-	return getRow(r, encodeEntryKey(path).withString("/"), decodeEntry)
+// placeBelow sets the fields that follow from the entry's being a child of parent.
+func (e Entry) placeBelow(parent Entry) Entry {
+	e.Path, e.parent = joinPath(parent.Path, e.name), parent.Directory
+	e.LinkRevision = max(e.LinkRevision, parent.LinkRevision)
+	e.Revision = max(e.Revision, e.LinkRevision)
+	return e
 }
 
-// RequireEntry returns the entry at a path from a request. It fails with
-// CodeInvalidArgument if the path is not canonical, or with CodeNotFound.
-func (r *reader) RequireEntry(path string) (Entry, error) {
-	if err := ValidatePath(path); err != nil {
-		return Entry{}, err
+func joinPath(directory, name string) string {
+	if directory == rootPath {
+		return rootPath + name
 	}
-	entry, found, err := r.GetEntry(path)
-	if err == nil && !found {
-		err = reject(connect.CodeNotFound, "%q does not exist", path)
-	}
-	return entry, err
+	return directory + "/" + name
+}
+
+// splitPath returns the parent and the name of a canonical path other than the root.
+func splitPath(path string) (directory, name string) {
+	index := strings.LastIndexByte(path, '/')
+	return path[:max(index, 1)], path[index+1:]
 }
 
 // ValidatePath returns CodeInvalidArgument unless path is canonical.
@@ -89,54 +92,91 @@ func ValidatePath(path string) error {
 	return nil
 }
 
-// getTreeRange returns the keys of an entry and all its descendants.
-func getTreeRange(root Entry) keyRange {
-	keys := withPrefix(encodeEntryKey(root.SortKey()))
-	if root.IsDirectory() {
-		return keys
+func encodeEntryKey(parent DirectoryID, sortName string) key {
+	return newKey(tableEntry).withUint64(uint64(parent)).withString(sortName)
+}
+
+// decodeEntry leaves the path to placeBelow.
+func decodeEntry(suffix, value []byte) (Entry, error) {
+	entry, err := decodeEntryRecord(value)
+	entry.name = strings.TrimSuffix(string(suffix[directoryIDSize:]), "/")
+	return entry, err
+}
+
+func decodeEntryRecord(value []byte) (Entry, error) {
+	record, err := decodeMessage[pb.EntryRecord](nil, value)
+	return Entry{
+		Attributes:   record.GetAttributes(),
+		Owner:        record.GetOwner(),
+		Group:        record.GetGroup(),
+		Revision:     Revision(record.GetRevision()),
+		LinkRevision: Revision(record.GetLinkRevision()),
+		Content:      exnode.ContentID(record.GetContentId()),
+		Size:         record.GetSize(),
+		Directory:    DirectoryID(record.GetDirectoryId()),
+	}, err
+}
+
+func (t *transaction) setEntryRow(entry Entry) {
+	record := &pb.EntryRecord{
+		Attributes:  entry.Attributes,
+		Owner:       entry.Owner,
+		Group:       entry.Group,
+		Revision:    uint64(entry.Revision),
+		ContentId:   uint64(entry.Content),
+		Size:        entry.Size,
+		DirectoryId: uint64(entry.Directory),
 	}
-	return keys.endBefore(encodeEntryKey(root.Path + "\x00"))
+	if entry.IsDirectory() {
+		record.LinkRevision = uint64(entry.LinkRevision)
+	}
+	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), record)
 }
 
-// ScanTree iterates over root and its descendants in order of sort key,
-// starting after the given one, which may be empty. It never yields "/".
-func (r *reader) ScanTree(root Entry, after string) Scan[Entry] {
-	return scanRows(r, getTreeRange(root).startAfter(encodeEntryKey(after)), decodeEntry)
+// getChild looks up a name in a directory, without any permission check.
+// expectsDirectory only decides which of the name's two possible keys is tried first.
+func (r *reader) getChild(parent Entry, name string, expectsDirectory bool) (Entry, bool, error) {
+	rowKey := encodeEntryKey(parent.Directory, name).withString("/")
+	first, second := rowKey[:len(rowKey)-1], rowKey
+	if expectsDirectory {
+		first, second = second, first
+	}
+	child, found, err := getRow(r, first, decodeEntry)
+	if !found && err == nil {
+		child, found, err = getRow(r, second, decodeEntry)
+	}
+	if !found {
+		return Entry{}, false, err
+	}
+	return child.placeBelow(parent), true, nil
 }
 
-// ScanChildren is like ScanTree, but yields only the direct children of
-// parent. It skips each subdirectory's descendants with one seek.
-func (r *reader) ScanChildren(parent Entry, after string) Scan[Entry] {
-	prefix := parent.SortKey()
-	keys := getTreeRange(parent).startAfter(encodeEntryKey(max(after, prefix)))
-	return func(yield func(Entry, error) bool) {
-		err := r.withIterator(keys, func(iterator *pebble.Iterator) error {
-			for valid := iterator.First(); valid; {
-				entry, err := decodeCurrentRow(iterator, decodeEntry)
-				if err != nil {
-					return err
-				}
-				if child, _, isNested := strings.Cut(entry.Path[len(prefix):], "/"); isNested {
-					valid = iterator.SeekGE(withPrefix(encodeEntryKey(prefix + child + "/")).end)
-				} else {
-					valid = yield(entry, nil) && iterator.Next()
-				}
-			}
-			return iterator.Error()
-		})
-		if err != nil {
-			yield(Entry{}, err)
+// getDescendant looks up a relative path, which may be empty, without any permission check.
+func (r *reader) getDescendant(root Entry, relativePath string) (entry Entry, found bool, err error) {
+	for entry, found = root, true; relativePath != "" && found; {
+		if !entry.IsDirectory() {
+			return Entry{}, false, nil
 		}
+		var name string
+		name, relativePath, _ = strings.Cut(relativePath, "/")
+		entry, found, err = r.getChild(entry, name, relativePath != "")
 	}
+	return entry, found, err
 }
 
-func (t *transaction) writeEntry(entry Entry) {
-	t.setMessage(encodeEntryKey(entry.SortKey()), &pb.EntryRecord{
-		Attributes: entry.Attributes,
-		Owner:      entry.Owner,
-		Revision:   uint64(t.revision),
-		ContentId:  uint64(entry.Content),
-		Size:       entry.Size,
+// scanChildren iterates over the children of a directory, from the given sort name on.
+func (r *reader) scanChildren(parent Entry, firstSortName string) Scan[Entry] {
+	keys := withPrefix(encodeEntryKey(parent.Directory, "")).startAt(encodeEntryKey(parent.Directory, firstSortName))
+	return scanRows(r, keys, func(suffix, value []byte) (Entry, error) {
+		child, err := decodeEntry(suffix, value)
+		return child.placeBelow(parent), err
 	})
-	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path})
 }
+
+// GetEntry is [Access.GetEntry] for the manager itself, which has every right.
+func (r *reader) GetEntry(path string) (Entry, bool, error) {
+	return r.getDescendant(newRootEntry(rootDirectory), path[1:])
+}
+
+// RequireEntry is [Access.RequireEntry] for the manager itself.
+func (r *reader) RequireEntry(path string) (Entry, error) { return r.NewAccess(nil).RequireEntry(path) }

@@ -1,6 +1,15 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/suvela/depotfs/exnode"
 )
 
@@ -9,8 +18,99 @@ func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
 	return scanRows(r, withPrefix(newKey(tableContent)).startAfter(newKey(tableContent).withContent(after)), decodeContent)
 }
 
+// ListHiddenEntries returns all that is in the trash or awaits deletion, each below a path of its own.
+func (r *reader) ListHiddenEntries() (entries []Entry, err error) {
+	for _, id := range []DirectoryID{trashDirectory, purgedDirectory} {
+		found, _, err := Collect(r.NewAccess(nil).ScanTree(newRootEntry(id), ""), math.MaxInt)
+		if entries = append(entries, found...); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// CheckDirectories recomputes every directory's record from its descendants, and looks for rows that none of them reaches.
+func (r *reader) CheckDirectories() error {
+	rowCounts := map[byte]int{}
+	for _, id := range []DirectoryID{rootDirectory, trashDirectory, purgedDirectory} {
+		if _, err := r.checkDirectory(newRootEntry(id), rowCounts); err != nil {
+			return err
+		}
+	}
+	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
+		keys := withPrefix(newKey(table))
+		if table == tableDirectory {
+			keys = keys.startAfter(encodeDirectoryKey(lastReservedDirectory))
+		}
+		if rows, _, err := Collect(scanRows(r, keys, decodeKeySuffix), math.MaxInt); err != nil || len(rows) != rowCounts[table] {
+			return cmp.Or(err, fmt.Errorf("table %c has %d rows, expected %d", table, len(rows), rowCounts[table]))
+		}
+	}
+	return nil
+}
+
+func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory, error) {
+	directory, err := r.getDirectory(entry.Directory)
+	if err != nil {
+		return nil, err
+	}
+	var expected summary
+	for _, upload := range directory.directMarks {
+		expected.addMarks(upload, 1)
+		rowCounts[tableMark]++
+	}
+	for child, err := range r.scanChildren(entry, "") {
+		if err != nil {
+			return nil, err
+		}
+		if rowCounts[tableEntry]++; entry.Directory == trashDirectory {
+			rowCounts[tableTrash]++
+			rowCounts[tableTrashPath]++
+		}
+		expected.addEntry(child, 1)
+		below := &Directory{parent: entry.Directory, name: child.name}
+		if child.IsDirectory() {
+			rowCounts[tableDirectory]++
+			below, err = r.checkDirectory(child, rowCounts)
+		} else if child.IsFile() {
+			var content Content
+			content, err = r.RequireContent(child.Content)
+			below.summary.addContent(content.charged, 1)
+			below.parent, below.name = content.directory, content.name
+		}
+		if err != nil {
+			return nil, err
+		}
+		expected.add(below.summary, 1)
+		if below.parent != entry.Directory || below.name != child.name || below.version > directory.version || 1+len(child.name)+below.maxPathLength > directory.maxPathLength {
+			return nil, fmt.Errorf("%q has %+v, and its parent %+v", child.Path, below, directory)
+		}
+	}
+	if !proto.Equal(expected.encode(), directory.summary.encode()) {
+		return nil, fmt.Errorf("%q has summary %v, expected %v", entry.Path, directory.summary.encode(), expected.encode())
+	}
+	return directory, nil
+}
+
 // GetCatalogUsage returns the part of a user's usage that is for records, not for data.
 func (r *reader) GetCatalogUsage(user string) int64 {
 	stored, _ := r.getAccount(user)
 	return stored.getUsage() - stored.dataBytes
+}
+
+// SetMigrationBatchSize applies until the test ends. The test must not be parallel.
+func SetMigrationBatchSize(t testing.TB, size int) {
+	previous := migrationBatchSize
+	migrationBatchSize = size
+	t.Cleanup(func() { migrationBatchSize = previous })
+}
+
+// WriteRows creates a database with the rows of a snapshot, whatever their format.
+func WriteRows(config StoreConfig, snapshot []byte) error {
+	db, err := pebble.Open(config.Directory, newPebbleOptions(config))
+	if err != nil {
+		return err
+	}
+	err = readSnapshot(bytes.NewReader(snapshot), func(rowKey, value []byte) error { return db.Set(rowKey, value, pebble.NoSync) })
+	return cmp.Or(err, db.Flush(), db.Close())
 }

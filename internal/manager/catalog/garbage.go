@@ -66,8 +66,9 @@ func (t *transaction) expireFiles(command *pb.ExpireFilesCommand) error {
 			return err
 		}
 		if content.ExpiresAt != 0 && content.ExpiresAt <= t.time {
-			t.deleteRow(encodeEntryKey(content.Path))
-			t.discardContent(content)
+			if err := t.expireFile(content); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

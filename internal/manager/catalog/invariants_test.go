@@ -32,7 +32,7 @@ func requireErrorCode(t testing.TB, expected connect.Code, err error) {
 func listEntries(t testing.TB, view *catalog.View) []catalog.Entry {
 	root, err := view.RequireEntry("/")
 	require.NoError(t, err)
-	return collectAll(t, view.ScanTree(root, ""))
+	return collectAll(t, view.NewAccess(nil).ScanTree(root, ""))
 }
 
 func listQueuedFrees(t testing.TB, view *catalog.View) map[exnode.ManageKey]bool {
@@ -60,8 +60,16 @@ func encodeSnapshot(t testing.TB, store *catalog.Store) []byte {
 	return encoded.Bytes()
 }
 
-// collectAllGarbage returns the number of commands that it took.
+// collectAllGarbage deletes what has been purged, and returns the number of commands that its extents took.
 func collectAllGarbage(t testing.TB, fixture *catalogtest.Fixture) (commandCount int) {
+	for {
+		hasEntries, err := fixture.GetView().HasPurgedEntries()
+		require.NoError(t, err)
+		if !hasEntries {
+			break
+		}
+		fixture.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
+	}
 	var contents []uint64
 	for _, id := range collectAll(t, fixture.GetView().ScanGarbage()) {
 		contents = append(contents, uint64(id))
@@ -78,6 +86,7 @@ func collectAllGarbage(t testing.TB, fixture *catalogtest.Fixture) (commandCount
 func checkInvariants(t testing.TB, view *catalog.View) {
 	t.Helper()
 	counters := checkNamespace(t, view)
+	require.NoError(t, view.CheckDirectories())
 	extents := checkContents(t, view, counters.Files)
 	for _, id := range collectAll(t, view.ScanGarbage()) {
 		extents = append(extents, collectAll(t, view.ScanExtents(id, 0))...)
@@ -118,7 +127,9 @@ func checkNamespace(t testing.TB, view *catalog.View) (counters catalog.Counters
 		if entry.IsFile() {
 			content, err := view.RequireContent(entry.Content)
 			require.NoError(t, err)
-			require.Equal(t, []any{entry.Path, entry.Owner, entry.Size, false}, []any{content.Path, content.Owner, content.Size, content.IsPending()})
+			contentPath, _, err := view.GetContentPath(content)
+			require.NoError(t, err)
+			require.Equal(t, []any{entry.Path, entry.Owner, entry.Size, false}, []any{contentPath, content.Owner, content.Size, content.IsPending()})
 			counters.Files++
 			counters.Bytes += entry.Size
 		}
@@ -131,7 +142,15 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 	for _, upload := range collectAll(t, view.ScanUploads()) {
 		referenceCount += len(collectAll(t, view.ScanPending(upload.ID, "")))
 	}
-	require.Len(t, contents, referenceCount)
+	hiddenEntries, err := view.ListHiddenEntries()
+	require.NoError(t, err)
+	isHidden := map[exnode.ContentID]bool{}
+	for _, entry := range hiddenEntries {
+		if entry.IsFile() {
+			isHidden[entry.Content] = true
+		}
+	}
+	require.Len(t, contents, referenceCount+len(isHidden))
 
 	unsettled, ownerBytes := collectAll(t, view.ScanUnsettled(catalog.ExtentID{})), map[string]int64{}
 	var demand admission.Demand
@@ -147,12 +166,15 @@ func checkContents(t testing.TB, view *catalog.View, fileCount int64) (allExtent
 		}
 		require.Equal(t, content.Size, size)
 		require.Len(t, extents, int(content.ExtentCount))
+		demand.AddBytes(content.Policy, size)
+		if isHidden[content.ID] {
+			size = 0
+		}
 		ownerBytes[content.Owner] += size * int64(1+content.Policy.TargetReplicas-content.Policy.MinReplicas)
 		for _, addition := range content.Additions {
 			ownerBytes[content.Owner] -= size * int64(addition.Replicas)
 			ownerBytes[addition.User] += size * int64(addition.Replicas)
 		}
-		demand.AddBytes(content.Policy, size)
 		allExtents = append(allExtents, extents...)
 	}
 	for owner, expected := range ownerBytes {

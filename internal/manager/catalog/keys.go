@@ -10,6 +10,11 @@ import (
 // The first byte of a key selects a table. Integers in keys are big-endian,
 // so byte order is numeric order.
 const (
+	tableTrash        = 'B' // trash ID -> TrashRecord
+	tableTrashPath    = 'C' // former path, trash ID
+	tableDirectory    = 'I' // directory -> DirectoryRecord
+	tableMark         = 'M' // upload, directory -> MarkRecord
+	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableHold         = 'H' // -> revision of the last accepted inventory
 	tableLapsedLeases = 'L' // -> count
@@ -29,12 +34,14 @@ const (
 	tableState        = 'm' // -> StateRecord
 	tablePending      = 'n' // upload, path -> content
 	tableOrphanQueue  = 'o' // depot, upload epoch
-	tableEntry        = 'p' // sort key -> EntryRecord
 	tableResult       = 'r' // period, caller, request ID -> CommandResult
 	tableUnsettled    = 's' // content, offset
 	tableUpload       = 'u' // upload -> UploadRecord
-	tableLastMove     = 'v' // directory -> revision
 	tableExpiry       = 'x' // time, content
+
+	// The migration deletes these.
+	tableFormat1Entry    = 'p' // sort key -> EntryRecord
+	tableFormat1LastMove = 'v'
 )
 
 // key is a database key. Like append, its methods may reuse the receiver's array.

@@ -213,7 +213,7 @@ func FuzzUserCommandNeverStopsAManager(f *testing.F) {
 		s := startSession(t)
 		s.mustSaveFile(catalogtest.NewFile("/a/b", 1))
 		s.saveFile(newRegistration("/pending", catalogtest.NewExtent(1, 1, 2, 3)))
-		command.Caller = &pb.Caller{Name: "alice"}
+		command.Caller, command.Format = &pb.Caller{Name: "alice"}, catalog.FormatVersion
 		encoded, err := proto.Marshal(command)
 		require.NoError(t, err)
 		_, err = s.Log.Propose(s.ctx, encoded)

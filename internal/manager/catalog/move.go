@@ -9,53 +9,113 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+// maxMergedEntries bounds the work of a move into an existing directory, whose entries move one by one.
+// A subdirectory that only the source has counts as one entry, whatever its size.
+const maxMergedEntries = 1 << 15
+
 func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error) {
-	root, err := t.RequireEntry(string(request.GetSource()))
-	destination := string(request.GetDestination())
-	if err := cmp.Or(err, ValidatePath(destination)); err != nil {
+	source, err := t.access.RequireEntry(string(request.GetSource()))
+	destinationPath := string(request.GetDestination())
+	if err := cmp.Or(err, ValidatePath(destinationPath)); err != nil {
 		return nil, err
 	}
-	if exnode.IsWithin(destination, root.Path) || root.IsDirectory() && exnode.IsWithin(root.Path, destination) {
-		return nil, reject(connect.CodeInvalidArgument, "cannot move %q to %q: one contains the other", root.Path, destination)
+	if exnode.IsWithin(destinationPath, source.Path) || source.IsDirectory() && exnode.IsWithin(source.Path, destinationPath) {
+		return nil, reject(connect.CodeInvalidArgument, "cannot move %q to %q: one contains the other", source.Path, destinationPath)
 	}
-	batch, err := t.selectTreeBatch(root, string(request.GetCursor()))
-	if err != nil {
+	if t.isFormat1Command {
+		return t.moveFormat1Batch(source, destinationPath, string(request.GetCursor()))
+	}
+	totals, err := t.countTree(source)
+	if err := cmp.Or(err, t.access.checkRemoveFromParent(source), t.checkPathLengths(source, destinationPath), t.abortUploadsInto(source)); err != nil {
 		return nil, err
 	}
-	t.recordMove(batch.entries, root.Path, destination)
-	for _, entry := range batch.entries {
-		// A tree merges into an existing one, so that an interrupted move can be
-		// repeated, but only a file that is moved by itself replaces another.
-		if err := t.moveEntry(entry, destination+entry.Path[len(root.Path):], !root.IsDirectory()); err != nil {
-			return nil, err
-		}
-	}
-	return &pb.MoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, nil
+	mover := treeMover{transaction: t, replacesFile: !source.IsDirectory()}
+	return &pb.MoveResponse{Entries: totals.CountEntries()}, mover.moveEntry(source, destinationPath)
 }
 
-func (t *transaction) moveEntry(entry Entry, destination string, overwrite bool) error {
-	if err := ValidatePath(destination); err != nil {
-		return err
+// countTree counts an entry and its descendants.
+func (r *reader) countTree(root Entry) (Totals, error) {
+	if !root.IsDirectory() {
+		return root.getOwnTotals(), nil
 	}
-	t.unlinkEntry(entry)
-	entry.Path = destination
-	existing, err := t.getReplacedEntry(entry)
-	if err != nil {
-		return err
+	tree, err := r.GetTree(root)
+	return tree.add(root.getOwnTotals(), 1), err
+}
+
+// checkPathLengths rejects moving a tree to a path below which one of its entries could not be named.
+func (r *reader) checkPathLengths(root Entry, destinationPath string) error {
+	limit := exnode.MaxPathLength - len(destinationPath) + len(root.Path)
+	mayExceedLimit := func(entry Entry) (bool, error) {
+		directory, err := r.getDirectory(entry.Directory)
+		return err == nil && len(entry.Path)+directory.maxPathLength > limit, err
 	}
-	if existing != nil && !existing.IsDirectory() && !overwrite {
-		return reject(connect.CodeFailedPrecondition, "%q already exists", destination)
-	}
-	if existing != nil && existing.IsDirectory() && existing.Owner == t.caller.GetName() {
-		existing.Owner = entry.Owner // moving its children created it for the caller, who may be an admin
-	}
-	if entry.IsFile() {
-		content, err := t.RequireContent(entry.Content)
+	for entry, err := range r.ScanDescendants(root, Walk{Descend: mayExceedLimit}) {
 		if err != nil {
 			return err
 		}
-		content.Path, content.Version, content.PolicyVersion = destination, t.revision, t.revision
-		t.writeContent(&content)
+		if excess := len(entry.Path) - limit; excess > 0 {
+			return reject(connect.CodeInvalidArgument, "a path below %q would have %d bytes, the limit is %d", destinationPath, exnode.MaxPathLength+excess, exnode.MaxPathLength)
+		}
 	}
-	return t.replaceEntry(existing, entry)
+	return nil
+}
+
+// treeMover executes one move. After an error, the command must be rejected.
+type treeMover struct {
+	*transaction
+	replacesFile bool // only a file that is moved by itself replaces another
+	mergedCount  int
+}
+
+func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
+	destination, err := m.findTarget(destinationPath)
+	switch existing := destination.existing; {
+	case err != nil:
+		return err
+	case existing == nil:
+	case existing.IsDirectory() != source.IsDirectory():
+		return newTypeConflictError(*existing)
+	case existing.IsDirectory():
+		return m.mergeDirectory(source, *existing)
+	case !m.replacesFile:
+		return reject(connect.CodeFailedPrecondition, "%q already exists", destinationPath)
+	default:
+		if err := cmp.Or(m.access.checkUnlink(destination.ancestor, *existing), m.moveToTrash(*existing, true)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(m.recordRemoval(source, destinationPath), m.attachEntry(source, destination))
+}
+
+// attachEntry moves an entry, which may be in the trash, to a target that is unused by now.
+func (t *transaction) attachEntry(entry Entry, destination target) error {
+	_, name := splitPath(destination.path)
+	moved, err := t.relinkEntry(entry, t.createParents(destination, entry.Attributes.GetModTimeSeconds()), name)
+	if err == nil {
+		t.recordArrival(moved)
+	}
+	return err
+}
+
+// mergeDirectory moves the children and marks of source into destination, which keeps its owner and attributes.
+func (m *treeMover) mergeDirectory(source, destination Entry) error {
+	if err := m.access.CheckRead(source); err != nil {
+		return err
+	}
+	for child, err := range m.scanChildren(source, "") {
+		if m.mergedCount++; m.mergedCount > maxMergedEntries {
+			return reject(connect.CodeFailedPrecondition, "%q exists, and a move merges at most %d entries into existing directories", destination.Path, maxMergedEntries)
+		}
+		if err == nil {
+			err = m.access.checkUnlink(source, child)
+		}
+		if err == nil {
+			err = m.moveEntry(child, joinPath(destination.Path, child.name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	m.getTreeChange(source.parent).hasMove, m.getTreeChange(destination.Directory).hasMove = true, true
+	return cmp.Or(m.recordRemoval(source, destination.Path), m.copyDirectMarks(source.Directory, destination.Directory), m.deleteEntry(source))
 }

@@ -2,57 +2,146 @@ package catalog
 
 import (
 	"cmp"
-	"path"
+	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// ensureParents creates the missing ancestors of child, with its modification
-// time. If it is rejected, it has written nothing.
-func (t *transaction) ensureParents(child Entry) error {
-	directory := path.Dir(child.Path)
-	if t.knownDirectories[directory] {
-		return nil
-	}
-	parent, found, err := t.GetEntry(directory)
+// target is a path at which a command is about to put an entry.
+type target struct {
+	path     string
+	ancestor Entry  // the parent, or the deepest ancestor that exists
+	existing *Entry // what is at path now, or nil
+}
+
+// findTarget looks up a canonical path. If it is unused, the caller must be allowed to create it.
+func (t *transaction) findTarget(path string) (target, error) {
+	deepest, err := t.access.findDeepestEntry(path, false)
 	switch {
 	case err != nil:
-		return err
-	case found && !parent.IsDirectory():
-		return reject(connect.CodeFailedPrecondition, "%q is not a directory", directory)
-	case !found:
-		parent = newDirectoryEntry(directory, t.caller.GetName())
-		parent.Attributes.ModTimeSeconds = child.Attributes.GetModTimeSeconds()
-		if err := t.ensureParents(parent); err != nil {
-			return err
-		}
-		t.linkEntry(parent)
+		return target{}, err
+	case deepest.Path == path:
+		parent, err := t.access.getParent(deepest)
+		return target{path: path, ancestor: parent, existing: &deepest}, err
+	case !deepest.IsDirectory():
+		return target{}, reject(connect.CodeFailedPrecondition, "%q is not a directory", deepest.Path)
+	case !t.access.MayWrite(deepest):
+		return target{}, t.access.refuse(deepest, fmt.Sprintf("create %q in", path))
+	default:
+		return target{path: path, ancestor: deepest}, nil
 	}
-	t.knownDirectories[directory] = true
-	return nil
+}
+
+// findCommitTarget is findTarget for an entry of the given type, which must be allowed to replace an existing one.
+func (t *transaction) findCommitTarget(path string, fileType pb.FileType) (target, error) {
+	found, err := t.findTarget(path)
+	existing, isDirectory := found.existing, fileType == pb.FileType_FILE_TYPE_DIRECTORY
+	switch {
+	case err != nil || existing == nil:
+	case existing.IsDirectory() != isDirectory:
+		err = newTypeConflictError(*existing)
+	case isDirectory:
+	case t.isFormat1Command:
+		err = t.checkFormat1Owner(*existing)
+	case existing.IsFile() && fileType == pb.FileType_FILE_TYPE_FILE:
+		err = t.access.CheckWrite(*existing)
+	case !t.access.IsOwner(existing.Owner):
+		err = t.access.checkUnlink(found.ancestor, *existing) // a symlink's mode means nothing
+	}
+	return found, err
+}
+
+func newTypeConflictError(existing Entry) error {
+	if existing.IsDirectory() {
+		return reject(connect.CodeFailedPrecondition, "%q is a directory; remove it first", existing.Path)
+	}
+	return reject(connect.CodeFailedPrecondition, "%q is not a directory; remove it first", existing.Path)
+}
+
+// createParents creates the missing ancestors of a target with the given modification time, and returns its parent.
+func (t *transaction) createParents(destination target, modTimeSeconds int64) Entry {
+	parent := destination.ancestor
+	for {
+		name, _, isAncestor := strings.Cut(strings.TrimPrefix(destination.path, parent.SortKey()), "/")
+		if !isAncestor {
+			return parent
+		}
+		attributes := newDirectoryAttributes(t.chooseParentMode(joinPath(parent.Path, name)))
+		attributes.ModTimeSeconds = modTimeSeconds
+		parent = t.createEntry(parent, name, Entry{Attributes: attributes, Owner: t.caller.GetName(), Group: parent.Group})
+	}
+}
+
+// chooseParentMode returns the mode of a directory that is created because something is put below it.
+func (t *transaction) chooseParentMode(path string) uint32 {
+	switch {
+	case t.isFormat1Command:
+		return format1ParentMode
+	case t.uploadedTree != "" && exnode.IsWithin(path, t.uploadedTree):
+		return privateDirectoryMode
+	default:
+		return sharedDirectoryMode
+	}
+}
+
+// putEntry writes the caller's new entry at the result of findCommitTarget, and returns it. A replaced file
+// goes to the trash. An existing directory stays, and takes the new attributes only from its owner.
+func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
+	existing := destination.existing
+	if existing != nil && existing.IsDirectory() {
+		updated := *existing
+		if existing.Path != rootPath && t.mayModify(existing.Owner) {
+			updated.Attributes = entry.Attributes
+			t.updateEntry(*existing, updated)
+		}
+		return updated, nil
+	}
+	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
+	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
+	if existing != nil {
+		entry.Group = existing.Group
+		if err := t.discardReplacedEntry(*existing, entry); err != nil {
+			return Entry{}, err
+		}
+	}
+	_, name := splitPath(destination.path)
+	return t.createEntry(parent, name, entry), nil
+}
+
+// discardReplacedEntry takes a file or symlink out of the way of its replacement.
+func (t *transaction) discardReplacedEntry(existing, replacement Entry) error {
+	isSameSymlink := !existing.IsFile() && !replacement.IsFile() && string(existing.Attributes.GetLinkTarget()) == string(replacement.Attributes.GetLinkTarget())
+	if t.isFormat1Command || isSameSymlink {
+		return t.deleteEntry(existing)
+	}
+	return t.moveToTrash(existing, true)
 }
 
 func (t *transaction) makeDirectory(request *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error) {
-	entry := Entry{Path: string(request.GetPath()), Attributes: request.GetAttributes(), Owner: t.caller.GetName()}
-	if err := cmp.Or(ValidatePath(entry.Path), validateAttributes(entry.Attributes)); err != nil {
+	path, entry := string(request.GetPath()), Entry{Attributes: request.GetAttributes()}
+	if err := cmp.Or(ValidatePath(path), validateAttributes(entry.Attributes)); err != nil {
 		return nil, err
 	}
 	if !entry.IsDirectory() {
-		return nil, reject(connect.CodeInvalidArgument, "attributes of directory %q have type %s", entry.Path, entry.Attributes.GetType())
+		return nil, reject(connect.CodeInvalidArgument, "attributes of directory %q have type %s", path, entry.Attributes.GetType())
 	}
 	if err := t.checkRequiredDirectory(string(request.GetRequiredDirectory())); err != nil {
 		return nil, err
 	}
-	existing, err := t.getReplacedEntry(entry)
+	destination, err := t.findCommitTarget(path, pb.FileType_FILE_TYPE_DIRECTORY)
 	switch {
 	case err != nil:
 		return nil, err
-	case existing == nil:
-		return &pb.MakeDirectoryResponse{Created: true}, t.replaceEntry(nil, entry)
+	case destination.existing == nil:
+		_, err = t.putEntry(destination, entry)
+		return &pb.MakeDirectoryResponse{Created: true}, err
 	case request.GetReplaceMetadata():
-		err = t.replaceDirectoryMetadata(*existing, entry.Attributes.GetMetadata())
+		err = t.replaceDirectoryMetadata(*destination.existing, entry.Attributes.GetMetadata())
 	}
 	return &pb.MakeDirectoryResponse{}, err
 }
@@ -61,64 +150,12 @@ func (t *transaction) replaceDirectoryMetadata(directory Entry, metadata []*pb.M
 	if directory.Path == rootPath {
 		return reject(connect.CodeInvalidArgument, "the root directory has no metadata")
 	}
-	if err := t.checkOwner(directory); err != nil {
-		return err
+	if !t.mayModify(directory.Owner) {
+		return t.access.refuse(directory, "change the metadata of")
 	}
-	directory.Attributes.Metadata = metadata
-	t.writeEntry(directory)
-	return nil
-}
-
-// getReplacedEntry returns the entry that is now at the path of entry, or nil.
-// It rejects a replacement that the caller may not make.
-func (t *transaction) getReplacedEntry(entry Entry) (*Entry, error) {
-	existing, found, err := t.GetEntry(entry.Path)
-	switch {
-	case !found:
-		return nil, err
-	case existing.IsDirectory() && entry.IsDirectory():
-		return &existing, nil
-	case existing.IsDirectory():
-		return nil, reject(connect.CodeFailedPrecondition, "%q is a directory; remove it first", entry.Path)
-	case entry.IsDirectory():
-		return nil, reject(connect.CodeFailedPrecondition, "%q is not a directory; remove it first", entry.Path)
-	default:
-		return &existing, t.checkOwner(existing)
-	}
-}
-
-// replaceEntry writes entry over the result of getReplacedEntry. Anyone may
-// add to a directory, but it keeps its owner, who alone can change its
-// attributes. If replaceEntry is rejected, it has written nothing.
-func (t *transaction) replaceEntry(existing *Entry, entry Entry) (err error) {
-	switch {
-	case existing == nil:
-		if err = t.ensureParents(entry); err == nil {
-			t.linkEntry(entry)
-		}
-		return err
-	case !existing.IsDirectory():
-		err = t.deleteEntry(*existing)
-	case existing.Path == rootPath || !t.mayModify(existing.Owner):
-		return nil
-	default:
-		entry.Owner = existing.Owner
-	}
-	if err == nil {
-		t.writeEntry(entry)
-	}
-	return err
-}
-
-// deleteEntry deletes an entry that has no descendants, and discards its content.
-func (t *transaction) deleteEntry(entry Entry) error {
-	if entry.IsFile() {
-		content, err := t.RequireContent(entry.Content)
-		if err != nil {
-			return err
-		}
-		t.discardContent(content)
-	}
-	t.unlinkEntry(entry)
+	updated := directory
+	updated.Attributes = proto.CloneOf(directory.Attributes)
+	updated.Attributes.Metadata = metadata
+	t.updateEntry(directory, updated)
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -40,7 +39,7 @@ func TestOnlyOwnerOrAdminChangesAFile(t *testing.T) {
 	bob.mustSaveFile(&pb.FileUpdate{Path: []byte("/run"), Commit: &pb.FileCommit{Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o700}}})
 	directory := listEntries(t, alice.GetView())[0]
 	require.Equal(t, "alice", directory.Owner)
-	require.EqualValues(t, 0o755, directory.Attributes.GetMode())
+	require.EqualValues(t, 0o1777, directory.Attributes.GetMode())
 	require.Equal(t, []string{"/run/", "/run/alice", "/run/bob"}, alice.listSortKeys())
 
 	admin := alice
@@ -62,9 +61,9 @@ func TestRejectedNamespaceChangesHaveNoEffect(t *testing.T) {
 	s.requireRejected(connect.CodeFailedPrecondition, catalogtest.NewFile("/file/x/y", 1))
 	requireErrorCode(t, connect.CodeInvalidArgument, s.removeTree("/"))
 	requireErrorCode(t, connect.CodeNotFound, s.removeTree("/fil"))
-	_, err := s.removeBatch(&pb.RemoveRequest{Path: []byte("/a")})
+	_, err := s.remove(&pb.RemoveRequest{Path: []byte("/a")})
 	requireErrorCode(t, connect.CodeFailedPrecondition, err)
-	_, err = s.removeBatch(&pb.RemoveRequest{Path: []byte("/file"), ExpectedType: pb.FileType_FILE_TYPE_DIRECTORY})
+	_, err = s.remove(&pb.RemoveRequest{Path: []byte("/file"), ExpectedType: pb.FileType_FILE_TYPE_DIRECTORY})
 	requireErrorCode(t, connect.CodeNotFound, err)
 	requireErrorCode(t, connect.CodeInvalidArgument, s.moveTree("/a", "/a/b/c"))
 	requireErrorCode(t, connect.CodeInvalidArgument, s.moveTree("/a/b", "/a"))
@@ -86,38 +85,4 @@ func TestDuplicateOfRejectedCommandStaysRejected(t *testing.T) {
 	_, err = s.Propose(s.ctx, removal)
 	requireErrorCode(t, connect.CodeNotFound, err)
 	require.Equal(t, []string{"/file"}, s.listSortKeys())
-}
-
-func TestRemovalOrphansNoFileCreatedBehindItsCursor(t *testing.T) {
-	s := startSession(t)
-	s.saveEmptyFiles("/tree/sub/%04d", catalog.BatchLimit+10)
-	request := &pb.RemoveRequest{Path: []byte("/tree"), Recursive: true}
-	response, err := s.removeBatch(request)
-	require.NoError(t, err)
-	require.EqualValues(t, catalog.BatchLimit, response.GetEntries())
-
-	s.mustSaveFile(catalogtest.NewFile("/tree/sub/late", 1))
-	for response.GetMore() {
-		request.Cursor = response.GetNextCursor()
-		response, err = s.removeBatch(request)
-		require.NoError(t, err)
-		checkInvariants(t, s.GetView())
-	}
-	require.Empty(t, s.listSortKeys())
-}
-
-func TestInterruptedMoveCanBeRepeated(t *testing.T) {
-	s := startSession(t)
-	s.saveEmptyFiles("/old/%04d/file", catalog.BatchLimit)
-	var expected []string
-	for _, sortKey := range s.listSortKeys() {
-		expected = append(expected, strings.Replace(sortKey, "/old", "/new", 1))
-	}
-	response, err := s.moveBatch("/old", "/new", nil)
-	require.NoError(t, err)
-	require.True(t, response.GetMore())
-	checkInvariants(t, s.GetView())
-
-	require.NoError(t, s.moveTree("/old", "/new"))
-	require.Equal(t, expected, s.listSortKeys())
 }

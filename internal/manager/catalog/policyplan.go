@@ -17,16 +17,17 @@ const policyBatchSize = 4096
 type PolicyEditor struct {
 	reader *reader
 	caller *pb.Caller
+	access *Access
 	change PolicyChange
 }
 
 // NewPolicyEditor returns the editor for a change. A nil caller is a manager, which may change any file.
 func (r *reader) NewPolicyEditor(caller *pb.Caller, change *pb.PolicyChange) PolicyEditor {
-	return PolicyEditor{reader: r, caller: caller, change: DecodePolicyChange(change)}
+	return PolicyEditor{reader: r, caller: caller, access: r.NewAccess(caller), change: DecodePolicyChange(change)}
 }
 
 func (e PolicyEditor) mayWrite(file File) bool {
-	return e.caller == nil || e.caller.GetAdmin() || e.caller.GetName() == file.Owner
+	return e.access.MayWrite(file.Entry)
 }
 
 // IsInEffect reports whether a file's policy still includes the change.
@@ -103,7 +104,8 @@ func (c policyCost) encode() *pb.PolicyCost {
 
 func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Caller) (*pb.ChangePolicyResponse, []Content, error) {
 	request := command.GetRequest()
-	root, err := r.RequireEntry(string(request.GetPath()))
+	access := r.NewAccess(caller)
+	root, err := access.RequireEntry(string(request.GetPath()))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,7 +113,7 @@ func (r *reader) planPolicyPage(command *pb.ChangePolicyCommand, caller *pb.Call
 	response := &pb.ChangePolicyResponse{Revision: uint64(r.revision)}
 	var changed []Content
 	var rowCount int64
-	for file, err := range r.ScanFiles(root, string(request.GetCursor().GetPath())) {
+	for file, err := range access.ScanFiles(root, string(request.GetCursor().GetPath())) {
 		if err != nil {
 			return nil, nil, err
 		}

@@ -80,8 +80,40 @@ func (t *transaction) prefetchFileKeys(upload Upload, updates []*pb.FileUpdate) 
 		}
 	}
 	return cmp.Or(
-		t.prefetchKeys(encodeEntryKey(firstPath), encodeEntryKey(lastPath), len(updates)),
+		t.prefetchEntryKeys(updates),
 		t.prefetchKeys(encodePendingKey(upload.ID, firstPath), encodePendingKey(upload.ID, lastPath), len(updates)),
 		t.prefetchKeys(encodeRegistrationPrefix(upload.Epoch, firstPath, firstOffset), encodeRegistrationPrefix(upload.Epoch, lastPath, lastOffset), extentCount),
 	)
+}
+
+// prefetchEntryKeys covers the updates whose directories exist, and all directories that the command creates.
+func (t *transaction) prefetchEntryKeys(updates []*pb.FileUpdate) error {
+	if len(updates) < minPrefetchLookups {
+		return nil
+	}
+	var keys []key
+	previousPath, parent := "", Entry{}
+	for _, update := range updates {
+		path := string(update.GetPath())
+		if len(path) < 2 || path[0] != '/' {
+			continue
+		}
+		parentPath, name := splitPath(path)
+		if parentPath != previousPath {
+			previousPath, parent = parentPath, Entry{}
+			if ValidatePath(parentPath) == nil {
+				parent, _, _ = t.access.GetEntry(parentPath) // saving the update repeats the lookup, and reports its error
+			}
+		}
+		if parent.IsDirectory() {
+			keys = append(keys, encodeEntryKey(parent.Directory, name))
+		}
+	}
+	newKeys := withPrefix(newKey(tableEntry)).startAt(encodeEntryKey(max(t.lastDirectory, lastReservedDirectory)+1, ""))
+	t.keySets = append(t.keySets, keySet{keyRange: newKeys, suffixes: map[string]bool{}})
+	if len(keys) == 0 {
+		return nil
+	}
+	compareKeys := func(a, b key) int { return bytes.Compare(a, b) }
+	return t.prefetchKeys(slices.MinFunc(keys, compareKeys), slices.MaxFunc(keys, compareKeys), len(keys))
 }

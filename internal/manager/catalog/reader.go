@@ -13,7 +13,10 @@ import (
 type reader struct {
 	source pebble.Reader
 	state
-	keySets []keySet // only in a transaction
+
+	// Only a transaction has these.
+	keySets            []keySet
+	changedDirectories map[DirectoryID]*Directory // nil for one that has been deleted
 }
 
 // Scan is an iteration over rows. After an error it ends, incomplete.

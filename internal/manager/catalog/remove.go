@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -8,35 +10,55 @@ import (
 )
 
 func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
-	root, err := t.RequireEntry(string(request.GetPath()))
-	if connect.CodeOf(err) == connect.CodeNotFound {
+	root, err := t.access.RequireEntry(string(request.GetPath()))
+	if connect.CodeOf(err) == connect.CodeNotFound && request.GetRecursive() {
 		// An upload can hold space at a path that has no entry yet.
-		if removedCount, err := t.abandonUploads(request); err != nil || removedCount > 0 {
+		if uploadCount, err := t.abandonUploads(string(request.GetPath())); err != nil || uploadCount > 0 {
 			return &pb.RemoveResponse{}, err
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkRemoval(root, request); err != nil {
+	if t.isFormat1Command {
+		return t.removeFormat1Batch(root, request)
+	}
+	response, err := t.access.PlanRemoval(root, request)
+	if err := cmp.Or(err, t.abortUploadsInto(root), t.recordRemoval(root, "")); err != nil {
 		return nil, err
 	}
-	batch, err := t.selectTreeBatch(root, string(request.GetCursor()))
-	if err != nil {
-		return nil, err
+	if request.GetPurge() {
+		err = t.purgeEntry(root)
+	} else {
+		err = t.moveToTrash(root, false)
 	}
-	for _, entry := range batch.entries {
-		if err := t.deleteEntry(entry); err != nil {
-			return nil, err
-		}
+	if err == nil && request.GetRecursive() {
+		_, err = t.abandonUploads(root.Path)
 	}
-	if !batch.more {
-		_, err = t.abandonUploads(request)
-	}
-	return &pb.RemoveResponse{Entries: int64(len(batch.entries)), More: batch.more, NextCursor: batch.nextCursor}, err
+	return response, err
 }
 
-func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error {
+// PlanRemoval returns the result of a request whose path has the entry root. It writes nothing.
+func (a *Access) PlanRemoval(root Entry, request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	if err := a.reader.checkRemovalConditions(root, request); err != nil {
+		return nil, err
+	}
+	if err := a.checkRemoveFromParent(root); err != nil {
+		return nil, err
+	}
+	totals, err := a.reader.countTree(root)
+	return &pb.RemoveResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes}, cmp.Or(err, a.checkRemoveDescendants(root))
+}
+
+func (a *Access) checkRemoveFromParent(entry Entry) error {
+	parent, err := a.getParent(entry)
+	if err != nil {
+		return err
+	}
+	return a.checkUnlink(parent, entry)
+}
+
+func (r *reader) checkRemovalConditions(root Entry, request *pb.RemoveRequest) error {
 	if root.Path == rootPath {
 		return reject(connect.CodeInvalidArgument, "the root directory cannot be removed")
 	}
@@ -44,16 +66,37 @@ func (t *transaction) checkRemoval(root Entry, request *pb.RemoveRequest) error 
 		return reject(connect.CodeNotFound, "%q has type %s, expected %s", root.Path, actual, expected)
 	}
 	if version := exnode.Version(request.GetIfVersion()); version != 0 {
-		if err := t.checkUnchangedSince(root.Path, &root, version); err != nil {
+		if err := r.checkUnchangedSince(root.Path, &root, version); err != nil {
 			return err
 		}
 	}
-	if request.GetRecursive() {
-		return nil
-	}
-	_, hasChildren, err := Collect(t.ScanChildren(root, ""), 0)
-	if hasChildren {
+	totals, err := r.countTree(root)
+	if err == nil && totals.CountEntries() > 1 && !request.GetRecursive() {
 		return reject(connect.CodeFailedPrecondition, "directory %q is not empty, and the removal is not recursive", root.Path)
 	}
 	return err
+}
+
+// checkRemoveDescendants rejects the removal of a tree unless the caller could remove
+// its entries one by one. It reads only the directories that hold someone else's entries.
+func (a *Access) checkRemoveDescendants(root Entry) error {
+	if !root.IsDirectory() || a.isAdmin {
+		return nil
+	}
+	directory, err := a.reader.getDirectory(root.Directory)
+	if err != nil || len(directory.summary.users) == 0 || root.Owner == a.user && !directory.summary.hasOtherOwner(a.user) {
+		return err
+	}
+	if err := a.CheckRead(root); err != nil {
+		return err
+	}
+	for child, err := range a.reader.scanChildren(root, "") {
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(a.checkUnlink(root, child), a.checkRemoveDescendants(child)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

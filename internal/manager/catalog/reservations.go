@@ -92,6 +92,9 @@ func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
 	if remainingBytes < 0 {
 		return reject(connect.CodeInvalidArgument, "remaining_bytes %d is negative", remainingBytes)
 	}
+	if t.isFormat1Command {
+		return t.admitFormat1Upload(upload, remainingBytes)
+	}
 	var replaced Upload
 	ownerBytes := min(remainingBytes, admission.MaxRequestBytes)
 	for other, err := range t.ScanUploads() {
@@ -118,7 +121,11 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 		return err
 	}
 	remainingBytes := command.GetRequest().GetRemainingBytes()
-	if remainingBytes < 0 || remainingBytes > upload.getReservedBytes() {
+	reservedBytes := upload.getReservedBytes()
+	if t.isFormat1Command {
+		reservedBytes = upload.RemainingBytes
+	}
+	if remainingBytes < 0 || remainingBytes > reservedBytes {
 		if err := t.admitUpload(upload, remainingBytes); err != nil {
 			return err
 		}
@@ -130,6 +137,10 @@ func (t *transaction) updateUpload(command *pb.UpdateUploadCommand) error {
 // consumeReservation takes the extents that the command has registered out of an upload's
 // reservation. What it adds beyond that, also through a file's own policy, must pass the admission rule.
 func (t *transaction) consumeReservation(upload Upload) error {
+	if t.isFormat1Command {
+		t.recordHeartbeat(upload, upload.RemainingBytes)
+		return nil
+	}
 	consumedBytes := min(upload.getReservedBytes(), t.insertedBytes)
 	if err := t.admitChange(t.space, admission.SumDemands(t.charges.space.live, admission.NewDemand(upload.Policy, -consumedBytes))); err != nil {
 		return err
@@ -140,6 +151,6 @@ func (t *transaction) consumeReservation(upload Upload) error {
 
 func (t *transaction) recordHeartbeat(upload Upload, remainingBytes int64) {
 	upload.RemainingBytes = remainingBytes
-	upload.LastHeartbeat, upload.Superseded, upload.RootRemoved = t.time, false, false
+	upload.LastHeartbeat, upload.RootRemoved = t.time, false
 	t.setInterrupted(upload, false)
 }

@@ -29,6 +29,7 @@ func (s *Store) Restore(source io.Reader) error {
 	if err := builder.buildTables(source); err != nil {
 		return fmt.Errorf("restore catalog: %w", err)
 	}
+	s.stopMigration()
 	if err := s.db.Ingest(context.Background(), builder.paths); err != nil {
 		return fmt.Errorf("ingest restored catalog: %w", err)
 	}

@@ -60,6 +60,9 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
+	if upload.isTree() {
+		t.uploadedTree = upload.Root
+	}
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
@@ -71,7 +74,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 		}
 		results[index] = result
 	}
-	if err := t.consumeReservation(upload); err != nil {
+	if err := cmp.Or(t.propagateChanges(), t.consumeReservation(upload)); err != nil {
 		return nil, err
 	}
 	return &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}, nil
@@ -86,13 +89,16 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	if !exnode.IsWithin(path, s.upload.Root) {
 		return reject(connect.CodeInvalidArgument, "%q is outside the upload's root %q", path, s.upload.Root)
 	}
+	if progress := update.GetProgress(); progress != pb.DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED {
+		return s.recordProgress(path, progress)
+	}
 	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)
 	}
 	if len(extents) > 0 {
 		return reject(connect.CodeInvalidArgument, "%q has %d extents, but its commit saves no new content", path, len(extents))
 	}
-	if err := s.commitAttributes(path, commit, s.upload.Policy.Retention); err != nil {
+	if err := s.commitAttributes(path, commit); err != nil {
 		return err
 	}
 	result.Version, result.ContentId = uint64(s.revision), commit.GetKeepContentId()
@@ -119,12 +125,17 @@ func (s *fileSaver) updateContent(update *pb.FileUpdate, extents []Extent, resul
 		result.InheritedPolicy = pbconv.EncodePolicy(content.Policy)
 	}
 
+	if err == nil && content.IsPending() && len(extents) > 0 {
+		err = s.recordPendingFile(content.Path)
+	}
+
 	switch {
 	case !content.IsPending():
 		result.Version, s.leastLease = uint64(s.revision), min(s.leastLease, health.leastLease)
 		if !isNew {
 			s.deleteRow(encodePendingKey(s.upload.ID, content.Path))
 		}
+		err = s.recordSavedEntry(Entry{Path: content.Path})
 	case isNew && (err != nil || len(extents) == 0):
 		s.discardContent(content)
 	default:
@@ -150,6 +161,9 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 		content = Content{ID: s.allocateContentID(), Path: path, Owner: s.upload.Owner, Upload: s.upload.ID}
 	}
 	content.Policy = s.upload.getFilePolicy(update)
+	if update.PendingMode != nil {
+		content.pendingMode = update.GetPendingMode() & modeMask
+	}
 	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
 	if err != nil {
 		return Content{}, false, err

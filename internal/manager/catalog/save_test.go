@@ -278,6 +278,8 @@ func TestGarbageIsCollectedInBoundedBatches(t *testing.T) {
 	s.mustSaveFile(catalogtest.NewFile("/file", extentCount))
 	replacement := s.mustSaveFile(catalogtest.NewFile("/file", 1))
 	s.closeUpload(false)
+	_, err := s.PurgeTrash(t.Context(), 1)
+	require.NoError(t, err)
 	liveContent := &pb.CollectGarbageCommand{Contents: []uint64{replacement.GetContentId()}}
 	s.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: liveContent}})
 	require.Empty(t, listQueuedFrees(t, s.GetView()))

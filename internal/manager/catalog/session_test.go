@@ -63,35 +63,24 @@ func (s session) requireRejected(expected connect.Code, update *pb.FileUpdate) {
 	require.Zero(s.t, result.GetVersion())
 }
 
-func (s session) removeBatch(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+func (s session) remove(request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
 	result, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_Remove{Remove: request}})
 	return result.GetRemove(), err
 }
 
 func (s session) removeTree(path string) error {
-	for request := (&pb.RemoveRequest{Path: []byte(path), Recursive: true}); ; {
-		response, err := s.removeBatch(request)
-		if !response.GetMore() {
-			return err
-		}
-		request.Cursor = response.GetNextCursor()
-	}
+	_, err := s.remove(&pb.RemoveRequest{Path: []byte(path), Recursive: true})
+	return err
 }
 
-func (s session) moveBatch(source, destination string, cursor []byte) (*pb.MoveResponse, error) {
-	request := &pb.MoveRequest{Source: []byte(source), Destination: []byte(destination), Cursor: cursor}
-	result, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_Move{Move: request}})
-	return result.GetMove(), err
+func (s session) purgeTree(path string) error {
+	_, err := s.remove(&pb.RemoveRequest{Path: []byte(path), Recursive: true, Purge: true})
+	return err
 }
 
 func (s session) moveTree(source, destination string) error {
-	for cursor := []byte(nil); ; {
-		response, err := s.moveBatch(source, destination, cursor)
-		if !response.GetMore() {
-			return err
-		}
-		cursor = response.GetNextCursor()
-	}
+	_, err := s.Propose(s.ctx, &pb.Command{Operation: &pb.Command_Move{Move: &pb.MoveRequest{Source: []byte(source), Destination: []byte(destination)}}})
+	return err
 }
 
 func (s session) closeUpload(keepResumable bool) {
@@ -115,4 +104,33 @@ func newRegistration(path string, extents ...*pb.StoredExtent) *pb.FileUpdate {
 
 func newCommitUpdate(path string, extentCount int64, extents ...*pb.StoredExtent) *pb.FileUpdate {
 	return &pb.FileUpdate{Path: []byte(path), Extents: extents, Commit: catalogtest.NewCommit(extentCount * catalogtest.ExtentLength)}
+}
+
+func (s session) propose(command *pb.Command) error {
+	_, err := s.Propose(s.ctx, command)
+	return err
+}
+
+func (s session) restore(path, destination string) error {
+	return s.propose(&pb.Command{Operation: &pb.Command_RestoreTrash{RestoreTrash: &pb.RestoreTrashRequest{Path: []byte(path), Destination: []byte(destination)}}})
+}
+
+func (s session) emptyTrash(path string) error {
+	return s.propose(&pb.Command{Operation: &pb.Command_EmptyTrash{EmptyTrash: &pb.EmptyTrashRequest{Path: []byte(path)}}})
+}
+
+func (s session) changeAccess(request *pb.ChangeAccessRequest) error {
+	return s.propose(&pb.Command{Operation: &pb.Command_ChangeAccess{ChangeAccess: request}})
+}
+
+func newModeAssignment(mode uint32) []*pb.ModeChange {
+	return []*pb.ModeChange{{ClearBits: 0o7777, SetBits: mode}}
+}
+
+// addGroup also adds its members to the cluster.
+func (s session) addGroup(group string, members ...string) {
+	for _, name := range members {
+		s.MustPropose(s.t.Context(), &pb.Command{Operation: &pb.Command_AddPrincipal{AddPrincipal: &pb.Principal{Name: name, Role: "user", Site: "site-01"}}})
+	}
+	s.MustPropose(s.t.Context(), &pb.Command{Operation: &pb.Command_ChangeUserGroup{ChangeUserGroup: &pb.ChangeUserGroupRequest{Group: group, Users: members}}})
 }

@@ -21,10 +21,12 @@ import (
 // a 4-byte CRC-32C of all payloads so far, and a payload of length-prefixed
 // keys and values in key order. An empty chunk ends the snapshot.
 const (
-	snapshotMagic     = "depotfs catalog snapshot 1\n"
-	chunkHeaderSize   = 8
-	targetChunkLength = 1 << 20
-	maxChunkLength    = 256 << 20
+	snapshotMagic = "depotfs catalog snapshot 2\n"
+	// format1SnapshotMagic starts a snapshot with the same chunks, whose rows have format 1.
+	format1SnapshotMagic = "depotfs catalog snapshot 1\n"
+	chunkHeaderSize      = 8
+	targetChunkLength    = 1 << 20
+	maxChunkLength       = 256 << 20
 )
 
 var (
@@ -127,7 +129,7 @@ func readSnapshot(source io.Reader, visit func(rowKey, value []byte) error) erro
 	if _, err := io.ReadFull(chunks.source, magic); err != nil {
 		return fmt.Errorf("read snapshot header: %w", err)
 	}
-	if string(magic) != snapshotMagic {
+	if string(magic) != snapshotMagic && string(magic) != format1SnapshotMagic {
 		return fmt.Errorf("snapshot starts with %q, expected %q", magic, snapshotMagic)
 	}
 	for {

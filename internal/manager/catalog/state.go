@@ -11,8 +11,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// formatVersion identifies the layout of keys and records.
-const formatVersion = 1
+// FormatVersion identifies the layout of keys and records, and the effect of commands.
+const FormatVersion = 2
 
 // Revision is the log index of a command. Every exNode that the command
 // changes takes it as its version.
@@ -54,7 +54,7 @@ func decodeSettings(message *pb.Settings) Settings {
 
 // Counters are the catalog's totals.
 type Counters struct {
-	Files int64 // saved regular files
+	Files int64 // saved regular files outside the trash
 	Bytes int64 // their sizes, before replication
 	// Extents and Allocations include those of pending files, and of removed
 	// files that have not been collected yet.
@@ -65,16 +65,23 @@ type Counters struct {
 // state is the part of the database that is also kept in memory. Copies share
 // the depot table and the depot usage, which are copied before a write.
 type state struct {
-	revision    Revision
-	time        Time
-	settings    Settings
-	lastContent exnode.ContentID
-	counters    Counters
-	depots      *DepotTable
-	depotUsage  []DepotUsage // at the depot's number minus one
-	ledger      ledger       // its maps are replaced, never modified
+	revision      Revision
+	time          Time
+	settings      Settings
+	lastContent   exnode.ContentID
+	lastDirectory DirectoryID
+	lastTrash     TrashID
+	counters      Counters
+	depots        *DepotTable
+	depotUsage    []DepotUsage // at the depot's number minus one
+	ledger        ledger       // its maps are replaced, never modified
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
+
+	format          uint32 // of the rows; it is 1 only until the first step of the migration
+	commandFormat   uint32 // that of the last applied command; zero stands for 1
+	isMigrating     bool
+	migrationCursor string // the sort key of the last entry that has been migrated
 }
 
 // Revision returns the revision of the last applied log entry.
@@ -94,28 +101,35 @@ func (s *state) Depots() *DepotTable { return s.depots }
 
 func (s *state) encodeRecord() *pb.StateRecord {
 	return &pb.StateRecord{
-		FormatVersion: formatVersion,
-		Revision:      uint64(s.revision),
-		Time:          int64(s.time),
-		Settings:      s.settings.Encode(),
-		LastContentId: uint64(s.lastContent),
-		FileCount:     s.counters.Files,
-		FileBytes:     s.counters.Bytes,
-		ExtentCount:   s.counters.Extents,
-		Ledger:        s.ledger.encode(),
+		FormatVersion:   s.format,
+		CommandFormat:   s.commandFormat,
+		IsMigrating:     s.isMigrating,
+		MigrationCursor: []byte(s.migrationCursor),
+		LastDirectoryId: uint64(s.lastDirectory),
+		LastTrashId:     uint64(s.lastTrash),
+		Revision:        uint64(s.revision),
+		Time:            int64(s.time),
+		Settings:        s.settings.Encode(),
+		LastContentId:   uint64(s.lastContent),
+		FileCount:       s.counters.Files,
+		FileBytes:       s.counters.Bytes,
+		ExtentCount:     s.counters.Extents,
+		Ledger:          s.ledger.encode(),
 	}
 }
 
 // loadState reads r.state from r.source.
 func (r *reader) loadState() error {
-	r.state = state{settings: DefaultSettings, depots: newDepotTable()}
+	r.state = state{settings: DefaultSettings, depots: newDepotTable(), format: FormatVersion}
 	record, found, err := getRow(r, newKey(tableState), decodeMessage[pb.StateRecord])
 	if !found {
 		return err
 	}
-	if version := record.GetFormatVersion(); version != formatVersion {
-		return fmt.Errorf("catalog has format version %d, this release reads version %d", version, formatVersion)
+	if r.format = record.GetFormatVersion(); r.format < 1 || r.format > FormatVersion {
+		return fmt.Errorf("catalog has format version %d, this release reads versions 1 to %d", r.format, FormatVersion)
 	}
+	r.commandFormat, r.isMigrating, r.migrationCursor = record.GetCommandFormat(), record.GetIsMigrating() || r.format == 1, string(record.GetMigrationCursor())
+	r.lastDirectory, r.lastTrash = DirectoryID(record.GetLastDirectoryId()), TrashID(record.GetLastTrashId())
 	r.revision = Revision(record.GetRevision())
 	r.time = Time(record.GetTime())
 	r.settings = decodeSettings(record.GetSettings())

@@ -43,7 +43,8 @@ type Store struct {
 	db      *pebble.DB
 	metrics *storeMetrics
 
-	// Only Apply and Restore use state and changeLog, and they never run concurrently.
+	// Only Apply, Restore and a migration use these, and they never run concurrently.
+	migration *migration
 	state     state
 	changeLog changeLog
 
@@ -73,6 +74,7 @@ func OpenStore(config StoreConfig) (*Store, error) {
 
 // Close closes the database. Every view must be closed first.
 func (s *Store) Close() error {
+	s.stopMigration()
 	s.latest.Close()
 	return s.db.Close()
 }
@@ -94,6 +96,9 @@ func (s *Store) AppliedIndex() uint64 {
 
 // Apply implements [consensus.StateMachine]. Each result is a *pb.CommandResult.
 func (s *Store) Apply(entries []consensus.Entry) ([]any, error) {
+	if err := s.waitForMigration(); err != nil {
+		return nil, err
+	}
 	defer prometheus.NewTimer(s.metrics.applyDuration).ObserveDuration()
 	results := make([]any, len(entries))
 	for index, entry := range entries {
@@ -117,8 +122,10 @@ func (s *Store) reloadState() error {
 		return err
 	}
 	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
-	if err := s.addMissingLedger(); err != nil {
-		return err
+	if s.state.format == 1 && !s.config.ReadOnly {
+		if err := s.runMigrationStep((*transaction).beginMigration); err != nil {
+			return err
+		}
 	}
 	if s.config.OnReplicasLoaded != nil {
 		for _, depot := range s.state.depots.List() {
@@ -126,6 +133,9 @@ func (s *Store) reloadState() error {
 		}
 	}
 	s.publishView()
+	if s.state.isMigrating && !s.config.ReadOnly {
+		s.startMigration()
+	}
 	return nil
 }
 

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +21,12 @@ type transaction struct {
 	space    *pb.ClusterSpace // the proposer's estimate, if the command can take depot space
 	writeErr error            // the first failed write, which commit returns
 
-	ownsDepots       bool            // the depot table is already a private copy
-	knownDirectories map[string]bool // directories that ensureParents found or created
+	ownsDepots       bool    // the depot table is already a private copy
+	access           *Access // of the caller
+	isFormat1Command bool    // see format1.go
+	format1Space     *pb.Format1Space
+	uploadedTree     string // the root of the tree upload whose files the command saves, if any
+	treeChanges      map[DirectoryID]*treeChange
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage
@@ -37,14 +40,14 @@ type transaction struct {
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
 	batch := s.db.NewIndexedBatch()
 	t := &transaction{
-		reader:            reader{source: batch, state: s.state},
+		reader:            reader{source: batch, state: s.state, changedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
-		knownDirectories:  map[string]bool{},
+		treeChanges:       map[DirectoryID]*treeChange{},
 		changedDepotUsage: map[DepotNumber]DepotUsage{},
 		frees:             map[DepotNumber][]byte{},
 	}
-	t.revision = revision
+	t.revision, t.access = revision, t.NewAccess(caller)
 	return t
 }
 
@@ -54,7 +57,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	t.flushDepotUsage()
 	t.flushFrees()
 	t.recordDiscardedRevisions(s.state.revision)
-	chargeErr := t.flushCharges()
+	chargeErr := cmp.Or(t.flushDirectories(), t.flushCharges())
 	t.setMessage(newKey(tableState), t.encodeRecord())
 	if err := cmp.Or(chargeErr, wrapStorageError(t.writeErr)); err != nil {
 		return err
@@ -93,14 +96,6 @@ func (t *transaction) deleteRow(rowKey key) {
 // mayModify reports whether the caller is the given owner or an admin.
 func (t *transaction) mayModify(owner string) bool {
 	return t.caller.GetAdmin() || t.caller.GetName() == owner
-}
-
-// checkOwner rejects a change to an entry that the caller may not modify.
-func (t *transaction) checkOwner(entry Entry) error {
-	if !t.mayModify(entry.Owner) {
-		return reject(connect.CodePermissionDenied, "%q belongs to %s, and %s is not an admin", entry.Path, entry.Owner, t.caller.GetName())
-	}
-	return nil
 }
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.

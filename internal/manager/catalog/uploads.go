@@ -35,15 +35,24 @@ type Upload struct {
 	Source         []byte // identifies the local data; empty if the upload cannot be resumed
 	Policy         exnode.Policy
 	RemainingBytes int64
+	Kind           pb.UploadKind
+	OpenedAt       Time
 	LastHeartbeat  Time
 	Interrupted    bool
-	Superseded     bool // followers do not wait for it to be resumed
 	RootRemoved    bool // since the last heartbeat; it is dropped instead of becoming interrupted
 	WriterSite     exnode.Site
 }
 
 // IsResumable reports whether another client can continue the upload.
 func (u Upload) IsResumable() bool { return len(u.Source) > 0 }
+
+// GetState says whether the upload is active or interrupted.
+func (u Upload) GetState() pb.UploadState {
+	if u.Interrupted {
+		return pb.UploadState_UPLOAD_STATE_INTERRUPTED
+	}
+	return pb.UploadState_UPLOAD_STATE_ACTIVE
+}
 
 // getDropTimeout returns the silence after which an upload is dropped.
 func (u Upload) getDropTimeout(settings Settings) time.Duration {
@@ -71,7 +80,8 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		RemainingBytes: record.GetRemainingBytes(),
 		LastHeartbeat:  Time(record.GetHeartbeatTime()),
 		Interrupted:    record.GetInterrupted(),
-		Superseded:     record.GetSuperseded(),
+		Kind:           record.GetKind(),
+		OpenedAt:       Time(record.GetOpenTime()),
 		RootRemoved:    record.GetRootRemoved(),
 		WriterSite:     exnode.Site(record.GetWriterSite()),
 	}, err
@@ -91,7 +101,8 @@ func (t *transaction) writeUpload(upload Upload) {
 		RemainingBytes: upload.RemainingBytes,
 		HeartbeatTime:  int64(upload.LastHeartbeat),
 		Interrupted:    upload.Interrupted,
-		Superseded:     upload.Superseded,
+		Kind:           upload.Kind,
+		OpenTime:       int64(upload.OpenedAt),
 		RootRemoved:    upload.RootRemoved,
 		WriterSite:     string(upload.WriterSite),
 	})
@@ -102,14 +113,19 @@ func (r *reader) ScanUploads() Scan[Upload] {
 	return scanRows(r, withPrefix(newKey(tableUpload)), decodeUpload)
 }
 
+// GetUpload returns an active or interrupted upload.
+func (r *reader) GetUpload(id UploadID) (Upload, bool, error) {
+	return getRow(r, encodeUploadKey(id), decodeUpload)
+}
+
 // RequireUpload returns the upload of a user's token. It fails with
 // CodeAborted if the upload has ended or another client has resumed it.
 func (r *reader) RequireUpload(token *pb.UploadToken, user string) (Upload, error) {
-	upload, found, err := getRow(r, encodeUploadKey(UploadID(token.GetId())), decodeUpload)
+	upload, found, err := r.GetUpload(UploadID(token.GetId()))
 	switch {
 	case err != nil:
 	case !found:
-		err = reject(connect.CodeAborted, "upload %d has been closed or has expired", token.GetId())
+		err = reject(connect.CodeAborted, "upload %d has ended: its directory was moved or removed, or it was aborted, closed or has expired", token.GetId())
 	case upload.Owner != user:
 		err = reject(connect.CodePermissionDenied, "upload %d belongs to %s, not to %s", upload.ID, upload.Owner, user)
 	case upload.Epoch != token.GetEpoch():
@@ -144,15 +160,18 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	upload := Upload{
 		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
-		WriterSite: exnode.Site(request.GetWriterSite()),
+		WriterSite: exnode.Site(request.GetWriterSite()), Kind: request.GetKind(), OpenedAt: t.time,
+	}
+	if t.isFormat1Command {
+		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
 	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {
-		upload.ID = previous.ID
+		upload.ID, upload.OpenedAt = previous.ID, previous.OpenedAt
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	}
-	if err := cmp.Or(err, t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
+	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
 	t.writeUpload(upload)
@@ -178,6 +197,9 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
 	if connect.CodeOf(err) == connect.CodeAborted {
+		if request.GetCompleted() {
+			return t.completeEndedUpload(UploadID(request.GetToken().GetId()))
+		}
 		return nil // this epoch has already ended
 	}
 	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {
@@ -189,13 +211,14 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	case err != nil:
 		return err
 	case request.GetKeepResumable():
-		upload.Superseded = false
 		if t.setInterrupted(upload, true); upload.IsResumable() {
 			return nil
 		}
 		return t.discardPendingFiles(upload)
 	case request.GetCompleted():
-		return cmp.Or(t.supersedeUploads(upload), t.dropUpload(upload))
+		return cmp.Or(t.completeUpload(upload), t.dropUpload(upload))
+	case upload.isFile(): // a file is saved whole or not at all, and its client wants no trace
+		return cmp.Or(t.clearMarksWithin(upload.ID, ""), t.dropUpload(upload))
 	default:
 		return t.dropUpload(upload)
 	}
@@ -239,7 +262,9 @@ func (t *transaction) expireUploads() error {
 	for upload, err := range t.ScanUploads() {
 		switch silence := t.time.Sub(upload.LastHeartbeat); {
 		case err != nil:
-		case silence > upload.getDropTimeout(t.settings), silence > interruptTimeout && upload.RootRemoved:
+		case silence > interruptTimeout && upload.RootRemoved:
+			err = t.abortRemovedUpload(upload)
+		case silence > upload.getDropTimeout(t.settings):
 			err = t.abortUpload(upload)
 		case silence > interruptTimeout && !upload.Interrupted:
 			t.setInterrupted(upload, true)

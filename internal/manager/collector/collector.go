@@ -1,5 +1,5 @@
 // Package collector returns the space of removed data. On the leader, it
-// removes files whose retention has ended, deletes the extents of removed files
+// purges expired files and trash, deletes the entries and extents of purged files
 // in bounded batches, and frees delisted and orphaned allocations on their depots.
 //
 // It acts only on committed removals, so a deposed leader that keeps running
@@ -49,6 +49,8 @@ func (c *Collector) Run(ctx context.Context) {
 	orphans := newFreeScheduler(c, (*catalog.View).ListDepotsWithOrphans, c.planOrphanJob)
 	var loops sync.WaitGroup
 	loops.Go(func() { c.repeatPass(ctx, "expire files", c.expireFiles) })
+	loops.Go(func() { c.repeatPass(ctx, "expire trash", c.expireTrash) })
+	loops.Go(func() { c.repeatPass(ctx, "delete entries", c.deleteEntries) })
 	loops.Go(func() { c.repeatPass(ctx, "delete extents", c.deleteExtents) })
 	loops.Go(func() { c.repeatPass(ctx, "free allocations", frees.runPass) })
 	loops.Go(func() { c.repeatPass(ctx, "free orphans", orphans.runPass) })
@@ -76,6 +78,28 @@ func (c *Collector) expireFiles(ctx context.Context, view *catalog.View) error {
 		_, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_ExpireFiles{ExpireFiles: &pb.ExpireFilesCommand{Contents: contents}}})
 		return err
 	})
+}
+
+func (c *Collector) expireTrash(ctx context.Context, view *catalog.View) error {
+	hasExpired, err := view.HasExpiredTrash()
+	if hasExpired {
+		_, err = c.catalog.PurgeTrash(ctx, 0)
+	}
+	return err
+}
+
+func (c *Collector) deleteEntries(ctx context.Context, _ *catalog.View) error {
+	for {
+		view := c.catalog.OpenLocalView()
+		hasEntries, err := view.HasPurgedEntries()
+		view.Close()
+		if !hasEntries {
+			return err
+		}
+		if _, err := c.catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}}); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *Collector) deleteExtents(ctx context.Context, view *catalog.View) error {

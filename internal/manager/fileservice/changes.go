@@ -32,15 +32,22 @@ func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesReques
 	if view, err = s.Catalog.OpenStaleView(ctx); err != nil {
 		return nil, err
 	}
-	page := &page{view: view, resolver: s.Resolver}
+	page := s.newPage(ctx, view)
 	defer page.view.Close()
 	changes, known := page.view.ListChanges(after)
 	response := &pb.ListChangesResponse{Revision: uint64(page.view.Revision()), ResyncRequired: after == 0 || !known}
-	if err = countUploads(response, page.view, root); err != nil || response.ResyncRequired {
-		return response, err
+	feed := changeFeed{
+		page: page, root: root, response: response, reportsAllRemovals: request.GetReportAllRemovals(),
+		savedPaths: map[string]bool{}, pendingFiles: map[exnode.ContentID]*pb.File{},
 	}
-	feed := changeFeed{page: page, response: response, savedPaths: map[string]bool{}, pendingFiles: map[exnode.ContentID]*pb.File{}}
-	if err := feed.addChanges(changes, root); err != nil {
+	switch err = feed.countUploads(); {
+	case err != nil || after == 0:
+	case !known:
+		err = feed.addUnknownRemovals(after)
+	default:
+		err = feed.addChanges(changes)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response.Depots = page.encodeExtents()
@@ -75,92 +82,8 @@ func (s *Service) waitForChange(ctx context.Context, root string, after catalog.
 }
 
 func affectsTree(change catalog.Change, root string) bool {
-	if change.Kind == catalog.UploadChanged {
-		return areNested(change.Path, root)
+	if change.Kind == catalog.EntryWritten || change.Kind == catalog.ExtentRegistered {
+		return exnode.IsWithin(change.Path, root)
 	}
-	return exnode.IsWithin(change.Path, root)
-}
-
-// countUploads counts the uploads that may still add to a tree.
-func countUploads(response *pb.ListChangesResponse, view *catalog.View, root string) error {
-	for upload, err := range view.ScanUploads() {
-		switch {
-		case err != nil:
-			return err
-		case !areNested(upload.Root, root), upload.Interrupted && upload.Superseded:
-		case upload.Interrupted:
-			response.InterruptedUploads++
-		default:
-			response.ActiveUploads++
-			response.WriterSites = append(response.WriterSites, string(upload.WriterSite))
-		}
-	}
-	return nil
-}
-
-// changeFeed builds a ListChanges response, in which each file appears once.
-type changeFeed struct {
-	*page
-	response     *pb.ListChangesResponse
-	savedPaths   map[string]bool
-	pendingFiles map[exnode.ContentID]*pb.File // nil for a content that is no longer pending
-}
-
-func (f *changeFeed) addChanges(changes []catalog.Change, root string) (err error) {
-	for index, change := range changes {
-		if f.isFull() && change.Revision > changes[index-1].Revision {
-			// The uploads at this earlier revision are not known. Reporting one keeps the follower reading.
-			f.response.Revision, f.response.ActiveUploads = uint64(changes[index-1].Revision), max(1, f.response.ActiveUploads)
-			return nil
-		}
-		switch {
-		case !affectsTree(change, root):
-		case change.Kind == catalog.EntryWritten:
-			err = f.addSavedEntry(change.Path)
-		case change.Kind == catalog.ExtentRegistered:
-			err = f.addPendingExtent(change.Extent)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f *changeFeed) addSavedEntry(path string) error {
-	if f.savedPaths[path] {
-		return nil
-	}
-	f.savedPaths[path] = true
-	entry, found, err := f.view.GetEntry(path)
-	if !found {
-		return err
-	}
-	// A revision cannot be split, and one move can bring a thousand large files.
-	file, err := f.addEntry(entry, len(f.extents) < 2*maxPageExtents)
-	f.response.Files = append(f.response.Files, file)
-	return err
-}
-
-func (f *changeFeed) addPendingExtent(id catalog.ExtentID) error {
-	file, seen := f.pendingFiles[id.Content]
-	if !seen {
-		content, _, err := f.view.GetContent(id.Content)
-		if err != nil {
-			return err
-		}
-		if content.IsPending() {
-			file = f.addContent(content)
-			f.response.Files = append(f.response.Files, file)
-		}
-		f.pendingFiles[id.Content] = file
-	}
-	if file == nil {
-		return nil
-	}
-	extent, found, err := f.view.GetExtent(id)
-	if found {
-		f.addExtents(&file.Extents, extent)
-	}
-	return err
+	return areNested(change.Path, root)
 }

@@ -3,37 +3,25 @@ package fileservice
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// maxUsageEntries is the number of entries that one GetUsage call adds up.
-const maxUsageEntries = 100_000
-
-// Stat describes one entry.
-func (s *Service) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
-	page, err := s.openPage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer page.view.Close()
-	entry, err := page.view.RequireEntry(string(request.GetPath()))
-	if err != nil {
-		return nil, err
-	}
-	file, err := page.addEntry(entry, request.GetIncludeExtents())
-	if err != nil {
-		return nil, err
-	}
-	if !request.GetSkipLeaseWait() {
-		page.fetchLeases(ctx)
-	}
-	return &pb.StatResponse{File: file, Depots: page.encodeExtents()}, nil
-}
+const (
+	// maxScannedEntries ends a page whose filter selects little, so that no request runs for long.
+	maxScannedEntries = 100_000
+	// maxStreamDuration bounds how long a stream holds its view, which keeps overwritten rows on disk.
+	maxStreamDuration = 30 * time.Second
+	// firstStreamPageFiles lets the client of a stream start work early.
+	firstStreamPageFiles = 512
+)
 
 // List returns one page of a directory or tree.
 func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
@@ -42,106 +30,168 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 		return nil, err
 	}
 	defer page.view.Close()
-	root, err := page.view.RequireEntry(string(request.GetPath()))
+	listing, err := startListing(page, request)
 	if err != nil {
 		return nil, err
 	}
-	lastMove, err := page.view.GetLastMove(root.Path)
+	return listing.readPage(ctx, page, clampLimit(request.GetLimit(), maxPageFiles))
+}
+
+// StreamList sends the pages of a listing from one view.
+func (s *Service) StreamList(ctx context.Context, request *pb.ListRequest, stream *connect.ServerStream[pb.ListResponse]) error {
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return err
+	}
+	defer page.view.Close()
+	listing, err := startListing(page, request)
+	if err != nil {
+		return err
+	}
+	deadline, remainingFiles := time.Now().Add(maxStreamDuration), clampLimit(request.GetLimit(), 1<<31-1)
+	for pageFiles := firstStreamPageFiles; ; page, pageFiles = page.startNext(), maxPageFiles {
+		response, err := listing.readPage(ctx, page, min(pageFiles, remainingFiles))
+		if err == nil {
+			err = stream.Send(response)
+		}
+		remainingFiles -= len(response.GetFiles())
+		if err != nil || len(response.GetNextStartAfter()) == 0 || remainingFiles == 0 || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// listing is the state of one ListRequest.
+type listing struct {
+	request     *pb.ListRequest
+	root        catalog.Entry
+	lastMove    catalog.Revision
+	filter      *pattern.Filter // nil selects everything
+	prefixes    []string        // sorted; every selected sort key starts with one
+	after       string          // the sort key of the last entry that has been read
+	hasSentRoot bool
+}
+
+func startListing(page *page, request *pb.ListRequest) (*listing, error) {
+	path, continued := string(request.GetPath()), catalog.Revision(request.GetContinuesRevision())
+	root, err := page.access.RequireEntry(path)
+	if continued != 0 && connect.CodeOf(err) == connect.CodeNotFound {
+		err = newMoveError(path)
+	}
 	if err != nil {
 		return nil, err
 	}
 	page.isBrief = request.GetBrief()
-	response := &pb.ListResponse{Revision: uint64(page.view.Revision()), LastMoveRevision: uint64(lastMove)}
-	if response.Root, err = page.addEntry(root, request.GetIncludeExtents()); err != nil {
-		return nil, err
-	}
-	if response.Files, response.NextStartAfter, err = page.addDescendants(root, request); err != nil {
-		return nil, err
-	}
-	if !request.GetSkipLeaseWait() {
-		page.fetchLeases(ctx)
-	}
-	response.Depots = page.encodeExtents()
-	return response, nil
-}
-
-func (p *page) addDescendants(root catalog.Entry, request *pb.ListRequest) (files []*pb.File, nextStartAfter []byte, err error) {
-	scan := p.view.ScanChildren
-	if request.GetRecursive() {
-		scan = p.view.ScanTree
-	}
-	after, limit := max(string(request.GetStartAfter()), root.SortKey()), clampLimit(request.GetLimit(), maxPageFiles)
-	for entry, err := range scan(root, after) {
+	l := &listing{request: request, root: root, lastMove: root.Revision, after: max(string(request.GetStartAfter()), root.SortKey())}
+	if root.IsDirectory() {
+		tree, err := page.view.GetTree(root)
+		if err == nil {
+			err = page.access.CheckRead(root)
+		}
 		if err != nil {
-			return nil, nil, err
-		}
-		if len(files) == limit || p.isFull() {
-			return files, []byte(after), nil
-		}
-		file, err := p.addEntry(entry, request.GetIncludeExtents())
-		if err != nil {
-			return nil, nil, err
-		}
-		files, after = append(files, file), entry.SortKey()
-	}
-	return files, nil, nil
-}
-
-// ListExtents returns one page of the extents of a saved or pending content.
-func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error) {
-	offset := request.GetOffset()
-	if offset < 0 {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d is negative", offset))
-	}
-	page, err := s.openPage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer page.view.Close()
-	content, err := page.view.RequireContent(exnode.ContentID(request.GetContentId()))
-	if err != nil {
-		return nil, err
-	}
-	if offset, err = page.findExtentStart(content.ID, offset); err != nil {
-		return nil, err
-	}
-	response := &pb.ListExtentsResponse{}
-	if response.More, err = page.readExtents(&response.Extents, content.ID, offset, clampLimit(request.GetLimit(), maxPageExtents)); err != nil {
-		return nil, err
-	}
-	if !request.GetSkipLeaseWait() && !content.IsPending() {
-		page.fetchLeases(ctx)
-	}
-	response.Depots = page.encodeExtents()
-	return response, nil
-}
-
-// GetUsage adds up one page of a tree. Symlinks count as files, and a directory does not count itself.
-func (s *Service) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
-	view, err := s.Catalog.OpenView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	root, err := view.RequireEntry(string(request.GetPath()))
-	if err != nil {
-		return nil, err
-	}
-	usage := &pb.GetUsageResponse{}
-	for entry, err := range view.ScanTree(root, string(request.GetCursor())) {
-		switch {
-		case err != nil:
 			return nil, err
-		case !entry.IsDirectory():
-			usage.Files++
-			usage.Bytes += entry.Size
-		case entry.Path != root.Path:
-			usage.Directories++
 		}
-		if usage.Files+usage.Directories == maxUsageEntries {
-			usage.NextCursor = []byte(entry.SortKey())
+		l.lastMove = tree.LastMove
+	}
+	if continued != 0 && l.lastMove > continued {
+		return nil, newMoveError(path)
+	}
+	if len(request.GetInclude())+len(request.GetExclude()) > 0 {
+		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), path); err != nil {
+			return nil, err
+		}
+		for _, prefix := range l.filter.ListPrefixes() {
+			l.prefixes = append(l.prefixes, root.SortKey()+prefix)
+		}
+		slices.Sort(l.prefixes)
+	}
+	return l, nil
+}
+
+func newMoveError(path string) error {
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("%q was moved or removed, wholly or in part, during the operation, so the result may be incomplete", path))
+}
+
+func (l *listing) readPage(ctx context.Context, page *page, limit int) (response *pb.ListResponse, err error) {
+	page.contents, page.extentReader = page.view.NewContentReader(), page.view.NewExtentReader()
+	defer page.contents.Close()
+	defer page.extentReader.Close()
+	response = &pb.ListResponse{Revision: uint64(page.view.Revision()), LastMoveRevision: uint64(l.lastMove)}
+	if !l.hasSentRoot {
+		if response.Root, err = page.addEntry(l.root, l.request.GetIncludeExtents()); err != nil {
+			return nil, err
+		}
+		l.hasSentRoot = true
+	}
+	if err := l.addDescendants(page, response, limit); err != nil {
+		return nil, err
+	}
+	if !l.request.GetSkipLeaseWait() {
+		page.fetchLeases(ctx)
+	}
+	response.Depots = page.encodeExtents()
+	return response, nil
+}
+
+func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit int) error {
+	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) { return l.shouldDescend(page, directory) }}
+	if l.filter != nil {
+		walk.Seek = l.seekPrefix
+	}
+	scannedCount := 0
+	for entry, err := range page.view.ScanDescendants(l.root, walk) {
+		if err != nil {
+			return err
+		}
+		if scannedCount++; scannedCount > 1 && (len(response.GetFiles()) == limit || page.isFull() || scannedCount > maxScannedEntries) {
+			response.NextStartAfter = []byte(l.after)
 			break
 		}
+		if l.after = entry.SortKey(); !l.isSelected(entry) {
+			continue
+		}
+		file, err := page.addEntry(entry, l.request.GetIncludeExtents())
+		if err != nil {
+			return err
+		}
+		response.Files = append(response.Files, file)
 	}
-	return usage, nil
+	return nil
+}
+
+func (l *listing) getRelativePath(entry catalog.Entry) string {
+	return entry.Path[len(l.root.SortKey()):]
+}
+
+func (l *listing) isSelected(entry catalog.Entry) bool {
+	if l.filter == nil {
+		return true
+	}
+	name := l.getRelativePath(entry)
+	return l.filter.IsSelected(name, entry.IsDirectory()) || entry.IsDirectory() && l.filter.MayContainSelected(name)
+}
+
+func (l *listing) shouldDescend(page *page, directory catalog.Entry) (bool, error) {
+	isRoot := directory.Path == l.root.Path
+	if !isRoot && (!l.request.GetRecursive() || !page.access.MayRead(directory) || l.filter != nil && !l.filter.MayContainSelected(l.getRelativePath(directory))) {
+		return false, nil
+	}
+	if l.request.GetChangedAfter() == 0 {
+		return true, nil
+	}
+	tree, err := page.view.GetTree(directory)
+	return uint64(tree.Version) > l.request.GetChangedAfter(), err
+}
+
+// seekPrefix is [catalog.Walk.Seek] for the literal prefixes of the includes.
+func (l *listing) seekPrefix(sortKey string) (string, bool) {
+	for _, prefix := range l.prefixes {
+		if strings.HasPrefix(sortKey, prefix) {
+			return sortKey, true
+		}
+		if prefix > sortKey {
+			return prefix, true
+		}
+	}
+	return "", false
 }

@@ -22,8 +22,12 @@ const (
 // page builds one response from one view.
 type page struct {
 	view     *catalog.View
+	access   *catalog.Access
 	resolver *renewal.Resolver
 	isBrief  bool // as in pb.ListRequest
+	// A listing sets these, because it reads the files in the order in which they were saved.
+	contents     *catalog.ContentReader
+	extentReader *catalog.ExtentReader
 
 	fileCount, fileBytes int
 	extents              []catalog.Extent
@@ -40,34 +44,95 @@ type extentField struct {
 // openPage starts a page on a linearizable view. The caller must close page.view.
 func (s *Service) openPage(ctx context.Context) (*page, error) {
 	view, err := s.Catalog.OpenView(ctx)
-	return &page{view: view, resolver: s.Resolver}, err
+	if err != nil {
+		return nil, err
+	}
+	return s.newPage(ctx, view), nil
+}
+
+func (s *Service) newPage(ctx context.Context, view *catalog.View) *page {
+	return &page{view: view, access: view.NewAccess(catalog.GetCaller(ctx)), resolver: s.Resolver}
+}
+
+// startNext returns an empty page on the same view.
+func (p *page) startNext() *page {
+	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief}
 }
 
 func (p *page) isFull() bool {
 	return p.fileCount >= maxPageFiles || p.fileBytes >= maxPageFileBytes || len(p.extents) >= maxPageExtents
 }
 
-// addEntry describes a saved entry.
-func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (*pb.File, error) {
+// addEntry describes a saved entry. Only a caller who may read a file gets its extents, which have the read keys.
+func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File, err error) {
 	p.fileBytes += proto.Size(entry.Attributes)
-	if entry.IsFile() && p.isBrief {
+	isReadable := p.access.MayRead(entry)
+	if entry.IsFile() && !p.isBrief {
+		file, err = p.addSavedFile(entry, isReadable, includeExtents)
+	} else {
 		p.countFile(entry.Path)
-		return &pb.File{Path: []byte(entry.Path), Attributes: entry.Attributes, Size: entry.Size, ContentId: uint64(entry.Content)}, nil
+		file = &pb.File{Path: []byte(entry.Path), Owner: entry.Owner, Size: entry.Size, ContentId: uint64(entry.Content)}
 	}
-	if !entry.IsFile() {
-		p.countFile(entry.Path)
-		return &pb.File{Path: []byte(entry.Path), Attributes: entry.Attributes, Owner: entry.Owner, Version: uint64(entry.Revision)}, nil
-	}
-	content, err := p.view.RequireContent(entry.Content)
 	if err != nil {
 		return nil, err
 	}
-	file := p.addContent(content)
-	file.Attributes = entry.Attributes
-	if includeExtents {
-		_, err = p.readExtents(&file.Extents, content.ID, 0, int(min(content.ExtentCount, maxPageExtents)))
+	file.Attributes, file.Group, file.Unreadable = entry.Attributes, entry.Group, !isReadable
+	if !entry.IsFile() {
+		file.Version = uint64(entry.Revision)
+	}
+	if !isReadable { // a gateway keeps digests of the bytes there
+		file.Attributes.Metadata, file.Attributes.SourceFingerprint = nil, nil
+	} else if entry.IsDirectory() {
+		file.Tree, err = p.describeTree(entry)
 	}
 	return file, err
+}
+
+func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool) (*pb.File, error) {
+	saved, err := p.requireFile(entry)
+	if err != nil {
+		return nil, err
+	}
+	file := p.addContent(saved.Content)
+	if !isReadable {
+		return file, nil
+	}
+	if file.Checksums = saved.Checksums; !includeExtents {
+		return file, nil
+	}
+	if p.extentReader == nil {
+		_, err = p.readExtents(&file.Extents, saved.ID, 0, int(min(saved.ExtentCount, maxPageExtents)))
+		return file, err
+	}
+	extents, _, err := catalog.Collect(p.extentReader.ScanSavedExtents(saved.Content, 0), maxPageExtents)
+	p.addExtents(&file.Extents, extents...)
+	return file, err
+}
+
+func (p *page) requireFile(entry catalog.Entry) (catalog.File, error) {
+	if p.contents != nil {
+		return p.contents.RequireFile(entry)
+	}
+	content, err := p.view.RequireContent(entry.Content)
+	return catalog.NewFile(entry, content), err
+}
+
+func (p *page) describeTree(directory catalog.Entry) (*pb.Tree, error) {
+	tree, err := p.view.GetTree(directory)
+	if err != nil {
+		return nil, err
+	}
+	marks, err := p.view.ListMarks(tree)
+	return &pb.Tree{
+		Version: uint64(tree.Version), Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes, Unfinished: encodeMarks(marks),
+	}, err
+}
+
+func encodeMarks(marks []catalog.Mark) (messages []*pb.UnfinishedMark) {
+	for _, mark := range marks {
+		messages = append(messages, &pb.UnfinishedMark{UploadId: uint64(mark.Upload), Owner: mark.Owner, State: mark.State, IsDirect: mark.IsDirect})
+	}
+	return messages
 }
 
 // addContent describes a saved or pending file, without its attributes or extents.

@@ -81,6 +81,11 @@ func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cu
 		if !exnode.IsWithin(content.Path, root) {
 			continue
 		}
+		if isReadable, err := p.mayReadPending(content); err != nil {
+			return err
+		} else if !isReadable {
+			continue
+		}
 		file := p.addContent(content)
 		if _, err := p.readExtents(&file.Extents, content.ID, 0, maxPageExtents); err != nil {
 			return err
@@ -92,6 +97,14 @@ func (p *page) addPendingFiles(response *pb.ListPendingResponse, root string, cu
 		}
 	}
 	return nil
+}
+
+func (p *page) mayReadPending(content catalog.Content) (bool, error) {
+	err := p.access.CheckReadPending(content)
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // areNested reports whether either path is within the other.

@@ -12,7 +12,6 @@ import (
 
 // Service implements FileService. The caller must restrict it to users and admins.
 type Service struct {
-	pbconnect.UnimplementedFileServiceHandler
 	Catalog  *catalog.Catalog
 	Resolver *renewal.Resolver
 	// Stopping is closed when the manager stops, which ends the waiting ListChanges calls.
@@ -27,14 +26,42 @@ func (s *Service) MakeDirectory(ctx context.Context, request *pb.MakeDirectoryRe
 	return result.GetMakeDirectory(), err
 }
 
-// Move moves one batch of a tree.
+// Move moves a file or tree.
 func (s *Service) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Move{Move: request}})
 	return result.GetMove(), err
 }
 
-// Remove removes one batch of a tree.
+// Remove moves a file or tree to the trash, or purges it.
 func (s *Service) Remove(ctx context.Context, request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	if request.GetDryRun() {
+		return s.planRemoval(ctx, request)
+	}
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Remove{Remove: request}})
 	return result.GetRemove(), err
+}
+
+func (s *Service) planRemoval(ctx context.Context, request *pb.RemoveRequest) (*pb.RemoveResponse, error) {
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer page.view.Close()
+	root, err := page.access.RequireEntry(string(request.GetPath()))
+	if err != nil {
+		return nil, err
+	}
+	return page.access.PlanRemoval(root, request)
+}
+
+// ChangeAccess changes the mode, owner or group of one batch of entries.
+func (s *Service) ChangeAccess(ctx context.Context, request *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_ChangeAccess{ChangeAccess: request}})
+	return result.GetChangeAccess(), err
+}
+
+// SetChecksums stores whole-file digests.
+func (s *Service) SetChecksums(ctx context.Context, request *pb.SetChecksumsRequest) (*pb.SetChecksumsResponse, error) {
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetChecksums{SetChecksums: request}})
+	return result.GetSetChecksums(), err
 }

@@ -49,8 +49,14 @@ func (f fixture) registerExtents(path string, extentCount int) {
 	f.saveFile(&pb.FileUpdate{Path: []byte(path), Extents: catalogtest.NewFile(path, extentCount).GetExtents()})
 }
 
+func (f *fixture) openTreeUpload(root string) {
+	response, err := f.OpenUpload(f.ctx, &pb.OpenUploadRequest{Root: []byte(root), Kind: pb.UploadKind_UPLOAD_KIND_TREE}, 1<<30)
+	require.NoError(f.t, err)
+	f.token = response.GetToken()
+}
+
 func (f fixture) closeUpload() {
-	f.MustPropose(f.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: f.token}}})
+	f.MustPropose(f.ctx, &pb.Command{Operation: &pb.Command_CloseUpload{CloseUpload: &pb.CloseUploadRequest{Token: f.token, Completed: true}}})
 }
 
 func (f fixture) listSortKeys(request *pb.ListRequest) []string {
@@ -199,17 +205,20 @@ func TestListPendingPagesAcrossUploads(t *testing.T) {
 func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
+		otherToken := f.token
+		f.openTreeUpload("/run")
 		initial := f.listChanges("/run", 0, time.Minute)
 		require.True(t, initial.GetResyncRequired())
-		time.AfterFunc(time.Second, func() { f.saveFile(catalogtest.NewFile("/run2", 1)) })
+		time.AfterFunc(time.Second, func() { f.SaveFiles(f.ctx, otherToken, catalogtest.NewFile("/run2", 1)) })
 		time.AfterFunc(2*time.Second, func() { f.registerExtents("/run/file", 2) })
 
 		start := time.Now()
 		registered := f.listChanges("/run", initial.GetRevision(), time.Minute)
 		require.Equal(t, 2*time.Second, time.Since(start))
 		require.EqualValues(t, 1, registered.GetActiveUploads())
-		require.True(t, registered.GetFiles()[0].GetPending())
-		require.Len(t, registered.GetFiles()[0].GetExtents(), 2)
+		require.Equal(t, "/run", string(registered.GetFiles()[0].GetPath()))
+		require.True(t, registered.GetFiles()[1].GetPending())
+		require.Len(t, registered.GetFiles()[1].GetExtents(), 2)
 
 		f.AdvanceTime(time.Minute)
 		require.EqualValues(t, 1, f.listChanges("/run", registered.GetRevision(), time.Minute).GetInterruptedUploads())

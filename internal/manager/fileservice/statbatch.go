@@ -22,14 +22,8 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		if index < len(request.GetExtentRanges()) {
 			byteRange = request.GetExtentRanges()[index]
 		}
-		file := &pb.File{}
-		if entry, err := page.view.RequireEntry(string(path)); connect.CodeOf(err) == connect.CodeNotFound {
-			page.countFile("")
-		} else if err != nil {
-			return nil, err
-		} else if file, err = page.addEntry(entry, request.GetIncludeExtents() && byteRange.GetLength() <= 0); err != nil {
-			return nil, err
-		} else if err := page.readOverlappingExtents(file, byteRange.GetOffset(), byteRange.GetLength()); err != nil {
+		file, err := page.addPath(string(path), request.GetIncludeExtents(), byteRange)
+		if err != nil {
 			return nil, err
 		}
 		if files = append(files, file); page.isFull() {
@@ -37,6 +31,25 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		}
 	}
 	return &pb.StatBatchResponse{Files: files, Depots: page.encodeExtents()}, nil
+}
+
+func (p *page) addPath(path string, includeExtents bool, byteRange *pb.StatBatchRequest_ByteRange) (*pb.File, error) {
+	entry, err := p.access.RequireEntry(path)
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		p.countFile("")
+		return &pb.File{}, nil
+	case connect.CodeOf(err) == connect.CodePermissionDenied:
+		p.countFile(path)
+		return &pb.File{Path: []byte(path), Unreadable: true}, nil
+	case err != nil:
+		return nil, err
+	}
+	file, err := p.addEntry(entry, includeExtents && byteRange.GetLength() <= 0)
+	if err != nil || file.GetUnreadable() {
+		return file, err
+	}
+	return file, p.readOverlappingExtents(file, byteRange.GetOffset(), byteRange.GetLength())
 }
 
 // readOverlappingExtents adds the extents of file that overlap length bytes at offset, until the page is full.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -81,28 +83,29 @@ func (s *Service) readCheckPage(ctx context.Context, request *pb.CheckFilesReque
 		bytesByDepot: map[catalog.DepotNumber]int64{}, response: &pb.CheckFilesResponse{},
 		remainingBytes: cmp.Or(request.GetMaxBytes(), math.MaxInt64),
 	}
-	files := page.scanContents(view, request)
+	access := view.NewAccess(catalog.GetCaller(ctx))
+	files := page.scanContents(access, request)
 	if len(request.GetPath()) > 0 {
-		root, err := view.RequireEntry(string(request.GetPath()))
+		root, err := access.RequireEntry(string(request.GetPath()))
 		if err != nil {
 			return nil, err
 		}
-		files = view.ScanFiles(root, string(request.GetCursor().GetPath()))
+		files = access.ScanFiles(root, string(request.GetCursor().GetPath()))
 	}
 	page.response.NextCursor, err = walkPage(view, files, request.GetCursor(), page)
 	return page, err
 }
 
 // scanContents iterates over the saved files among the request's content IDs, and records the others as unsaved.
-func (p *checkPage) scanContents(view *catalog.View, request *pb.CheckFilesRequest) catalog.Scan[catalog.File] {
+func (p *checkPage) scanContents(access *catalog.Access, request *pb.CheckFilesRequest) catalog.Scan[catalog.File] {
 	return func(yield func(catalog.File, error) bool) {
 		ids := slices.Compact(slices.Sorted(slices.Values(request.GetContentIds())))
 		firstIndex, _ := slices.BinarySearch(ids, request.GetCursor().GetContentId())
 		for _, id := range ids[firstIndex:] {
-			content, found, err := view.GetContent(exnode.ContentID(id))
-			if err == nil && (!found || content.IsPending() && !request.GetIncludePending()) {
+			file, err := access.RequireFile(exnode.ContentID(id))
+			if connect.CodeOf(err) == connect.CodeNotFound || err == nil && file.IsPending() && !request.GetIncludePending() {
 				p.response.UnsavedContentIds = append(p.response.UnsavedContentIds, id)
-			} else if !yield(catalog.File{Content: content}, err) {
+			} else if !yield(file, err) {
 				return
 			}
 		}
@@ -217,7 +220,11 @@ func (s *Service) reloadFailedExtents(ctx context.Context, page *checkPage, obse
 			continue
 		}
 		isNew := func(replica catalog.Replica) bool { return previous.FindReplica(replica.Depot, replica.Key) < 0 }
-		switch _, current, found, err := view.GetLiveExtent(previous.ExtentID); {
+		content, current, found, err := view.GetLiveExtent(previous.ExtentID)
+		if found {
+			_, found, err = view.GetContentPath(content)
+		}
+		switch {
 		case err != nil:
 			return nil, nil, err
 		case !found:

@@ -69,13 +69,14 @@ type policyWait struct {
 }
 
 func (w *policyWait) advanceCursor(view *catalog.View, explainBlocking bool) error {
-	root, err := view.RequireEntry(w.rootPath)
+	access := view.NewAccess(w.caller)
+	root, err := access.RequireEntry(w.rootPath)
 	if err != nil {
 		return err
 	}
 	w.view, w.editor, w.unfinished = view, view.NewPolicyEditor(w.caller, w.request.GetChange()), nil
 	cursor := w.response.GetNextCursor()
-	w.response.NextCursor, err = walkPage(view, view.ScanFiles(root, string(cursor.GetPath())), cursor, w)
+	w.response.NextCursor, err = walkPage(view, access.ScanFiles(root, string(cursor.GetPath())), cursor, w)
 	if explainBlocking && w.unfinished != nil {
 		candidates := placement.ListCandidates(w.resolver.ListDepots(view), view.Settings().MinLease)
 		w.response.BlockedReason = explainShortage(candidates, *w.unfinished)
@@ -88,7 +89,7 @@ func (w *policyWait) visitFile(file catalog.File, _ bool) (bool, error) {
 	case w.editor.IsInEffect(file):
 		w.response.Version = max(w.response.GetVersion(), uint64(file.Version))
 		return true, nil
-	case file.Path != w.rootPath && file.EntryRevision > w.revision:
+	case file.Path != w.rootPath && file.Entry.Revision > w.revision:
 		return false, nil // it joined the tree after the change
 	default:
 		return false, connect.NewError(connect.CodeAborted, fmt.Errorf("superseded: %q was changed again at version %d", file.Path, file.PolicyVersion))

@@ -86,7 +86,11 @@ func listWorstFiles(view *catalog.View, files map[exnode.ContentID]Damage) ([]Da
 		if err != nil {
 			return nil, err
 		}
-		worst = append(worst, DamagedFile{content.Path, files[id]})
+		path, err := view.DescribeContentPath(content)
+		if err != nil {
+			return nil, err
+		}
+		worst = append(worst, DamagedFile{path, files[id]})
 	}
 	return worst, nil
 }

@@ -195,7 +195,7 @@ func (s *simulation) replicateCommand(command []byte) (result consensus.Result, 
 
 func (s *simulation) encodeCommand(command *pb.Command) []byte {
 	s.commandCount++
-	command.RequestId = fmt.Append(nil, s.commandCount)
+	command.RequestId, command.Format = fmt.Append(nil, s.commandCount), catalog.FormatVersion
 	encoded, err := proto.Marshal(command)
 	require.NoError(s.t, err)
 	return encoded

@@ -63,7 +63,7 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 		return nil, err
 	}
 	command := &pb.ConcatenateCommand{Request: request, Confirmation: confirmed.message}
-	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
+	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.estimateSpace(), Operation: &pb.Command_Concatenate{Concatenate: command}}, confirmed)
 	return result.GetConcatenate(), err
 }
 

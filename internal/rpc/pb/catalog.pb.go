@@ -26,8 +26,9 @@ const (
 type Command struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Caller    *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"` // unset if a manager acts on its own behalf
-	Space     *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`   // set if the command can take depot space; admission is skipped without it
+	Caller    *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`  // unset if a manager acts on its own behalf
+	Format    uint32                 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"` // the catalog format whose rules apply; zero stands for 1
+	Space     *ClusterSpace          `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`    // set if the command can take depot space; admission is skipped without it
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Configure
@@ -36,14 +37,21 @@ type Command struct {
 	//	*Command_CollectGarbage
 	//	*Command_DequeueFrees
 	//	*Command_ExpireFiles
+	//	*Command_PurgeTrash
+	//	*Command_CollectEntries
 	//	*Command_MakeDirectory
 	//	*Command_Move
 	//	*Command_Remove
+	//	*Command_ChangeAccess
+	//	*Command_SetChecksums
+	//	*Command_RestoreTrash
+	//	*Command_EmptyTrash
 	//	*Command_OpenUpload
 	//	*Command_UpdateUpload
 	//	*Command_SaveFiles
 	//	*Command_CloseUpload
 	//	*Command_Concatenate
+	//	*Command_AbortUploads
 	//	*Command_MarkReplicas
 	//	*Command_AddReplicas
 	//	*Command_RemoveReplicas
@@ -105,6 +113,13 @@ func (x *Command) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Command) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *Command) GetSpace() *ClusterSpace {
@@ -175,6 +190,24 @@ func (x *Command) GetExpireFiles() *ExpireFilesCommand {
 	return nil
 }
 
+func (x *Command) GetPurgeTrash() *PurgeTrashCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PurgeTrash); ok {
+			return x.PurgeTrash
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCollectEntries() *CollectEntriesCommand {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CollectEntries); ok {
+			return x.CollectEntries
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMakeDirectory() *MakeDirectoryRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_MakeDirectory); ok {
@@ -197,6 +230,42 @@ func (x *Command) GetRemove() *RemoveRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_Remove); ok {
 			return x.Remove
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangeAccess() *ChangeAccessRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ChangeAccess); ok {
+			return x.ChangeAccess
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetChecksums() *SetChecksumsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetChecksums); ok {
+			return x.SetChecksums
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestoreTrash() *RestoreTrashRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RestoreTrash); ok {
+			return x.RestoreTrash
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEmptyTrash() *EmptyTrashRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_EmptyTrash); ok {
+			return x.EmptyTrash
 		}
 	}
 	return nil
@@ -242,6 +311,15 @@ func (x *Command) GetConcatenate() *ConcatenateCommand {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_Concatenate); ok {
 			return x.Concatenate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAbortUploads() *AbortUploadsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AbortUploads); ok {
+			return x.AbortUploads
 		}
 	}
 	return nil
@@ -401,6 +479,14 @@ type Command_ExpireFiles struct {
 	ExpireFiles *ExpireFilesCommand `protobuf:"bytes,15,opt,name=expire_files,json=expireFiles,proto3,oneof"`
 }
 
+type Command_PurgeTrash struct {
+	PurgeTrash *PurgeTrashCommand `protobuf:"bytes,16,opt,name=purge_trash,json=purgeTrash,proto3,oneof"`
+}
+
+type Command_CollectEntries struct {
+	CollectEntries *CollectEntriesCommand `protobuf:"bytes,17,opt,name=collect_entries,json=collectEntries,proto3,oneof"`
+}
+
 type Command_MakeDirectory struct {
 	MakeDirectory *MakeDirectoryRequest `protobuf:"bytes,20,opt,name=make_directory,json=makeDirectory,proto3,oneof"`
 }
@@ -411,6 +497,22 @@ type Command_Move struct {
 
 type Command_Remove struct {
 	Remove *RemoveRequest `protobuf:"bytes,22,opt,name=remove,proto3,oneof"`
+}
+
+type Command_ChangeAccess struct {
+	ChangeAccess *ChangeAccessRequest `protobuf:"bytes,23,opt,name=change_access,json=changeAccess,proto3,oneof"`
+}
+
+type Command_SetChecksums struct {
+	SetChecksums *SetChecksumsRequest `protobuf:"bytes,24,opt,name=set_checksums,json=setChecksums,proto3,oneof"`
+}
+
+type Command_RestoreTrash struct {
+	RestoreTrash *RestoreTrashRequest `protobuf:"bytes,25,opt,name=restore_trash,json=restoreTrash,proto3,oneof"`
+}
+
+type Command_EmptyTrash struct {
+	EmptyTrash *EmptyTrashRequest `protobuf:"bytes,26,opt,name=empty_trash,json=emptyTrash,proto3,oneof"`
 }
 
 type Command_OpenUpload struct {
@@ -431,6 +533,10 @@ type Command_CloseUpload struct {
 
 type Command_Concatenate struct {
 	Concatenate *ConcatenateCommand `protobuf:"bytes,34,opt,name=concatenate,proto3,oneof"`
+}
+
+type Command_AbortUploads struct {
+	AbortUploads *AbortUploadsRequest `protobuf:"bytes,35,opt,name=abort_uploads,json=abortUploads,proto3,oneof"`
 }
 
 type Command_MarkReplicas struct {
@@ -501,11 +607,23 @@ func (*Command_DequeueFrees) isCommand_Operation() {}
 
 func (*Command_ExpireFiles) isCommand_Operation() {}
 
+func (*Command_PurgeTrash) isCommand_Operation() {}
+
+func (*Command_CollectEntries) isCommand_Operation() {}
+
 func (*Command_MakeDirectory) isCommand_Operation() {}
 
 func (*Command_Move) isCommand_Operation() {}
 
 func (*Command_Remove) isCommand_Operation() {}
+
+func (*Command_ChangeAccess) isCommand_Operation() {}
+
+func (*Command_SetChecksums) isCommand_Operation() {}
+
+func (*Command_RestoreTrash) isCommand_Operation() {}
+
+func (*Command_EmptyTrash) isCommand_Operation() {}
 
 func (*Command_OpenUpload) isCommand_Operation() {}
 
@@ -516,6 +634,8 @@ func (*Command_SaveFiles) isCommand_Operation() {}
 func (*Command_CloseUpload) isCommand_Operation() {}
 
 func (*Command_Concatenate) isCommand_Operation() {}
+
+func (*Command_AbortUploads) isCommand_Operation() {}
 
 func (*Command_MarkReplicas) isCommand_Operation() {}
 
@@ -555,12 +675,18 @@ type CommandResult struct {
 	// Types that are valid to be assigned to Value:
 	//
 	//	*CommandResult_CollectGarbage
+	//	*CommandResult_PurgeTrash
 	//	*CommandResult_MakeDirectory
 	//	*CommandResult_Move
 	//	*CommandResult_Remove
+	//	*CommandResult_ChangeAccess
+	//	*CommandResult_SetChecksums
+	//	*CommandResult_RestoreTrash
+	//	*CommandResult_EmptyTrash
 	//	*CommandResult_OpenUpload
 	//	*CommandResult_SaveFiles
 	//	*CommandResult_Concatenate
+	//	*CommandResult_AbortUploads
 	//	*CommandResult_ChangePolicy
 	//	*CommandResult_Enroll
 	Value         isCommandResult_Value `protobuf_oneof:"value"`
@@ -642,6 +768,15 @@ func (x *CommandResult) GetCollectGarbage() *CollectGarbageResult {
 	return nil
 }
 
+func (x *CommandResult) GetPurgeTrash() *PurgeTrashResult {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_PurgeTrash); ok {
+			return x.PurgeTrash
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetMakeDirectory() *MakeDirectoryResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_MakeDirectory); ok {
@@ -664,6 +799,42 @@ func (x *CommandResult) GetRemove() *RemoveResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_Remove); ok {
 			return x.Remove
+		}
+	}
+	return nil
+}
+
+func (x *CommandResult) GetChangeAccess() *ChangeAccessResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_ChangeAccess); ok {
+			return x.ChangeAccess
+		}
+	}
+	return nil
+}
+
+func (x *CommandResult) GetSetChecksums() *SetChecksumsResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_SetChecksums); ok {
+			return x.SetChecksums
+		}
+	}
+	return nil
+}
+
+func (x *CommandResult) GetRestoreTrash() *RestoreTrashResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_RestoreTrash); ok {
+			return x.RestoreTrash
+		}
+	}
+	return nil
+}
+
+func (x *CommandResult) GetEmptyTrash() *EmptyTrashResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_EmptyTrash); ok {
+			return x.EmptyTrash
 		}
 	}
 	return nil
@@ -696,6 +867,15 @@ func (x *CommandResult) GetConcatenate() *ConcatenateResponse {
 	return nil
 }
 
+func (x *CommandResult) GetAbortUploads() *AbortUploadsResponse {
+	if x != nil {
+		if x, ok := x.Value.(*CommandResult_AbortUploads); ok {
+			return x.AbortUploads
+		}
+	}
+	return nil
+}
+
 func (x *CommandResult) GetChangePolicy() *ChangePolicyResponse {
 	if x != nil {
 		if x, ok := x.Value.(*CommandResult_ChangePolicy); ok {
@@ -722,6 +902,10 @@ type CommandResult_CollectGarbage struct {
 	CollectGarbage *CollectGarbageResult `protobuf:"bytes,13,opt,name=collect_garbage,json=collectGarbage,proto3,oneof"`
 }
 
+type CommandResult_PurgeTrash struct {
+	PurgeTrash *PurgeTrashResult `protobuf:"bytes,16,opt,name=purge_trash,json=purgeTrash,proto3,oneof"`
+}
+
 type CommandResult_MakeDirectory struct {
 	MakeDirectory *MakeDirectoryResponse `protobuf:"bytes,20,opt,name=make_directory,json=makeDirectory,proto3,oneof"`
 }
@@ -732,6 +916,22 @@ type CommandResult_Move struct {
 
 type CommandResult_Remove struct {
 	Remove *RemoveResponse `protobuf:"bytes,22,opt,name=remove,proto3,oneof"`
+}
+
+type CommandResult_ChangeAccess struct {
+	ChangeAccess *ChangeAccessResponse `protobuf:"bytes,23,opt,name=change_access,json=changeAccess,proto3,oneof"`
+}
+
+type CommandResult_SetChecksums struct {
+	SetChecksums *SetChecksumsResponse `protobuf:"bytes,24,opt,name=set_checksums,json=setChecksums,proto3,oneof"`
+}
+
+type CommandResult_RestoreTrash struct {
+	RestoreTrash *RestoreTrashResponse `protobuf:"bytes,25,opt,name=restore_trash,json=restoreTrash,proto3,oneof"`
+}
+
+type CommandResult_EmptyTrash struct {
+	EmptyTrash *EmptyTrashResponse `protobuf:"bytes,26,opt,name=empty_trash,json=emptyTrash,proto3,oneof"`
 }
 
 type CommandResult_OpenUpload struct {
@@ -746,6 +946,10 @@ type CommandResult_Concatenate struct {
 	Concatenate *ConcatenateResponse `protobuf:"bytes,34,opt,name=concatenate,proto3,oneof"`
 }
 
+type CommandResult_AbortUploads struct {
+	AbortUploads *AbortUploadsResponse `protobuf:"bytes,35,opt,name=abort_uploads,json=abortUploads,proto3,oneof"`
+}
+
 type CommandResult_ChangePolicy struct {
 	ChangePolicy *ChangePolicyResponse `protobuf:"bytes,43,opt,name=change_policy,json=changePolicy,proto3,oneof"`
 }
@@ -756,17 +960,29 @@ type CommandResult_Enroll struct {
 
 func (*CommandResult_CollectGarbage) isCommandResult_Value() {}
 
+func (*CommandResult_PurgeTrash) isCommandResult_Value() {}
+
 func (*CommandResult_MakeDirectory) isCommandResult_Value() {}
 
 func (*CommandResult_Move) isCommandResult_Value() {}
 
 func (*CommandResult_Remove) isCommandResult_Value() {}
 
+func (*CommandResult_ChangeAccess) isCommandResult_Value() {}
+
+func (*CommandResult_SetChecksums) isCommandResult_Value() {}
+
+func (*CommandResult_RestoreTrash) isCommandResult_Value() {}
+
+func (*CommandResult_EmptyTrash) isCommandResult_Value() {}
+
 func (*CommandResult_OpenUpload) isCommandResult_Value() {}
 
 func (*CommandResult_SaveFiles) isCommandResult_Value() {}
 
 func (*CommandResult_Concatenate) isCommandResult_Value() {}
+
+func (*CommandResult_AbortUploads) isCommandResult_Value() {}
 
 func (*CommandResult_ChangePolicy) isCommandResult_Value() {}
 
@@ -1093,6 +1309,140 @@ func (x *ExpireFilesCommand) GetContents() []uint64 {
 	return nil
 }
 
+// PurgeTrashCommand purges one batch of the oldest items: the expired ones, and more until their files have this many bytes.
+type PurgeTrashCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeTrashCommand) Reset() {
+	*x = PurgeTrashCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeTrashCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeTrashCommand) ProtoMessage() {}
+
+func (x *PurgeTrashCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeTrashCommand.ProtoReflect.Descriptor instead.
+func (*PurgeTrashCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PurgeTrashCommand) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type PurgeTrashResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeTrashResult) Reset() {
+	*x = PurgeTrashResult{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeTrashResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeTrashResult) ProtoMessage() {}
+
+func (x *PurgeTrashResult) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeTrashResult.ProtoReflect.Descriptor instead.
+func (*PurgeTrashResult) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PurgeTrashResult) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PurgeTrashResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// CollectEntriesCommand deletes one batch of the entries of purged trees.
+type CollectEntriesCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectEntriesCommand) Reset() {
+	*x = CollectEntriesCommand{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectEntriesCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectEntriesCommand) ProtoMessage() {}
+
+func (x *CollectEntriesCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectEntriesCommand.ProtoReflect.Descriptor instead.
+func (*CollectEntriesCommand) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
+}
+
 // DequeueFreesCommand deletes batches from the free queue and the orphan queue.
 type DequeueFreesCommand struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
@@ -1104,7 +1454,7 @@ type DequeueFreesCommand struct {
 
 func (x *DequeueFreesCommand) Reset() {
 	*x = DequeueFreesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1466,7 @@ func (x *DequeueFreesCommand) String() string {
 func (*DequeueFreesCommand) ProtoMessage() {}
 
 func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[9]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1479,7 @@ func (x *DequeueFreesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DequeueFreesCommand) GetBatches() []*DequeueFreesCommand_Batch {
@@ -1156,7 +1506,7 @@ type ClusterSpace struct {
 
 func (x *ClusterSpace) Reset() {
 	*x = ClusterSpace{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1518,7 @@ func (x *ClusterSpace) String() string {
 func (*ClusterSpace) ProtoMessage() {}
 
 func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[10]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1531,7 @@ func (x *ClusterSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace.ProtoReflect.Descriptor instead.
 func (*ClusterSpace) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
@@ -1191,10 +1541,63 @@ func (x *ClusterSpace) GetSites() []*ClusterSpace_Site {
 	return nil
 }
 
+// Format1Space is the ClusterSpace of a command of format 1.
+type Format1Space struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sites         []*Format1Space_Site   `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	RepairBytes   int64                  `protobuf:"varint,2,opt,name=repair_bytes,json=repairBytes,proto3" json:"repair_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Format1Space) Reset() {
+	*x = Format1Space{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Format1Space) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Format1Space) ProtoMessage() {}
+
+func (x *Format1Space) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Format1Space.ProtoReflect.Descriptor instead.
+func (*Format1Space) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Format1Space) GetSites() []*Format1Space_Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Format1Space) GetRepairBytes() int64 {
+	if x != nil {
+		return x.RepairBytes
+	}
+	return 0
+}
+
 type OpenUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *OpenUploadRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Format1Space  []byte                 `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`  // only in log entries of catalog format 1
+	Format1Space  *Format1Space          `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`
 	ManagerSites  uint32                 `protobuf:"varint,4,opt,name=manager_sites,json=managerSites,proto3" json:"manager_sites,omitempty"` // sites with a live manager
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1202,7 +1605,7 @@ type OpenUploadCommand struct {
 
 func (x *OpenUploadCommand) Reset() {
 	*x = OpenUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1617,7 @@ func (x *OpenUploadCommand) String() string {
 func (*OpenUploadCommand) ProtoMessage() {}
 
 func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[11]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1630,7 @@ func (x *OpenUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenUploadCommand.ProtoReflect.Descriptor instead.
 func (*OpenUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
@@ -1237,7 +1640,7 @@ func (x *OpenUploadCommand) GetRequest() *OpenUploadRequest {
 	return nil
 }
 
-func (x *OpenUploadCommand) GetFormat1Space() []byte {
+func (x *OpenUploadCommand) GetFormat1Space() *Format1Space {
 	if x != nil {
 		return x.Format1Space
 	}
@@ -1254,14 +1657,14 @@ func (x *OpenUploadCommand) GetManagerSites() uint32 {
 type UpdateUploadCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *UpdateUploadRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Format1Space  []byte                 `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`
+	Format1Space  *Format1Space          `protobuf:"bytes,5,opt,name=format1_space,json=format1Space,proto3" json:"format1_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateUploadCommand) Reset() {
 	*x = UpdateUploadCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1676,7 @@ func (x *UpdateUploadCommand) String() string {
 func (*UpdateUploadCommand) ProtoMessage() {}
 
 func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[12]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1689,7 @@ func (x *UpdateUploadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUploadCommand.ProtoReflect.Descriptor instead.
 func (*UpdateUploadCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
@@ -1296,7 +1699,7 @@ func (x *UpdateUploadCommand) GetRequest() *UpdateUploadRequest {
 	return nil
 }
 
-func (x *UpdateUploadCommand) GetFormat1Space() []byte {
+func (x *UpdateUploadCommand) GetFormat1Space() *Format1Space {
 	if x != nil {
 		return x.Format1Space
 	}
@@ -1318,7 +1721,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1733,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[13]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1746,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Confirmation) GetDepots() []*Confirmation_Depot {
@@ -1392,7 +1795,7 @@ type SaveFilesCommand struct {
 
 func (x *SaveFilesCommand) Reset() {
 	*x = SaveFilesCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1807,7 @@ func (x *SaveFilesCommand) String() string {
 func (*SaveFilesCommand) ProtoMessage() {}
 
 func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[14]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1820,7 @@ func (x *SaveFilesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesCommand.ProtoReflect.Descriptor instead.
 func (*SaveFilesCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SaveFilesCommand) GetToken() *UploadToken {
@@ -1451,7 +1854,7 @@ type ConcatenateCommand struct {
 
 func (x *ConcatenateCommand) Reset() {
 	*x = ConcatenateCommand{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1866,7 @@ func (x *ConcatenateCommand) String() string {
 func (*ConcatenateCommand) ProtoMessage() {}
 
 func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[15]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1879,7 @@ func (x *ConcatenateCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateCommand.ProtoReflect.Descriptor instead.
 func (*ConcatenateCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConcatenateCommand) GetRequest() *ConcatenateRequest {
@@ -1494,23 +1897,28 @@ func (x *ConcatenateCommand) GetConfirmation() *Confirmation {
 }
 
 type StateRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	LastContentId uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
-	FileCount     int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	FileBytes     int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
-	ExtentCount   int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
-	Ledger        *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Revision        uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Time            int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Settings        *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	LastContentId   uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
+	FileCount       int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	FileBytes       int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	ExtentCount     int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	LastDirectoryId uint64                 `protobuf:"varint,9,opt,name=last_directory_id,json=lastDirectoryId,proto3" json:"last_directory_id,omitempty"`
+	LastTrashId     uint64                 `protobuf:"varint,10,opt,name=last_trash_id,json=lastTrashId,proto3" json:"last_trash_id,omitempty"`
+	CommandFormat   uint32                 `protobuf:"varint,11,opt,name=command_format,json=commandFormat,proto3" json:"command_format,omitempty"`      // the highest Command.format that has been applied
+	IsMigrating     bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
+	MigrationCursor []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
+	Ledger          *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StateRecord) Reset() {
 	*x = StateRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1930,7 @@ func (x *StateRecord) String() string {
 func (*StateRecord) ProtoMessage() {}
 
 func (x *StateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[16]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1943,7 @@ func (x *StateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRecord.ProtoReflect.Descriptor instead.
 func (*StateRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StateRecord) GetFormatVersion() uint32 {
@@ -1594,6 +2002,41 @@ func (x *StateRecord) GetExtentCount() int64 {
 	return 0
 }
 
+func (x *StateRecord) GetLastDirectoryId() uint64 {
+	if x != nil {
+		return x.LastDirectoryId
+	}
+	return 0
+}
+
+func (x *StateRecord) GetLastTrashId() uint64 {
+	if x != nil {
+		return x.LastTrashId
+	}
+	return 0
+}
+
+func (x *StateRecord) GetCommandFormat() uint32 {
+	if x != nil {
+		return x.CommandFormat
+	}
+	return 0
+}
+
+func (x *StateRecord) GetIsMigrating() bool {
+	if x != nil {
+		return x.IsMigrating
+	}
+	return false
+}
+
+func (x *StateRecord) GetMigrationCursor() []byte {
+	if x != nil {
+		return x.MigrationCursor
+	}
+	return nil
+}
+
 func (x *StateRecord) GetLedger() *Ledger {
 	if x != nil {
 		return x.Ledger
@@ -1612,7 +2055,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +2067,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[17]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +2080,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ledger) GetLive() *Demand {
@@ -1666,7 +2109,7 @@ type ReplicaAddition struct {
 
 func (x *ReplicaAddition) Reset() {
 	*x = ReplicaAddition{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +2121,7 @@ func (x *ReplicaAddition) String() string {
 func (*ReplicaAddition) ProtoMessage() {}
 
 func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[18]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +2134,7 @@ func (x *ReplicaAddition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAddition.ProtoReflect.Descriptor instead.
 func (*ReplicaAddition) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaAddition) GetUser() string {
@@ -1728,7 +2171,7 @@ type DepotRecord struct {
 
 func (x *DepotRecord) Reset() {
 	*x = DepotRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2183,7 @@ func (x *DepotRecord) String() string {
 func (*DepotRecord) ProtoMessage() {}
 
 func (x *DepotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[19]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2196,7 @@ func (x *DepotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotRecord.ProtoReflect.Descriptor instead.
 func (*DepotRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DepotRecord) GetDepot() *Depot {
@@ -1798,13 +2241,16 @@ type EntryRecord struct {
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	ContentId     uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	Size          int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Group         string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	DirectoryId   uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`    // of the entry itself, if it is a directory
+	LinkRevision  uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"` // at which that directory got its path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryRecord) Reset() {
 	*x = EntryRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2262,7 @@ func (x *EntryRecord) String() string {
 func (*EntryRecord) ProtoMessage() {}
 
 func (x *EntryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[20]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2275,7 @@ func (x *EntryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRecord.ProtoReflect.Descriptor instead.
 func (*EntryRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryRecord) GetAttributes() *Attributes {
@@ -1867,9 +2313,343 @@ func (x *EntryRecord) GetSize() int64 {
 	return 0
 }
 
+func (x *EntryRecord) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *EntryRecord) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetLinkRevision() uint64 {
+	if x != nil {
+		return x.LinkRevision
+	}
+	return 0
+}
+
+type DirectoryRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ParentId      uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	LastRemoval   uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	LastMove      uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	MaxPathLength uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
+	Summary       *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	DirectMarks   []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
+	FirstSortName []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryRecord) Reset() {
+	*x = DirectoryRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryRecord) ProtoMessage() {}
+
+func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
+func (*DirectoryRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DirectoryRecord) GetParentId() uint64 {
+	if x != nil {
+		return x.ParentId
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *DirectoryRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetLastRemoval() uint64 {
+	if x != nil {
+		return x.LastRemoval
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetLastMove() uint64 {
+	if x != nil {
+		return x.LastMove
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetMaxPathLength() uint32 {
+	if x != nil {
+		return x.MaxPathLength
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *DirectoryRecord) GetDirectMarks() []uint64 {
+	if x != nil {
+		return x.DirectMarks
+	}
+	return nil
+}
+
+func (x *DirectoryRecord) GetFirstSortName() []byte {
+	if x != nil {
+		return x.FirstSortName
+	}
+	return nil
+}
+
+// Summary is a sum over the descendants of a directory.
+type Summary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []*Summary_User        `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	Space         *Demand                `protobuf:"bytes,2,opt,name=space,proto3" json:"space,omitempty"`
+	Marks         []*Summary_Marks       `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Summary) GetUsers() []*Summary_User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Summary) GetSpace() *Demand {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+func (x *Summary) GetMarks() []*Summary_Marks {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+type MarkRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	OpenTime      int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	FileName      []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"` // set if the upload is of one file in the directory
+	SourceId      []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"` // a digest of the upload's source, if it has one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRecord) Reset() {
+	*x = MarkRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRecord) ProtoMessage() {}
+
+func (x *MarkRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRecord.ProtoReflect.Descriptor instead.
+func (*MarkRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *MarkRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *MarkRecord) GetOpenTime() int64 {
+	if x != nil {
+		return x.OpenTime
+	}
+	return 0
+}
+
+func (x *MarkRecord) GetFileName() []byte {
+	if x != nil {
+		return x.FileName
+	}
+	return nil
+}
+
+func (x *MarkRecord) GetSourceId() []byte {
+	if x != nil {
+		return x.SourceId
+	}
+	return nil
+}
+
+type TrashRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	RemovedBy     string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	RemovalTime   int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
+	Overwritten   bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashRecord) Reset() {
+	*x = TrashRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashRecord) ProtoMessage() {}
+
+func (x *TrashRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
+func (*TrashRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *TrashRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetRemovedBy() string {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return ""
+}
+
+func (x *TrashRecord) GetRemovalTime() int64 {
+	if x != nil {
+		return x.RemovalTime
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetOverwritten() bool {
+	if x != nil {
+		return x.Overwritten
+	}
+	return false
+}
+
 type ContentRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // of a pending content
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	ExtentCount   int64                  `protobuf:"varint,4,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
@@ -1878,15 +2658,18 @@ type ContentRecord struct {
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	PolicyVersion uint64                 `protobuf:"varint,8,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	UploadId      uint64                 `protobuf:"varint,9,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	DirectoryId   uint64                 `protobuf:"varint,10,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"` // with name, the entry of a saved content
+	Name          []byte                 `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
+	PendingMode   uint32                 `protobuf:"varint,12,opt,name=pending_mode,json=pendingMode,proto3" json:"pending_mode,omitempty"`
+	Checksums     *Checksums             `protobuf:"bytes,13,opt,name=checksums,proto3" json:"checksums,omitempty"`
 	Additions     []*ReplicaAddition     `protobuf:"bytes,20,rep,name=additions,proto3" json:"additions,omitempty"`
-	Trashed       bool                   `protobuf:"varint,21,opt,name=trashed,proto3" json:"trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2681,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[21]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2694,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -1977,18 +2760,39 @@ func (x *ContentRecord) GetUploadId() uint64 {
 	return 0
 }
 
+func (x *ContentRecord) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *ContentRecord) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ContentRecord) GetPendingMode() uint32 {
+	if x != nil {
+		return x.PendingMode
+	}
+	return 0
+}
+
+func (x *ContentRecord) GetChecksums() *Checksums {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 func (x *ContentRecord) GetAdditions() []*ReplicaAddition {
 	if x != nil {
 		return x.Additions
 	}
 	return nil
-}
-
-func (x *ContentRecord) GetTrashed() bool {
-	if x != nil {
-		return x.Trashed
-	}
-	return false
 }
 
 type UploadRecord struct {
@@ -2002,15 +2806,16 @@ type UploadRecord struct {
 	HeartbeatTime  int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
 	Interrupted    bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	WriterSite     string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
-	Superseded     bool                   `protobuf:"varint,10,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	RootRemoved    bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
+	Kind           UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
+	OpenTime       int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2827,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[22]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2840,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -2101,18 +2906,25 @@ func (x *UploadRecord) GetWriterSite() string {
 	return ""
 }
 
-func (x *UploadRecord) GetSuperseded() bool {
-	if x != nil {
-		return x.Superseded
-	}
-	return false
-}
-
 func (x *UploadRecord) GetRootRemoved() bool {
 	if x != nil {
 		return x.RootRemoved
 	}
 	return false
+}
+
+func (x *UploadRecord) GetKind() UploadKind {
+	if x != nil {
+		return x.Kind
+	}
+	return UploadKind_UPLOAD_KIND_UNSPECIFIED
+}
+
+func (x *UploadRecord) GetOpenTime() int64 {
+	if x != nil {
+		return x.OpenTime
+	}
+	return 0
 }
 
 type DequeueFreesCommand_Batch struct {
@@ -2125,7 +2937,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2949,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[23]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2962,7 @@ func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DequeueFreesCommand_Batch.ProtoReflect.Descriptor instead.
 func (*DequeueFreesCommand_Batch) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *DequeueFreesCommand_Batch) GetDepotNumber() uint32 {
@@ -2182,7 +2994,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +3006,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[24]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +3019,7 @@ func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSpace_Site.ProtoReflect.Descriptor instead.
 func (*ClusterSpace_Site) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ClusterSpace_Site) GetSite() string {
@@ -2245,6 +3057,74 @@ func (x *ClusterSpace_Site) GetSlackBytes() int64 {
 	return 0
 }
 
+type Format1Space_Site struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	ListedBytes   *int64                 `protobuf:"varint,4,opt,name=listed_bytes,json=listedBytes,proto3,oneof" json:"listed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Format1Space_Site) Reset() {
+	*x = Format1Space_Site{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Format1Space_Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Format1Space_Site) ProtoMessage() {}
+
+func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Format1Space_Site.ProtoReflect.Descriptor instead.
+func (*Format1Space_Site) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *Format1Space_Site) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Format1Space_Site) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Format1Space_Site) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Format1Space_Site) GetListedBytes() int64 {
+	if x != nil && x.ListedBytes != nil {
+		return *x.ListedBytes
+	}
+	return 0
+}
+
 type Confirmation_Depot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -2256,7 +3136,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +3148,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[25]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +3161,7 @@ func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation_Depot.ProtoReflect.Descriptor instead.
 func (*Confirmation_Depot) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Confirmation_Depot) GetNumber() uint32 {
@@ -2305,16 +3185,161 @@ func (x *Confirmation_Depot) GetFailedKeys() [][]byte {
 	return nil
 }
 
+type Summary_User struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Files               int64                  `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Symlinks            int64                  `protobuf:"varint,3,opt,name=symlinks,proto3" json:"symlinks,omitempty"`
+	Directories         int64                  `protobuf:"varint,4,opt,name=directories,proto3" json:"directories,omitempty"`
+	Bytes               int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ChargedDataBytes    int64                  `protobuf:"varint,6,opt,name=charged_data_bytes,json=chargedDataBytes,proto3" json:"charged_data_bytes,omitempty"`
+	ChargedCatalogBytes int64                  `protobuf:"varint,7,opt,name=charged_catalog_bytes,json=chargedCatalogBytes,proto3" json:"charged_catalog_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Summary_User) Reset() {
+	*x = Summary_User{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary_User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary_User) ProtoMessage() {}
+
+func (x *Summary_User) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary_User.ProtoReflect.Descriptor instead.
+func (*Summary_User) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26, 0}
+}
+
+func (x *Summary_User) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Summary_User) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Summary_User) GetSymlinks() int64 {
+	if x != nil {
+		return x.Symlinks
+	}
+	return 0
+}
+
+func (x *Summary_User) GetDirectories() int64 {
+	if x != nil {
+		return x.Directories
+	}
+	return 0
+}
+
+func (x *Summary_User) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Summary_User) GetChargedDataBytes() int64 {
+	if x != nil {
+		return x.ChargedDataBytes
+	}
+	return 0
+}
+
+func (x *Summary_User) GetChargedCatalogBytes() int64 {
+	if x != nil {
+		return x.ChargedCatalogBytes
+	}
+	return 0
+}
+
+type Summary_Marks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"` // including the directory's own
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary_Marks) Reset() {
+	*x = Summary_Marks{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary_Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary_Marks) ProtoMessage() {}
+
+func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary_Marks.ProtoReflect.Descriptor instead.
+func (*Summary_Marks) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{26, 1}
+}
+
+func (x *Summary_Marks) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *Summary_Marks) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x93\x10\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x9d\x14\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
-	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x12.\n" +
+	"\x06caller\x18\x02 \x01(\v2\x12.depotfs.v1.CallerR\x06caller\x12\x16\n" +
+	"\x06format\x18\x04 \x01(\rR\x06format\x12.\n" +
 	"\x05space\x18\x03 \x01(\v2\x18.depotfs.v1.ClusterSpaceR\x05space\x124\n" +
 	"\tconfigure\x18\n" +
 	" \x01(\v2\x14.depotfs.v1.SettingsH\x00R\tconfigure\x12C\n" +
@@ -2322,10 +3347,18 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fregister_depots\x18\f \x01(\v2!.depotfs.v1.RegisterDepotsCommandH\x00R\x0eregisterDepots\x12L\n" +
 	"\x0fcollect_garbage\x18\r \x01(\v2!.depotfs.v1.CollectGarbageCommandH\x00R\x0ecollectGarbage\x12F\n" +
 	"\rdequeue_frees\x18\x0e \x01(\v2\x1f.depotfs.v1.DequeueFreesCommandH\x00R\fdequeueFrees\x12C\n" +
-	"\fexpire_files\x18\x0f \x01(\v2\x1e.depotfs.v1.ExpireFilesCommandH\x00R\vexpireFiles\x12I\n" +
+	"\fexpire_files\x18\x0f \x01(\v2\x1e.depotfs.v1.ExpireFilesCommandH\x00R\vexpireFiles\x12@\n" +
+	"\vpurge_trash\x18\x10 \x01(\v2\x1d.depotfs.v1.PurgeTrashCommandH\x00R\n" +
+	"purgeTrash\x12L\n" +
+	"\x0fcollect_entries\x18\x11 \x01(\v2!.depotfs.v1.CollectEntriesCommandH\x00R\x0ecollectEntries\x12I\n" +
 	"\x0emake_directory\x18\x14 \x01(\v2 .depotfs.v1.MakeDirectoryRequestH\x00R\rmakeDirectory\x12-\n" +
 	"\x04move\x18\x15 \x01(\v2\x17.depotfs.v1.MoveRequestH\x00R\x04move\x123\n" +
-	"\x06remove\x18\x16 \x01(\v2\x19.depotfs.v1.RemoveRequestH\x00R\x06remove\x12@\n" +
+	"\x06remove\x18\x16 \x01(\v2\x19.depotfs.v1.RemoveRequestH\x00R\x06remove\x12F\n" +
+	"\rchange_access\x18\x17 \x01(\v2\x1f.depotfs.v1.ChangeAccessRequestH\x00R\fchangeAccess\x12F\n" +
+	"\rset_checksums\x18\x18 \x01(\v2\x1f.depotfs.v1.SetChecksumsRequestH\x00R\fsetChecksums\x12F\n" +
+	"\rrestore_trash\x18\x19 \x01(\v2\x1f.depotfs.v1.RestoreTrashRequestH\x00R\frestoreTrash\x12@\n" +
+	"\vempty_trash\x18\x1a \x01(\v2\x1d.depotfs.v1.EmptyTrashRequestH\x00R\n" +
+	"emptyTrash\x12@\n" +
 	"\vopen_upload\x18\x1e \x01(\v2\x1d.depotfs.v1.OpenUploadCommandH\x00R\n" +
 	"openUpload\x12F\n" +
 	"\rupdate_upload\x18\x1f \x01(\v2\x1f.depotfs.v1.UpdateUploadCommandH\x00R\fupdateUpload\x12=\n" +
@@ -2333,6 +3366,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"save_files\x18  \x01(\v2\x1c.depotfs.v1.SaveFilesCommandH\x00R\tsaveFiles\x12C\n" +
 	"\fclose_upload\x18! \x01(\v2\x1e.depotfs.v1.CloseUploadRequestH\x00R\vcloseUpload\x12B\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1e.depotfs.v1.ConcatenateCommandH\x00R\vconcatenate\x12F\n" +
+	"\rabort_uploads\x18# \x01(\v2\x1f.depotfs.v1.AbortUploadsRequestH\x00R\fabortUploads\x12F\n" +
 	"\rmark_replicas\x18( \x01(\v2\x1f.depotfs.v1.MarkReplicasCommandH\x00R\fmarkReplicas\x12C\n" +
 	"\fadd_replicas\x18) \x01(\v2\x1e.depotfs.v1.AddReplicasCommandH\x00R\vaddReplicas\x12L\n" +
 	"\x0fremove_replicas\x18* \x01(\v2!.depotfs.v1.RemoveReplicasCommandH\x00R\x0eremoveReplicas\x12F\n" +
@@ -2347,22 +3381,30 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\tset_quota\x18@ \x01(\v2\x1b.depotfs.v1.SetQuotaRequestH\x00R\bsetQuota\x12P\n" +
 	"\x11change_user_group\x18A \x01(\v2\".depotfs.v1.ChangeUserGroupRequestH\x00R\x0fchangeUserGroup\x12C\n" +
 	"\frelease_hold\x18P \x01(\v2\x1e.depotfs.v1.ReleaseHoldRequestH\x00R\vreleaseHoldB\v\n" +
-	"\toperation\"\xd5\x05\n" +
+	"\toperation\"\xfd\b\n" +
 	"\rCommandResult\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x03 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage\x12K\n" +
-	"\x0fcollect_garbage\x18\r \x01(\v2 .depotfs.v1.CollectGarbageResultH\x00R\x0ecollectGarbage\x12J\n" +
+	"\x0fcollect_garbage\x18\r \x01(\v2 .depotfs.v1.CollectGarbageResultH\x00R\x0ecollectGarbage\x12?\n" +
+	"\vpurge_trash\x18\x10 \x01(\v2\x1c.depotfs.v1.PurgeTrashResultH\x00R\n" +
+	"purgeTrash\x12J\n" +
 	"\x0emake_directory\x18\x14 \x01(\v2!.depotfs.v1.MakeDirectoryResponseH\x00R\rmakeDirectory\x12.\n" +
 	"\x04move\x18\x15 \x01(\v2\x18.depotfs.v1.MoveResponseH\x00R\x04move\x124\n" +
-	"\x06remove\x18\x16 \x01(\v2\x1a.depotfs.v1.RemoveResponseH\x00R\x06remove\x12A\n" +
+	"\x06remove\x18\x16 \x01(\v2\x1a.depotfs.v1.RemoveResponseH\x00R\x06remove\x12G\n" +
+	"\rchange_access\x18\x17 \x01(\v2 .depotfs.v1.ChangeAccessResponseH\x00R\fchangeAccess\x12G\n" +
+	"\rset_checksums\x18\x18 \x01(\v2 .depotfs.v1.SetChecksumsResponseH\x00R\fsetChecksums\x12G\n" +
+	"\rrestore_trash\x18\x19 \x01(\v2 .depotfs.v1.RestoreTrashResponseH\x00R\frestoreTrash\x12A\n" +
+	"\vempty_trash\x18\x1a \x01(\v2\x1e.depotfs.v1.EmptyTrashResponseH\x00R\n" +
+	"emptyTrash\x12A\n" +
 	"\vopen_upload\x18\x1e \x01(\v2\x1e.depotfs.v1.OpenUploadResponseH\x00R\n" +
 	"openUpload\x12>\n" +
 	"\n" +
 	"save_files\x18  \x01(\v2\x1d.depotfs.v1.SaveFilesResponseH\x00R\tsaveFiles\x12C\n" +
 	"\vconcatenate\x18\" \x01(\v2\x1f.depotfs.v1.ConcatenateResponseH\x00R\vconcatenate\x12G\n" +
+	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
 	"\x05value\"2\n" +
@@ -2380,7 +3422,13 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x14CollectGarbageResult\x12-\n" +
 	"\x12completed_contents\x18\x01 \x01(\rR\x11completedContents\"0\n" +
 	"\x12ExpireFilesCommand\x12\x1a\n" +
-	"\bcontents\x18\x01 \x03(\x04R\bcontents\"\xec\x01\n" +
+	"\bcontents\x18\x01 \x03(\x04R\bcontents\")\n" +
+	"\x11PurgeTrashCommand\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"<\n" +
+	"\x10PurgeTrashResult\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x17\n" +
+	"\x15CollectEntriesCommand\"\xec\x01\n" +
 	"\x13DequeueFreesCommand\x12?\n" +
 	"\abatches\x18\x01 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\abatches\x12L\n" +
 	"\x0eorphan_batches\x18\x02 \x03(\v2%.depotfs.v1.DequeueFreesCommand.BatchR\rorphanBatches\x1aF\n" +
@@ -2396,14 +3444,25 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12!\n" +
 	"\flisted_bytes\x18\x04 \x01(\x03R\vlistedBytes\x12\x1f\n" +
 	"\vslack_bytes\x18\x05 \x01(\x03R\n" +
-	"slackBytes\"\x96\x01\n" +
+	"slackBytes\"\xfa\x01\n" +
+	"\fFormat1Space\x123\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1d.depotfs.v1.Format1Space.SiteR\x05sites\x12!\n" +
+	"\frepair_bytes\x18\x02 \x01(\x03R\vrepairBytes\x1a\x91\x01\n" +
+	"\x04Site\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12&\n" +
+	"\flisted_bytes\x18\x04 \x01(\x03H\x00R\vlistedBytes\x88\x01\x01B\x0f\n" +
+	"\r_listed_bytes\"\xb0\x01\n" +
 	"\x11OpenUploadCommand\x127\n" +
-	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12#\n" +
-	"\rformat1_space\x18\x05 \x01(\fR\fformat1Space\x12#\n" +
-	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"u\n" +
+	"\arequest\x18\x01 \x01(\v2\x1d.depotfs.v1.OpenUploadRequestR\arequest\x12=\n" +
+	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\x12#\n" +
+	"\rmanager_sites\x18\x04 \x01(\rR\fmanagerSites\"\x8f\x01\n" +
 	"\x13UpdateUploadCommand\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12#\n" +
-	"\rformat1_space\x18\x05 \x01(\fR\fformat1Space\"\x9a\x02\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.depotfs.v1.UpdateUploadRequestR\arequest\x12=\n" +
+	"\rformat1_space\x18\x05 \x01(\v2\x18.depotfs.v1.Format1SpaceR\fformat1Space\"\x9a\x02\n" +
 	"\fConfirmation\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.depotfs.v1.Confirmation.DepotR\x06depots\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x04R\bcontents\x12\x1a\n" +
@@ -2422,7 +3481,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\fconfirmation\x18\x03 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xcb\x02\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x90\x04\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -2434,6 +3493,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"file_bytes\x18\a \x01(\x03R\tfileBytes\x12!\n" +
 	"\fextent_count\x18\b \x01(\x03R\vextentCount\x12*\n" +
+	"\x11last_directory_id\x18\t \x01(\x04R\x0flastDirectoryId\x12\"\n" +
+	"\rlast_trash_id\x18\n" +
+	" \x01(\x04R\vlastTrashId\x12%\n" +
+	"\x0ecommand_format\x18\v \x01(\rR\rcommandFormat\x12!\n" +
+	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
+	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
 	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
@@ -2448,7 +3513,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
-	" \x01(\bR\tforgotten\"\xaa\x01\n" +
+	" \x01(\bR\tforgotten\"\x88\x02\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -2457,7 +3522,48 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\"\xf0\x02\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x12!\n" +
+	"\fdirectory_id\x18\a \x01(\x04R\vdirectoryId\x12#\n" +
+	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\"\xbe\x02\n" +
+	"\x0fDirectoryRecord\x12\x1b\n" +
+	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\flast_removal\x18\x04 \x01(\x04R\vlastRemoval\x12\x1b\n" +
+	"\tlast_move\x18\x05 \x01(\x04R\blastMove\x12&\n" +
+	"\x0fmax_path_length\x18\x06 \x01(\rR\rmaxPathLength\x12-\n" +
+	"\asummary\x18\a \x01(\v2\x13.depotfs.v1.SummaryR\asummary\x12!\n" +
+	"\fdirect_marks\x18\b \x03(\x04R\vdirectMarks\x12&\n" +
+	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\"\xb9\x03\n" +
+	"\aSummary\x12.\n" +
+	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
+	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
+	"\x05marks\x18\x03 \x03(\v2\x19.depotfs.v1.Summary.MarksR\x05marks\x1a\xe6\x01\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x1a\n" +
+	"\bsymlinks\x18\x03 \x01(\x03R\bsymlinks\x12 \n" +
+	"\vdirectories\x18\x04 \x01(\x03R\vdirectories\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12,\n" +
+	"\x12charged_data_bytes\x18\x06 \x01(\x03R\x10chargedDataBytes\x122\n" +
+	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
+	"\x05Marks\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"y\n" +
+	"\n" +
+	"MarkRecord\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
+	"\topen_time\x18\x02 \x01(\x03R\bopenTime\x12\x1b\n" +
+	"\tfile_name\x18\x03 \x01(\fR\bfileName\x12\x1b\n" +
+	"\tsource_id\x18\x04 \x01(\fR\bsourceId\"\x95\x01\n" +
+	"\vTrashRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
+	"\n" +
+	"removed_by\x18\x03 \x01(\tR\tremovedBy\x12!\n" +
+	"\fremoval_time\x18\x04 \x01(\x03R\vremovalTime\x12 \n" +
+	"\voverwritten\x18\x05 \x01(\bR\voverwritten\"\xe5\x03\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2468,9 +3574,13 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"expiryTime\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12%\n" +
 	"\x0epolicy_version\x18\b \x01(\x04R\rpolicyVersion\x12\x1b\n" +
-	"\tupload_id\x18\t \x01(\x04R\buploadId\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\x12\x18\n" +
-	"\atrashed\x18\x15 \x01(\bR\atrashed\"\x81\x03\n" +
+	"\tupload_id\x18\t \x01(\x04R\buploadId\x12!\n" +
+	"\fdirectory_id\x18\n" +
+	" \x01(\x04R\vdirectoryId\x12\x12\n" +
+	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
+	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
+	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xb0\x03\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -2481,12 +3591,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0eheartbeat_time\x18\a \x01(\x03R\rheartbeatTime\x12 \n" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x12\x1f\n" +
 	"\vwriter_site\x18\t \x01(\tR\n" +
-	"writerSite\x12\x1e\n" +
-	"\n" +
-	"superseded\x18\n" +
-	" \x01(\bR\n" +
-	"superseded\x12!\n" +
-	"\froot_removed\x18\v \x01(\bR\vrootRemovedB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"writerSite\x12!\n" +
+	"\froot_removed\x18\v \x01(\bR\vrootRemoved\x12*\n" +
+	"\x04kind\x18\f \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12\x1b\n" +
+	"\topen_time\x18\r \x01(\x03R\bopenTimeJ\x04\b\n" +
+	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_catalog_proto_rawDescOnce sync.Once
@@ -2500,7 +3609,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -2511,125 +3620,170 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*CollectGarbageCommand)(nil),     // 6: depotfs.v1.CollectGarbageCommand
 	(*CollectGarbageResult)(nil),      // 7: depotfs.v1.CollectGarbageResult
 	(*ExpireFilesCommand)(nil),        // 8: depotfs.v1.ExpireFilesCommand
-	(*DequeueFreesCommand)(nil),       // 9: depotfs.v1.DequeueFreesCommand
-	(*ClusterSpace)(nil),              // 10: depotfs.v1.ClusterSpace
-	(*OpenUploadCommand)(nil),         // 11: depotfs.v1.OpenUploadCommand
-	(*UpdateUploadCommand)(nil),       // 12: depotfs.v1.UpdateUploadCommand
-	(*Confirmation)(nil),              // 13: depotfs.v1.Confirmation
-	(*SaveFilesCommand)(nil),          // 14: depotfs.v1.SaveFilesCommand
-	(*ConcatenateCommand)(nil),        // 15: depotfs.v1.ConcatenateCommand
-	(*StateRecord)(nil),               // 16: depotfs.v1.StateRecord
-	(*Ledger)(nil),                    // 17: depotfs.v1.Ledger
-	(*ReplicaAddition)(nil),           // 18: depotfs.v1.ReplicaAddition
-	(*DepotRecord)(nil),               // 19: depotfs.v1.DepotRecord
-	(*EntryRecord)(nil),               // 20: depotfs.v1.EntryRecord
-	(*ContentRecord)(nil),             // 21: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 22: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 23: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 24: depotfs.v1.ClusterSpace.Site
-	(*Confirmation_Depot)(nil),        // 25: depotfs.v1.Confirmation.Depot
-	(*Settings)(nil),                  // 26: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 27: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 28: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 29: depotfs.v1.RemoveRequest
-	(*CloseUploadRequest)(nil),        // 30: depotfs.v1.CloseUploadRequest
-	(*MarkReplicasCommand)(nil),       // 31: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 32: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 33: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 34: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 35: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 36: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 37: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 38: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 39: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 40: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 41: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 42: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 43: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 44: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 45: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 46: depotfs.v1.RemoveResponse
-	(*OpenUploadResponse)(nil),        // 47: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 48: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 49: depotfs.v1.ConcatenateResponse
-	(*ChangePolicyResponse)(nil),      // 50: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 51: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 52: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 53: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 54: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 55: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 56: depotfs.v1.Demand
-	(*Depot)(nil),                     // 57: depotfs.v1.Depot
-	(*Attributes)(nil),                // 58: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 59: depotfs.v1.Policy
+	(*PurgeTrashCommand)(nil),         // 9: depotfs.v1.PurgeTrashCommand
+	(*PurgeTrashResult)(nil),          // 10: depotfs.v1.PurgeTrashResult
+	(*CollectEntriesCommand)(nil),     // 11: depotfs.v1.CollectEntriesCommand
+	(*DequeueFreesCommand)(nil),       // 12: depotfs.v1.DequeueFreesCommand
+	(*ClusterSpace)(nil),              // 13: depotfs.v1.ClusterSpace
+	(*Format1Space)(nil),              // 14: depotfs.v1.Format1Space
+	(*OpenUploadCommand)(nil),         // 15: depotfs.v1.OpenUploadCommand
+	(*UpdateUploadCommand)(nil),       // 16: depotfs.v1.UpdateUploadCommand
+	(*Confirmation)(nil),              // 17: depotfs.v1.Confirmation
+	(*SaveFilesCommand)(nil),          // 18: depotfs.v1.SaveFilesCommand
+	(*ConcatenateCommand)(nil),        // 19: depotfs.v1.ConcatenateCommand
+	(*StateRecord)(nil),               // 20: depotfs.v1.StateRecord
+	(*Ledger)(nil),                    // 21: depotfs.v1.Ledger
+	(*ReplicaAddition)(nil),           // 22: depotfs.v1.ReplicaAddition
+	(*DepotRecord)(nil),               // 23: depotfs.v1.DepotRecord
+	(*EntryRecord)(nil),               // 24: depotfs.v1.EntryRecord
+	(*DirectoryRecord)(nil),           // 25: depotfs.v1.DirectoryRecord
+	(*Summary)(nil),                   // 26: depotfs.v1.Summary
+	(*MarkRecord)(nil),                // 27: depotfs.v1.MarkRecord
+	(*TrashRecord)(nil),               // 28: depotfs.v1.TrashRecord
+	(*ContentRecord)(nil),             // 29: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 30: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 31: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 32: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),         // 33: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),        // 34: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),              // 35: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),             // 36: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                  // 37: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 38: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 39: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 40: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),       // 41: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),       // 42: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),       // 43: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),         // 44: depotfs.v1.EmptyTrashRequest
+	(*CloseUploadRequest)(nil),        // 45: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 46: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 47: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 48: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 49: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 50: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 51: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 52: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 53: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 54: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 55: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 56: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 57: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 58: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 59: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 60: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 61: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 62: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 63: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 64: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 65: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 66: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 67: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 68: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 69: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 70: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 71: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 72: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 73: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 74: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 75: depotfs.v1.FileUpdate
+	(*ConcatenateRequest)(nil),        // 76: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 77: depotfs.v1.Demand
+	(*Depot)(nil),                     // 78: depotfs.v1.Depot
+	(*Attributes)(nil),                // 79: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 80: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 81: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 82: depotfs.v1.UploadKind
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
-	10, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	26, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
+	37, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
-	9,  // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
+	12, // 6: depotfs.v1.Command.dequeue_frees:type_name -> depotfs.v1.DequeueFreesCommand
 	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
-	27, // 8: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	28, // 9: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	29, // 10: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	11, // 11: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	12, // 12: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	14, // 13: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	30, // 14: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	15, // 15: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	31, // 16: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	32, // 17: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	33, // 18: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	34, // 19: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	35, // 20: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	36, // 21: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	5,  // 22: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	37, // 23: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	38, // 24: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	39, // 25: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	40, // 26: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	41, // 27: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	42, // 28: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	43, // 29: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	7,  // 30: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	44, // 31: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	45, // 32: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	46, // 33: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	47, // 34: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	48, // 35: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	49, // 36: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	50, // 37: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	37, // 38: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	19, // 39: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	23, // 40: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	23, // 41: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	24, // 42: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	51, // 43: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	52, // 44: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	25, // 45: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	53, // 46: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	54, // 47: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	13, // 48: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	55, // 49: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	13, // 50: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	26, // 51: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	17, // 52: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	56, // 53: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	56, // 54: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	57, // 55: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	58, // 56: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	59, // 57: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	18, // 58: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	53, // 59: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	59, // 60: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
+	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
+	38, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	39, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	40, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	41, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	42, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	43, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	44, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	15, // 17: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	16, // 18: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	18, // 19: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	45, // 20: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	19, // 21: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	46, // 22: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	47, // 23: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	48, // 24: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	49, // 25: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	50, // 26: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	51, // 27: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	52, // 28: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,  // 29: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	53, // 30: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	54, // 31: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	55, // 32: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	56, // 33: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	57, // 34: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	58, // 35: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	59, // 36: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	7,  // 37: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	10, // 38: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	60, // 39: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	61, // 40: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	62, // 41: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	63, // 42: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	64, // 43: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	65, // 44: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	66, // 45: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	67, // 46: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	68, // 47: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	69, // 48: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	70, // 49: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	71, // 50: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	53, // 51: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	23, // 52: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	31, // 53: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	31, // 54: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	32, // 55: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	33, // 56: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	72, // 57: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	14, // 58: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	73, // 59: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	14, // 60: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	34, // 61: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	74, // 62: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	75, // 63: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	17, // 64: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	76, // 65: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	17, // 66: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	37, // 67: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	21, // 68: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	77, // 69: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	77, // 70: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	78, // 71: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	79, // 72: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	26, // 73: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	35, // 74: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	77, // 75: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	36, // 76: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	80, // 77: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	81, // 78: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 79: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	74, // 80: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	80, // 81: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	82, // 82: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -2652,14 +3806,21 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_CollectGarbage)(nil),
 		(*Command_DequeueFrees)(nil),
 		(*Command_ExpireFiles)(nil),
+		(*Command_PurgeTrash)(nil),
+		(*Command_CollectEntries)(nil),
 		(*Command_MakeDirectory)(nil),
 		(*Command_Move)(nil),
 		(*Command_Remove)(nil),
+		(*Command_ChangeAccess)(nil),
+		(*Command_SetChecksums)(nil),
+		(*Command_RestoreTrash)(nil),
+		(*Command_EmptyTrash)(nil),
 		(*Command_OpenUpload)(nil),
 		(*Command_UpdateUpload)(nil),
 		(*Command_SaveFiles)(nil),
 		(*Command_CloseUpload)(nil),
 		(*Command_Concatenate)(nil),
+		(*Command_AbortUploads)(nil),
 		(*Command_MarkReplicas)(nil),
 		(*Command_AddReplicas)(nil),
 		(*Command_RemoveReplicas)(nil),
@@ -2677,22 +3838,29 @@ func file_depotfs_v1_catalog_proto_init() {
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CommandResult_CollectGarbage)(nil),
+		(*CommandResult_PurgeTrash)(nil),
 		(*CommandResult_MakeDirectory)(nil),
 		(*CommandResult_Move)(nil),
 		(*CommandResult_Remove)(nil),
+		(*CommandResult_ChangeAccess)(nil),
+		(*CommandResult_SetChecksums)(nil),
+		(*CommandResult_RestoreTrash)(nil),
+		(*CommandResult_EmptyTrash)(nil),
 		(*CommandResult_OpenUpload)(nil),
 		(*CommandResult_SaveFiles)(nil),
 		(*CommandResult_Concatenate)(nil),
+		(*CommandResult_AbortUploads)(nil),
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
+	file_depotfs_v1_catalog_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

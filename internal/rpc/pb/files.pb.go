@@ -720,12 +720,13 @@ func (x *ListPendingResponse) GetNextCursor() []byte {
 // ListChangesRequest waits up to wait_nanos for a change at or below path,
 // which need not exist, or for an upload there to open, close or be interrupted.
 type ListChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with resync_required
-	WaitNanos     int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Path              []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	AfterRevision     uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with resync_required
+	WaitNanos         int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
+	ReportAllRemovals bool                   `protobuf:"varint,4,opt,name=report_all_removals,json=reportAllRemovals,proto3" json:"report_all_removals,omitempty"` // for a follower whose last listing may have missed something
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -779,6 +780,13 @@ func (x *ListChangesRequest) GetWaitNanos() int64 {
 	return 0
 }
 
+func (x *ListChangesRequest) GetReportAllRemovals() bool {
+	if x != nil {
+		return x.ReportAllRemovals
+	}
+	return false
+}
+
 type ListChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the next after_revision
@@ -794,9 +802,9 @@ type ListChangesResponse struct {
 	InterruptedUploads uint32            `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"` // those that left path unfinished and are not active
 	WriterSites        []string          `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"`                       // of the active uploads; followers spare their uplinks
 	Unfinished         []*UnfinishedMark `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`                                            // the uploads that the two counts above include
-	// The files and trees at or below path that were removed, moved away or expired after
-	// after_revision. It has path itself if that happened to an ancestor, or if something was removed
-	// and the changes are no longer known. Files that were saved there may never have been reported.
+	// The files and trees that were removed, moved out of path or expired after after_revision, if they
+	// were unfinished or held something that has not been reported. It has path itself if that
+	// happened to an ancestor, or if something was removed and the changes are no longer known.
 	RemovedPaths  [][]byte `protobuf:"bytes,9,rep,name=removed_paths,json=removedPaths,proto3" json:"removed_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1138,8 +1146,8 @@ func (x *MakeDirectoryResponse) GetCreated() bool {
 }
 
 // MoveRequest renames source to exactly destination, creating missing parents.
-// Any tree moves atomically. A file replaces a file, which goes to the trash, and a
-// directory replaces an empty directory. Anything else at destination is failed_precondition.
+// Any tree moves atomically. A file replaces a file, which goes to the trash. A directory merges
+// into an existing one, unless that would replace a file: then nothing moves.
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2360,12 +2368,13 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"n\n" +
+	"nextCursor\"\x9e\x01\n" +
 	"\x12ListChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\x89\x03\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x12.\n" +
+	"\x13report_all_removals\x18\x04 \x01(\bR\x11reportAllRemovals\"\x89\x03\n" +
 	"\x13ListChangesResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fresync_required\x18\x02 \x01(\bR\x0eresyncRequired\x12&\n" +

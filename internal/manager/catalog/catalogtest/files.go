@@ -52,7 +52,8 @@ func NewFile(path string, extentCount int) *pb.FileUpdate {
 
 // GetView returns the current state, and closes it when the test ends.
 func (f *Fixture) GetView() *catalog.View {
-	view := f.OpenLocalView()
+	view, err := f.OpenView(context.Background())
+	require.NoError(f.t, err)
 	f.t.Cleanup(view.Close)
 	return view
 }

@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxModeChanges bounds the clauses of one chmod.
+const maxModeChanges = 64
+
+// changeAccess is one batch of chmod or chown.
+func (t *transaction) changeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeAccessResponse, error) {
+	root, err := t.access.RequireEntry(string(request.GetPath()))
+	if err := cmp.Or(err, t.checkAccessChange(request)); err != nil {
+		return nil, err
+	}
+	if !request.GetRecursive() {
+		if root.Path == rootPath {
+			return nil, reject(connect.CodeInvalidArgument, "the owner and mode of the root directory are fixed")
+		}
+		return &pb.ChangeAccessResponse{Entries: 1}, cmp.Or(t.access.checkOwner(root, "change the owner, group or mode of"), t.changeEntryAccess(root, request))
+	}
+	mayList := func(directory Entry) (bool, error) { return t.access.MayRead(directory), nil }
+	response := &pb.ChangeAccessResponse{}
+	for entry, err := range t.scanTree(root, Walk{Start: string(request.GetCursor()), Descend: mayList}) {
+		switch {
+		case err != nil:
+		case response.GetEntries()+response.GetRefusedEntries() == BatchLimit:
+			response.NextCursor = []byte(entry.SortKey())
+			return response, nil
+		case t.access.IsOwner(entry.Owner):
+			response.Entries++
+			err = t.changeEntryAccess(entry, request)
+		default:
+			if response.RefusedEntries++; response.GetFirstRefusedPath() == nil {
+				response.FirstRefusedPath = []byte(entry.Path)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// checkAccessChange rejects a request that the caller may not make for any entry.
+func (t *transaction) checkAccessChange(request *pb.ChangeAccessRequest) error {
+	if count := len(request.GetModeChanges()); count > maxModeChanges {
+		return reject(connect.CodeInvalidArgument, "the mode has %d clauses, the limit is %d", count, maxModeChanges)
+	}
+	if owner := request.GetOwner(); owner != "" {
+		if !t.access.IsOwner(owner) {
+			return reject(connect.CodePermissionDenied, "%s may not give %q to %s: only an admin changes an owner", t.caller.GetName(), request.GetPath(), owner)
+		}
+		if _, err := t.RequirePrincipal(owner, string(identity.RoleUser), string(identity.RoleAdmin)); err != nil {
+			return err
+		}
+	}
+	group := request.GetGroup()
+	if group == "" || t.access.isMember(group) {
+		return nil
+	}
+	switch exists, err := t.GroupExists(group); {
+	case err != nil:
+		return err
+	case !exists:
+		return reject(connect.CodeNotFound, "there is no group named %q", group)
+	case !t.access.isAdmin:
+		return cmp.Or(t.access.groupsErr, reject(connect.CodePermissionDenied, "%s may not give %q to the group %q without being a member", t.caller.GetName(), request.GetPath(), group))
+	default:
+		return nil
+	}
+}
+
+func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessRequest) error {
+	updated := entry
+	updated.Owner, updated.Attributes = cmp.Or(request.GetOwner(), entry.Owner), proto.CloneOf(entry.Attributes)
+	if request.Group != nil {
+		updated.Group = request.GetGroup()
+	}
+	if entry.IsFile() || entry.IsDirectory() {
+		updated.Attributes.Mode = applyModeChanges(entry.Attributes.GetMode(), entry.IsDirectory(), request.GetModeChanges())
+	}
+	if updated.Owner == entry.Owner && updated.Group == entry.Group && updated.Attributes.GetMode() == entry.Attributes.GetMode() {
+		return nil
+	}
+	if entry.IsFile() {
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return err
+		}
+		content.Owner, content.Version = updated.Owner, t.revision
+		t.writeContent(&content)
+	}
+	t.updateEntry(entry, updated)
+	return nil
+}
+
+func applyModeChanges(mode uint32, isDirectory bool, changes []*pb.ModeChange) uint32 {
+	for _, change := range changes {
+		setBits := change.GetSetBits()
+		if isDirectory || mode&0o111 != 0 {
+			setBits |= change.GetSearchBits()
+		}
+		mode = (mode&^change.GetClearBits() | setBits) & modeMask
+	}
+	return mode
+}

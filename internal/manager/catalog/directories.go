@@ -1,0 +1,215 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// DirectoryID names a directory for as long as it exists, wherever it is moved. Managers that
+// migrated at different revisions have different IDs, so no command or result may depend on one.
+type DirectoryID uint64
+
+const directoryIDSize = 8
+
+// These directories have no parent, and no path leads to the last two.
+const (
+	rootDirectory DirectoryID = 1 + iota
+	// trashDirectory holds what can be restored. Its children are named by their TrashID.
+	trashDirectory
+	// purgedDirectory holds, under the same kind of name, the trees that await deletion.
+	purgedDirectory
+
+	lastReservedDirectory = purgedDirectory
+)
+
+// Directory is what the catalog knows about a whole subtree. With it, a tree of any size is
+// measured, checked, moved and charged to another account by reading and writing a few rows.
+type Directory struct {
+	// These are the last revisions with any change below the directory, with
+	// any removal, and with a move or the removal of a tree, which a walk can miss.
+	version, lastRemoval, lastMove Revision
+	// maxPathLength is an upper bound of the length of the descendants' paths, less the directory's own.
+	maxPathLength int
+	summary       summary
+	directMarks   []UploadID // sorted; summary counts them too
+
+	parent DirectoryID
+	name   string
+	// firstSortName is a lower bound of the children of a hidden directory, which are deleted
+	// in order. It spares each batch a scan over the tombstones of the earlier ones.
+	firstSortName string
+}
+
+func encodeDirectoryKey(id DirectoryID) key { return newKey(tableDirectory).withUint64(uint64(id)) }
+
+func decodeDirectory(suffix, value []byte) (*Directory, error) {
+	record, err := decodeMessage[pb.DirectoryRecord](suffix, value)
+	directory := &Directory{
+		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
+		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()),
+		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
+	}
+	for _, upload := range record.GetDirectMarks() {
+		directory.directMarks = append(directory.directMarks, UploadID(upload))
+	}
+	return directory, err
+}
+
+func (d *Directory) encodeRecord() *pb.DirectoryRecord {
+	record := &pb.DirectoryRecord{
+		Version: uint64(d.version), LastRemoval: uint64(d.lastRemoval), LastMove: uint64(d.lastMove),
+		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(),
+		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName),
+	}
+	for _, upload := range d.directMarks {
+		record.DirectMarks = append(record.DirectMarks, uint64(upload))
+	}
+	return record
+}
+
+// getDirectory returns a directory that exists. In a transaction, its subtree's fields lag until propagateChanges.
+func (r *reader) getDirectory(id DirectoryID) (*Directory, error) {
+	if directory, isChanged := r.changedDirectories[id]; isChanged {
+		return directory, nil
+	}
+	directory, found, err := getRow(r, encodeDirectoryKey(id), decodeDirectory)
+	switch {
+	case found || err != nil:
+		return directory, err
+	case id <= lastReservedDirectory:
+		return &Directory{}, nil
+	default:
+		return nil, wrapStorageError(fmt.Errorf("directory %d has no record", id))
+	}
+}
+
+// Tree describes the descendants of the directory at a path.
+type Tree struct {
+	Totals
+	// Version is the last revision that changed a name, attribute, content or mark at or below the path.
+	Version Revision
+	// LastRemoval is the last revision that took anything away from the path.
+	LastRemoval Revision
+	// LastMove is the last revision after which a walk that began earlier may have missed an entry.
+	LastMove Revision
+
+	directory *Directory
+}
+
+// GetTree describes the descendants of a directory, in time that does not depend on their number.
+func (r *reader) GetTree(entry Entry) (Tree, error) {
+	directory, err := r.getDirectory(entry.Directory)
+	if err != nil {
+		return Tree{}, err
+	}
+	return Tree{
+		Totals: directory.summary.sumTotals(), Version: max(directory.version, entry.Revision), directory: directory,
+		LastRemoval: max(directory.lastRemoval, entry.LinkRevision), LastMove: max(directory.lastMove, entry.LinkRevision),
+	}, nil
+}
+
+// getDirectoryPath returns the parentless directory above a directory, and the path from there.
+func (r *reader) getDirectoryPath(id DirectoryID) (top DirectoryID, path string, err error) {
+	if id <= lastReservedDirectory {
+		return id, rootPath, nil
+	}
+	directory, err := r.getDirectory(id)
+	if err != nil {
+		return 0, "", err
+	}
+	top, path, err = r.getDirectoryPath(directory.parent)
+	return top, joinPath(path, directory.name), err
+}
+
+// treeChange is what a command has changed directly in one directory. It is added to
+// the directory and its ancestors once, however many of the children have changed.
+type treeChange struct {
+	summary       summary
+	maxPathLength int
+	isVisible     bool // it raises the version; a change of policy alone does not
+	hasRemoval    bool
+	hasMove       bool
+}
+
+func (c *treeChange) add(other *treeChange, pathLength int) {
+	c.summary.add(other.summary, 1)
+	c.maxPathLength = max(c.maxPathLength, pathLength)
+	c.isVisible, c.hasRemoval, c.hasMove = c.isVisible || other.isVisible, c.hasRemoval || other.hasRemoval, c.hasMove || other.hasMove
+}
+
+func (t *transaction) getTreeChange(id DirectoryID) *treeChange {
+	if t.treeChanges[id] == nil {
+		t.treeChanges[id] = &treeChange{}
+	}
+	return t.treeChanges[id]
+}
+
+// editDirectory returns the transaction's copy of a directory, which is written at commit.
+func (t *transaction) editDirectory(id DirectoryID) (*Directory, error) {
+	directory, err := t.getDirectory(id)
+	if err == nil {
+		t.changedDirectories[id] = directory
+	}
+	return directory, err
+}
+
+// readDirectory returns a directory with all of the transaction's changes.
+func (t *transaction) readDirectory(id DirectoryID) (*Directory, error) {
+	if err := t.propagateChanges(); err != nil {
+		return nil, err
+	}
+	return t.getDirectory(id)
+}
+
+// propagateChanges applies the collected changes, one level at a time. What reaches
+// the root is charged to the users, and what reaches a hidden directory counts as free.
+func (t *transaction) propagateChanges() error {
+	for len(t.treeChanges) > 0 {
+		changes := t.treeChanges
+		t.treeChanges = map[DirectoryID]*treeChange{}
+		for id, change := range changes { // the sums and maxima do not depend on the order
+			directory, err := t.editDirectory(id)
+			if err != nil {
+				return err
+			}
+			directory.applyChange(change, t.revision)
+			if id > lastReservedDirectory {
+				t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
+			} else {
+				t.chargeSummary(change.summary, id == rootDirectory)
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Directory) applyChange(change *treeChange, revision Revision) {
+	d.summary.add(change.summary, 1)
+	d.maxPathLength = max(d.maxPathLength, change.maxPathLength)
+	if change.isVisible {
+		d.version = revision
+	}
+	if change.hasRemoval {
+		d.lastRemoval = revision
+	}
+	if change.hasMove {
+		d.lastMove = revision
+	}
+}
+
+func (t *transaction) flushDirectories() error {
+	if err := t.propagateChanges(); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.changedDirectories)) {
+		if directory := t.changedDirectories[id]; directory == nil {
+			t.deleteRow(encodeDirectoryKey(id))
+		} else {
+			t.setMessage(encodeDirectoryKey(id), directory.encodeRecord())
+		}
+	}
+	return nil
+}

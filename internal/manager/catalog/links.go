@@ -1,0 +1,140 @@
+package catalog
+
+// These are the only functions that write entries. They keep the directories' summaries
+// up to date, check no permission, and fail only if the database does.
+
+// insertRow writes an entry that has no row. It leaves descendants and content to the caller.
+func (t *transaction) insertRow(entry Entry) {
+	t.setEntryRow(entry)
+	change := t.getTreeChange(entry.parent)
+	change.summary.addEntry(entry, 1)
+	change.maxPathLength, change.isVisible = max(change.maxPathLength, 1+len(entry.name)), true
+}
+
+// removeRow is the inverse of insertRow.
+func (t *transaction) removeRow(entry Entry) {
+	t.deleteRow(encodeEntryKey(entry.parent, entry.getSortName()))
+	change := t.getTreeChange(entry.parent)
+	change.summary.addEntry(entry, -1)
+	change.isVisible = true
+}
+
+// createEntry adds a new entry to a directory, and returns it as a lookup would. The caller must link a file's content.
+func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry {
+	entry.name, entry.Revision = name, t.revision
+	if entry.IsDirectory() {
+		entry.LinkRevision, entry.Directory = t.revision, t.createDirectoryRecord(parent.Directory, name)
+	}
+	entry = entry.placeBelow(parent)
+	t.insertRow(entry)
+	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path})
+	return entry
+}
+
+func (t *transaction) createDirectoryRecord(parent DirectoryID, name string) DirectoryID {
+	t.lastDirectory = max(t.lastDirectory, lastReservedDirectory) + 1
+	t.changedDirectories[t.lastDirectory] = &Directory{parent: parent, name: name}
+	return t.lastDirectory
+}
+
+// updateEntry replaces the attributes, owner or group of previous by those of updated.
+func (t *transaction) updateEntry(previous, updated Entry) {
+	updated.Revision = t.revision
+	t.getTreeChange(previous.parent).summary.addEntry(previous, -1)
+	t.insertRow(updated)
+	t.recordChange(Change{Kind: EntryWritten, Path: updated.Path})
+	if !updated.IsDirectory() {
+		return
+	}
+	if previous.Attributes.GetMode() == updated.Attributes.GetMode() && previous.Owner == updated.Owner && previous.Group == updated.Group {
+		t.access.directories[updated.Path] = updated
+		return
+	}
+	clear(t.access.directories)
+	t.recordChange(Change{Kind: TreeExposed, Path: updated.Path})
+}
+
+// relinkEntry moves an entry, with all its descendants, to an unused name in a directory.
+func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, error) {
+	moved := entry
+	moved.name, moved.Revision, moved.LinkRevision = name, t.revision, t.revision
+	moved = moved.placeBelow(parent)
+	isEmpty := true
+	switch {
+	case entry.IsDirectory():
+		directory, err := t.readDirectory(entry.Directory)
+		if err != nil {
+			return Entry{}, err
+		}
+		t.getTreeChange(entry.parent).summary.add(directory.summary, -1)
+		t.getTreeChange(moved.parent).add(&treeChange{summary: directory.summary}, 1+len(name)+directory.maxPathLength)
+		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
+		t.changedDirectories[entry.Directory] = directory
+		clear(t.access.directories)
+	case entry.IsFile():
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return Entry{}, err
+		}
+		t.linkContent(&content, moved)
+	}
+	t.removeRow(entry)
+	t.insertRow(moved)
+	source := t.getTreeChange(entry.parent)
+	source.hasMove = source.hasMove || !isEmpty || moved.parent != trashDirectory && moved.parent != purgedDirectory
+	return moved, nil
+}
+
+// linkContent makes content that of entry, and gives it a new version.
+func (t *transaction) linkContent(content *Content, entry Entry) {
+	content.Upload, content.directory, content.name = 0, entry.parent, entry.name
+	content.Version, content.PolicyVersion = t.revision, t.revision
+	t.writeContent(content)
+}
+
+// deleteEntry deletes an entry that has no descendants, and discards its content.
+func (t *transaction) deleteEntry(entry Entry) error {
+	switch {
+	case entry.IsDirectory():
+		if err := t.clearAllDirectMarks(entry.Directory); err != nil {
+			return err
+		}
+		if err := t.propagateChanges(); err != nil {
+			return err
+		}
+		t.changedDirectories[entry.Directory] = nil
+		clear(t.access.directories)
+	case entry.IsFile():
+		content, err := t.RequireContent(entry.Content)
+		if err != nil {
+			return err
+		}
+		t.discardContent(content)
+	}
+	t.removeRow(entry)
+	return nil
+}
+
+// recordRemoval tells followers that a path is about to lose its entry, to destination
+// unless that is empty. Replacing a file is no removal.
+func (t *transaction) recordRemoval(entry Entry, destination string) error {
+	change := Change{Kind: EntryRemoved, Path: entry.Path, Destination: destination}
+	if entry.IsDirectory() {
+		directory, err := t.readDirectory(entry.Directory)
+		if err != nil {
+			return err
+		}
+		change.WasUnfinished = len(directory.summary.marks) > 0
+	}
+	t.getTreeChange(entry.parent).hasRemoval = true
+	t.recordChange(change)
+	return nil
+}
+
+// recordArrival tells followers that an entry has been moved to its path.
+func (t *transaction) recordArrival(entry Entry) {
+	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path})
+	if entry.IsDirectory() {
+		t.recordChange(Change{Kind: TreeExposed, Path: entry.Path})
+	}
+}

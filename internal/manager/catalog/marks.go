@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A mark says that an upload has not saved all that it has for a directory. It is stored with the
+// directory, so it moves with it and outlives the upload. The summaries count the marks of each
+// subtree, and the table of marks, which is keyed by upload, finds them all when the upload completes.
+
+func encodeMarkPrefix(upload UploadID) key { return newKey(tableMark).withUint64(uint64(upload)) }
+
+func encodeMarkKey(upload UploadID, directory DirectoryID) key {
+	return encodeMarkPrefix(upload).withUint64(uint64(directory))
+}
+
+func decodeMarkedDirectoryID(suffix, _ []byte) (DirectoryID, error) {
+	return DirectoryID(decodeInt64(suffix[len(suffix)-directoryIDSize:])), nil
+}
+
+// Mark describes the upload that has left marks. All marks of one upload have the same description.
+type Mark struct {
+	Upload   UploadID
+	Owner    string
+	OpenedAt Time
+	State    pb.UploadState
+	// IsDirect means that the directory for which the mark was listed has it, and not only one below.
+	IsDirect bool
+
+	record *pb.MarkRecord
+}
+
+// getMark describes an upload that has at least one mark.
+func (r *reader) getMark(id UploadID) (Mark, error) {
+	record, _, err := getFirstRow(r, withPrefix(encodeMarkPrefix(id)), decodeMessage[pb.MarkRecord])
+	mark := Mark{Upload: id, Owner: record.GetOwner(), OpenedAt: Time(record.GetOpenTime()), State: pb.UploadState_UPLOAD_STATE_ENDED, record: record}
+	upload, isOpen, uploadErr := r.GetUpload(id)
+	if isOpen {
+		mark.State = upload.GetState()
+	}
+	return mark, cmp.Or(err, uploadErr)
+}
+
+// ListMarks describes the uploads that have marks in a tree, in order of ID.
+func (r *reader) ListMarks(tree Tree) (marks []Mark, err error) {
+	for _, id := range slices.Sorted(maps.Keys(tree.directory.summary.marks)) {
+		mark, err := r.getMark(id)
+		if err != nil {
+			return nil, err
+		}
+		mark.IsDirect = slices.Contains(tree.directory.directMarks, id)
+		marks = append(marks, mark)
+	}
+	return marks, nil
+}
+
+// ListMarksAt describes the uploads that have yet to finish a canonical path. If that is
+// not a directory, they are the uploads of that file, and if it does not exist, also the
+// uploads of the tree in which it may yet appear.
+func (a *Access) ListMarksAt(path string) ([]Mark, error) {
+	deepest, err := a.findDeepestEntry(path, true)
+	exists := deepest.Path == path
+	directory := deepest
+	if err == nil && !deepest.IsDirectory() {
+		directory, err = a.getParent(deepest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	tree, err := a.reader.GetTree(directory)
+	if err != nil {
+		return nil, err
+	}
+	if directory.Path == path {
+		return a.reader.ListMarks(tree)
+	}
+	marks, err := a.reader.listDirectMarks(directory.Directory)
+	return slices.DeleteFunc(marks, func(mark Mark) bool {
+		if name := string(mark.record.GetFileName()); name != "" {
+			return joinPath(directory.Path, name) != path
+		}
+		return exists
+	}), err
+}
+
+func (r *reader) listDirectMarks(id DirectoryID) (marks []Mark, err error) {
+	directory, err := r.getDirectory(id)
+	if err != nil {
+		return nil, err
+	}
+	for _, upload := range directory.directMarks {
+		mark, err := r.getMark(upload)
+		if err != nil {
+			return nil, err
+		}
+		mark.IsDirect = true
+		marks = append(marks, mark)
+	}
+	return marks, nil
+}
+
+// markedDirectory is a directory with a mark of some upload.
+type markedDirectory struct {
+	id   DirectoryID
+	path string // empty if the directory has been removed
+}
+
+func (r *reader) scanMarkedDirectories(upload UploadID) Scan[markedDirectory] {
+	return scanRows(r, withPrefix(encodeMarkPrefix(upload)), func(suffix, _ []byte) (markedDirectory, error) {
+		id, _ := decodeMarkedDirectoryID(suffix, nil)
+		top, path, err := r.getDirectoryPath(id)
+		if top != rootDirectory {
+			path = ""
+		}
+		return markedDirectory{id: id, path: path}, err
+	})
+}
+
+func (t *transaction) setMark(id DirectoryID, upload UploadID, record *pb.MarkRecord) error {
+	directory, err := t.editDirectory(id)
+	if err != nil {
+		return err
+	}
+	index, isMarked := slices.BinarySearch(directory.directMarks, upload)
+	if !isMarked {
+		directory.directMarks = slices.Insert(directory.directMarks, index, upload)
+		t.setMessage(encodeMarkKey(upload, id), record)
+		t.countMark(id, upload, 1)
+	}
+	return nil
+}
+
+func (t *transaction) clearMark(id DirectoryID, upload UploadID) error {
+	directory, err := t.editDirectory(id)
+	if err != nil {
+		return err
+	}
+	if index, isMarked := slices.BinarySearch(directory.directMarks, upload); isMarked {
+		directory.directMarks = slices.Delete(directory.directMarks, index, index+1)
+		t.deleteRow(encodeMarkKey(upload, id))
+		t.countMark(id, upload, -1)
+	}
+	return nil
+}
+
+func (t *transaction) countMark(id DirectoryID, upload UploadID, count int64) {
+	change := t.getTreeChange(id)
+	change.summary.addMarks(upload, count)
+	change.isVisible = true
+}
+
+// clearDirectMarks clears those marks of one directory that shouldClear selects.
+func (t *transaction) clearDirectMarks(id DirectoryID, shouldClear func(Mark) bool) error {
+	marks, err := t.listDirectMarks(id)
+	for _, mark := range marks {
+		if err == nil && shouldClear(mark) {
+			err = t.clearMark(id, mark.Upload)
+		}
+	}
+	return err
+}
+
+func (t *transaction) clearAllDirectMarks(id DirectoryID) error {
+	return t.clearDirectMarks(id, func(Mark) bool { return true })
+}
+
+func (t *transaction) copyDirectMarks(source, destination DirectoryID) error {
+	marks, err := t.listDirectMarks(source)
+	for _, mark := range marks {
+		if err == nil {
+			err = t.setMark(destination, mark.Upload, mark.record)
+		}
+	}
+	return err
+}
+
+// clearMarksWithin clears an upload's marks at or below a path. The empty path also selects those of removed directories.
+func (t *transaction) clearMarksWithin(upload UploadID, path string) error {
+	for directory, err := range t.scanMarkedDirectories(upload) {
+		if err == nil && (path == "" || directory.path != "" && exnode.IsWithin(directory.path, path)) {
+			err = t.clearMark(directory.id, upload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// purgeEntry deletes a file at once, and hands a tree to collectEntries.
+func (t *transaction) purgeEntry(entry Entry) error {
+	if !entry.IsDirectory() {
+		return t.deleteEntry(entry)
+	}
+	_, err := t.relinkEntry(entry, newRootEntry(purgedDirectory), t.allocateTrashID().getName())
+	return err
+}
+
+func (t *transaction) purgeTrashItem(item TrashItem) error {
+	t.forgetTrashItem(item)
+	return t.purgeEntry(item.Entry)
+}
+
+// scanOldestTrash iterates over all items in order of age.
+func (r *reader) scanOldestTrash() Scan[TrashItem] {
+	return func(yield func(TrashItem, error) bool) {
+		trash, err := r.getDirectory(trashDirectory)
+		if err != nil {
+			yield(TrashItem{}, err)
+			return
+		}
+		keys := withPrefix(newKey(tableTrash)).startAt(encodeTrashKey(trash.firstSortName))
+		scanRows(r, keys, func(name, _ []byte) (TrashItem, error) { return r.requireTrashItem(string(name)) })(yield)
+	}
+}
+
+// HasTrash reports whether purging the trash would free any depot space.
+func (r *reader) HasTrash() (bool, error) {
+	trash, err := r.getDirectory(trashDirectory)
+	return err == nil && trash.summary.sumTotals().Bytes > 0, err
+}
+
+// HasExpiredTrash reports whether a PurgeTrash command without bytes would purge anything.
+func (r *reader) HasExpiredTrash() (bool, error) {
+	if trash, err := r.getDirectory(trashDirectory); err != nil || len(trash.summary.users) == 0 {
+		return false, err
+	}
+	for item, err := range r.scanOldestTrash() {
+		return err == nil && item.GetExpiryTime(r.settings) <= r.time, err
+	}
+	return false, nil
+}
+
+// PurgeTrash purges the expired items, and then the oldest until their files have byteCount bytes
+// before replication or the trash is empty. It returns that size. The collector frees the allocations.
+func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes int64, err error) {
+	for {
+		command := &pb.PurgeTrashCommand{Bytes: byteCount - purgedBytes}
+		result, err := c.Propose(ctx, &pb.Command{Operation: &pb.Command_PurgeTrash{PurgeTrash: command}})
+		if purgedBytes += result.GetPurgeTrash().GetBytes(); !result.GetPurgeTrash().GetMore() {
+			return purgedBytes, err
+		}
+	}
+}
+
+func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashResult, error) {
+	trash, err := t.editDirectory(trashDirectory)
+	if err != nil {
+		return nil, err
+	}
+	result, itemCount := &pb.PurgeTrashResult{}, 0
+	for item, err := range t.scanOldestTrash() {
+		if err != nil || item.GetExpiryTime(t.settings) > t.time && result.GetBytes() >= command.GetBytes() {
+			return result, err
+		}
+		if itemCount++; itemCount > BatchLimit {
+			result.More = true
+			break
+		}
+		totals, err := t.countTree(item.Entry)
+		if err == nil {
+			err = t.purgeTrashItem(item)
+		}
+		if err != nil {
+			return nil, err
+		}
+		result.Bytes, trash.firstSortName = result.GetBytes()+totals.Bytes, item.ID.getName()
+	}
+	return result, nil
+}
+
+// HasPurgedEntries reports whether a CollectEntries command would delete anything.
+func (r *reader) HasPurgedEntries() (bool, error) {
+	purged, err := r.getDirectory(purgedDirectory)
+	return err == nil && len(purged.summary.users) > 0, err
+}
+
+// collectEntries deletes one batch of the entries of purged trees.
+func (t *transaction) collectEntries() error {
+	budget := BatchLimit
+	_, err := t.deleteChildren(newRootEntry(purgedDirectory), &budget)
+	return err
+}
+
+// deleteChildren deletes descendants, each before its parent, until budget is used up. It reports whether none is left.
+func (t *transaction) deleteChildren(parent Entry, budget *int) (isEmpty bool, err error) {
+	directory, err := t.editDirectory(parent.Directory)
+	if err != nil {
+		return false, err
+	}
+	for child, err := range t.scanChildren(parent, directory.firstSortName) {
+		if err != nil {
+			return false, err
+		}
+		directory.firstSortName = child.getSortName()
+		if child.IsDirectory() && *budget > 0 {
+			if isEmpty, err := t.deleteChildren(child, budget); !isEmpty {
+				return false, err
+			}
+		}
+		if *budget == 0 {
+			return false, nil
+		}
+		*budget--
+		if err := t.deleteEntry(child); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// expireFile deletes a saved content whose retention has ended, wherever its entry is.
+func (t *transaction) expireFile(content Content) error {
+	if content.directory == trashDirectory {
+		item, err := t.requireTrashItem(content.name)
+		if err != nil {
+			return err
+		}
+		return t.purgeTrashItem(item)
+	}
+	top, parentPath, err := t.getDirectoryPath(content.directory)
+	if err != nil {
+		return err
+	}
+	entry, found, err := t.getChild(Entry{Path: parentPath, Directory: content.directory}, content.name, false)
+	if !found {
+		return err
+	}
+	if top == rootDirectory {
+		err = t.recordRemoval(entry, "")
+	}
+	return cmp.Or(err, t.deleteEntry(entry))
+}

@@ -1,0 +1,202 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// trashWindows is the number of repair windows for which the trash keeps an item, unless its space is needed.
+const trashWindows = 6
+
+// TrashID names an item of the trash. IDs rise with the time of removal.
+type TrashID uint64
+
+// getName returns the name of the item's entry in its hidden directory.
+func (id TrashID) getName() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// allocateTrashID keeps up with the revision for the same reason as allocateContentID.
+func (t *transaction) allocateTrashID() TrashID {
+	t.lastTrash = max(t.lastTrash+1, TrashID(t.revision))
+	return t.lastTrash
+}
+
+// TrashItem is a file or tree that can be restored. Its contents keep their
+// policies, and are renewed and repaired like any other.
+type TrashItem struct {
+	ID          TrashID
+	Entry       Entry // its Path is the one that it had
+	RemovedBy   string
+	RemovedAt   Time
+	Overwritten bool
+}
+
+// GetExpiryTime returns when the item is purged at the latest.
+func (i TrashItem) GetExpiryTime(settings Settings) Time {
+	return i.RemovedAt.Add(trashWindows * min(settings.RepairWindow, time.Duration(1<<62)/trashWindows))
+}
+
+func encodeTrashKey(name string) key { return newKey(tableTrash).withString(name) }
+
+func encodeTrashPathKey(path, name string) key {
+	return newKey(tableTrashPath).withString(path).withString("\x00").withString(name)
+}
+
+func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
+	id := t.allocateTrashID()
+	t.setMessage(encodeTrashKey(id.getName()), &pb.TrashRecord{
+		Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten,
+	})
+	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
+	_, err := t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
+	return err
+}
+
+// forgetTrashItem deletes the records of an item whose entry is leaving the trash.
+func (t *transaction) forgetTrashItem(item TrashItem) {
+	t.deleteRow(encodeTrashKey(item.ID.getName()))
+	t.deleteRow(encodeTrashPathKey(item.Entry.Path, item.ID.getName()))
+}
+
+// requireTrashItem returns the item whose entry has the given name.
+func (r *reader) requireTrashItem(name string) (TrashItem, error) {
+	record, hasRecord, recordErr := getRow(r, encodeTrashKey(name), decodeMessage[pb.TrashRecord])
+	entry, hasEntry, err := r.getChild(newRootEntry(trashDirectory), name, false)
+	if err = cmp.Or(recordErr, err); err == nil && (!hasRecord || !hasEntry) {
+		err = wrapStorageError(fmt.Errorf("trash item %s lacks its record or its entry", name))
+	}
+	entry.Path = string(record.GetPath())
+	return TrashItem{
+		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
+	}, err
+}
+
+// GetCursor returns the value after which ScanTrash continues with the next item.
+func (i TrashItem) GetCursor() string {
+	return string(encodeTrashPathKey(i.Entry.Path, i.ID.getName())[1:])
+}
+
+func (r *reader) scanTrashKeys(keys keyRange) Scan[TrashItem] {
+	return scanRows(r, keys, func(suffix, _ []byte) (TrashItem, error) {
+		_, name, _ := strings.Cut(string(suffix), "\x00")
+		return r.requireTrashItem(name)
+	})
+}
+
+// ScanTrash iterates over everyone's items that were at or below a canonical path, in
+// order of path and then of age, starting after a cursor, which may be empty.
+func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
+	return func(yield func(TrashItem, error) bool) {
+		for _, prefix := range []key{encodeTrashPathKey(path, ""), newKey(tableTrashPath).withString(exnode.DirectoryPrefix(path))} {
+			for item, err := range r.scanTrashKeys(withPrefix(prefix).startAfter(newKey(tableTrashPath).withString(cursor))) {
+				if !yield(item, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// MayRestore reports whether the caller may see and restore an item.
+func (a *Access) MayRestore(item TrashItem) bool {
+	return a.IsOwner(item.Entry.Owner) || a.user == item.RemovedBy
+}
+
+// ScanNestedTrash iterates over the entries that were at a canonical path when one of
+// its ancestors was removed, as items with that ancestor's ID, if the caller may restore them.
+func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
+	return func(yield func(TrashItem, error) bool) {
+		for ancestor, _ := splitPath(path); ancestor != rootPath; ancestor, _ = splitPath(ancestor) {
+			for item, err := range a.reader.scanTrashKeys(withPrefix(encodeTrashPathKey(ancestor, ""))) {
+				found := false
+				if err == nil {
+					item.Entry, found, err = a.reader.getDescendant(item.Entry, path[len(ancestor)+1:])
+				}
+				if (err != nil || found && a.MayRestore(item)) && !yield(item, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findLatestTrashItem returns the caller's latest item for a path, or the one with the given ID unless that is zero.
+func (a *Access) findLatestTrashItem(path string, id TrashID) (latest TrashItem, err error) {
+	direct := a.reader.scanTrashKeys(withPrefix(encodeTrashPathKey(path, "")).inReverse())
+	for _, scan := range []Scan[TrashItem]{direct, a.ScanNestedTrash(path)} {
+		for item, err := range scan {
+			if err != nil {
+				return TrashItem{}, err
+			}
+			if item.ID > latest.ID && (id == 0 || item.ID == id) && a.MayRestore(item) {
+				latest = item
+			}
+		}
+	}
+	if latest.ID == 0 {
+		err = reject(connect.CodeNotFound, "the trash has nothing from %q that %s owns or removed", path, a.user)
+	}
+	return latest, err
+}
+
+func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
+	path := string(request.GetPath())
+	destinationPath := cmp.Or(string(request.GetDestination()), path)
+	if err := cmp.Or(ValidatePath(path), ValidatePath(destinationPath)); err != nil {
+		return nil, err
+	}
+	item, err := t.access.findLatestTrashItem(path, TrashID(request.GetId()))
+	if err != nil {
+		return nil, err
+	}
+	destination, err := t.findTarget(destinationPath)
+	if err == nil && destination.existing != nil {
+		err = reject(connect.CodeAlreadyExists, "%q exists; move it away, or restore to another path", destinationPath)
+	}
+	totals, countErr := t.countTree(item.Entry)
+	if err := cmp.Or(err, countErr, t.checkPathLengths(item.Entry, destinationPath)); err != nil {
+		return nil, err
+	}
+	if item.Entry.parent == trashDirectory {
+		t.forgetTrashItem(item)
+	}
+	if err := cmp.Or(t.attachEntry(item.Entry, destination), t.propagateChanges()); err != nil {
+		return nil, err
+	}
+	// Uploads may have been granted the space that the trash occupies.
+	err = t.admitChange(t.space, t.charges.space.live)
+	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes}, err
+}
+
+func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
+	path := string(request.GetPath())
+	if err := ValidatePath(path); err != nil {
+		return nil, err
+	}
+	items, more, err := Collect(t.ScanTrash(path, string(request.GetCursor())), BatchLimit)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.EmptyTrashResponse{}
+	if more {
+		response.NextCursor = []byte(items[len(items)-1].GetCursor())
+	}
+	for _, item := range items {
+		// Whoever overwrote or removed someone else's file may not also take away that owner's last copy.
+		if !t.access.IsOwner(item.Entry.Owner) {
+			continue
+		}
+		totals, err := t.countTree(item.Entry)
+		if err := cmp.Or(err, t.purgeTrashItem(item)); err != nil {
+			return nil, err
+		}
+		response.Entries, response.Bytes = response.GetEntries()+totals.CountEntries(), response.GetBytes()+totals.Bytes
+	}
+	return response, nil
+}

@@ -1,0 +1,326 @@
+package catalog_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// modelEntry is an entry of a modelTree. Its content is zero for a directory.
+type modelEntry struct {
+	owner, group string
+	mode         uint32
+	content      exnode.ContentID
+}
+
+// modelTree is a namespace keyed by full path, whose operations take one entry at a time.
+type modelTree map[string]modelEntry
+
+type modelTrashItem struct {
+	root, removedBy string
+	entries         modelTree
+}
+
+// namespaceModel predicts whether each command succeeds, and its effect.
+type namespaceModel struct {
+	tree  modelTree
+	trash []modelTrashItem
+	user  string
+}
+
+// isModelMember describes the only group, "team".
+func isModelMember(user string) bool { return user != "carol" }
+
+func (m *namespaceModel) hasBits(entryPath string, bits uint32) bool {
+	entry := m.tree[entryPath]
+	if entry.group != "" && isModelMember(m.user) {
+		entry.mode >>= 3
+	}
+	return entry.owner == m.user || entry.mode&bits == bits
+}
+
+func (m *namespaceModel) exists(entryPath string) bool {
+	_, found := m.tree[entryPath]
+	return found
+}
+
+func (m *namespaceModel) isDirectory(entryPath string) bool {
+	return m.exists(entryPath) && m.tree[entryPath].content == 0
+}
+
+// mayReach requires every existing ancestor to be a searchable directory.
+func (m *namespaceModel) mayReach(entryPath string) bool {
+	parent := path.Dir(entryPath)
+	return entryPath == "/" || m.mayReach(parent) && (!m.exists(parent) || m.isDirectory(parent) && m.hasBits(parent, 1))
+}
+
+func (m *namespaceModel) mayCreate(entryPath string) bool {
+	ancestor := entryPath
+	for !m.exists(ancestor) {
+		ancestor = path.Dir(ancestor)
+	}
+	return ancestor != entryPath && m.mayReach(entryPath) && m.hasBits(ancestor, 3)
+}
+
+func (m *namespaceModel) mayUnlink(entryPath string) bool {
+	parent := path.Dir(entryPath)
+	return m.exists(entryPath) && m.mayReach(entryPath) && m.hasBits(parent, 3) && (m.tree[parent].mode&0o1000 == 0 || m.tree[entryPath].owner == m.user)
+}
+
+func (m *namespaceModel) createParents(entryPath string) {
+	if parent := path.Dir(entryPath); !m.exists(parent) {
+		m.createParents(parent)
+		m.tree[parent] = modelEntry{owner: m.user, group: m.tree[path.Dir(parent)].group, mode: 0o1777}
+	}
+}
+
+func (t modelTree) extractSubtree(root string) modelTree {
+	subtree := modelTree{}
+	for entryPath, entry := range t {
+		if exnode.IsWithin(entryPath, root) {
+			subtree[entryPath] = entry
+			delete(t, entryPath)
+		}
+	}
+	return subtree
+}
+
+func (m *namespaceModel) insertSubtree(subtree modelTree, root, destination string) {
+	m.createParents(destination)
+	for entryPath, entry := range subtree {
+		m.tree[destination+entryPath[len(root):]] = entry
+	}
+}
+
+func (m *namespaceModel) moveToTrash(root string) {
+	m.trash = append(m.trash, modelTrashItem{root, m.user, m.tree.extractSubtree(root)})
+}
+
+func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
+	previous, exists := m.tree[filePath]
+	switch {
+	case exists && (m.isDirectory(filePath) || !m.mayReach(filePath) || !m.hasBits(filePath, 2)), !exists && !m.mayCreate(filePath):
+		return false
+	case exists:
+		m.moveToTrash(filePath)
+	default:
+		m.createParents(filePath)
+		previous.group = m.tree[path.Dir(filePath)].group
+	}
+	m.tree[filePath] = modelEntry{m.user, previous.group, mode, content}
+	return true
+}
+
+func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
+	for entryPath := range m.tree {
+		if exnode.IsWithin(entryPath, root) && (!m.mayUnlink(entryPath) || entryPath != root && !m.hasBits(path.Dir(entryPath), 5)) {
+			return false
+		}
+	}
+	switch {
+	case !m.exists(root):
+		return false
+	case shouldPurge:
+		m.tree.extractSubtree(root)
+	default:
+		m.moveToTrash(root)
+	}
+	return true
+}
+
+func (m *namespaceModel) moveTree(source, destination string) bool {
+	if exnode.IsWithin(destination, source) || m.isDirectory(source) && exnode.IsWithin(source, destination) {
+		return false
+	}
+	before := maps.Clone(m.tree)
+	isMoved := m.moveEntry(source, destination, !m.isDirectory(source))
+	if !isMoved {
+		m.tree = before
+	}
+	return isMoved
+}
+
+func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool) bool {
+	switch {
+	case !m.mayUnlink(source) || !m.mayReach(destination):
+		return false
+	case m.isDirectory(source) && m.isDirectory(destination):
+		for _, child := range slices.Sorted(maps.Keys(m.tree)) {
+			if path.Dir(child) == source && !m.moveEntry(child, destination+child[len(source):], false) {
+				return false
+			}
+		}
+		defer delete(m.tree, source)
+		return m.hasBits(source, 5)
+	case m.exists(destination) && replacesFile && !m.isDirectory(destination) && m.mayUnlink(destination):
+		m.moveToTrash(destination)
+	case !m.mayCreate(destination):
+		return false
+	}
+	m.insertSubtree(m.tree.extractSubtree(source), source, destination)
+	return true
+}
+
+func (m *namespaceModel) restore(root, destination string) bool {
+	for index, item := range slices.Backward(m.trash) {
+		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user {
+			continue
+		}
+		if !m.mayCreate(destination) {
+			return false
+		}
+		if m.insertSubtree(item.entries.extractSubtree(root), root, destination); root == item.root {
+			m.trash = slices.Delete(m.trash, index, index+1)
+		}
+		return true
+	}
+	return false
+}
+
+func (m *namespaceModel) emptyTrash(root string) {
+	m.trash = slices.DeleteFunc(m.trash, func(item modelTrashItem) bool {
+		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user
+	})
+}
+
+func (m *namespaceModel) changeAccess(entryPath string, mode uint32, group string) bool {
+	entry := m.tree[entryPath]
+	if !m.mayReach(entryPath) || entry.owner != m.user || group != "" && !isModelMember(m.user) {
+		return false
+	}
+	entry.mode, entry.group = mode, group
+	m.tree[entryPath] = entry
+	return true
+}
+
+// applyToBoth runs one random command on the catalog and on the model, and returns its kind if it succeeded.
+func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
+	paths := slices.Sorted(maps.Keys(m.tree))
+	directories := slices.DeleteFunc(slices.Clone(paths), func(entryPath string) bool { return !m.isDirectory(entryPath) })
+	choosePath := func(newPercent int) string {
+		if len(paths) > 1 && random.IntN(100) >= newPercent {
+			return paths[1+random.IntN(len(paths)-1)]
+		}
+		return path.Join(directories[random.IntN(len(directories))], []string{"a", "a.b", "ab", "\xff"}[random.IntN(4)], []string{"", "a", "b"}[random.IntN(3)])
+	}
+	first, second := choosePath(5), choosePath(70)
+	mode := []uint32{0o700, 0o755, 0o770, 0o777, 0o1777, 0o644, 0o711}[random.IntN(7)]
+	var isExpected bool
+	var err error
+	kind := []string{"put", "put", "put", "move", "move", "remove", "purge", "restore", "restore", "empty", "access", "access"}[random.IntN(12)]
+	switch kind {
+	case "put":
+		first = second
+		update := catalogtest.NewFile(first, 1)
+		update.Commit.Attributes.Mode = mode
+		result := s.saveFile(update)
+		if isExpected = m.putFile(first, mode, exnode.ContentID(result.GetContentId())); result.GetVersion() == 0 {
+			err = fmt.Errorf("%v", result)
+		}
+	case "move":
+		isExpected, err = m.moveTree(first, second), s.moveTree(first, second)
+	case "remove":
+		isExpected, err = m.removeTree(first, false), s.removeTree(first)
+	case "purge":
+		isExpected, err = m.removeTree(first, true), s.purgeTree(first)
+		collectAllGarbage(s.t, s.Fixture)
+	case "restore":
+		if len(m.trash) > 0 {
+			removed := slices.Sorted(maps.Keys(m.trash[random.IntN(len(m.trash))].entries))
+			first = removed[random.IntN(len(removed))]
+		}
+		second = []string{"", second}[random.IntN(2)]
+		isExpected, err = m.restore(first, cmp.Or(second, first)), s.restore(first, second)
+	case "empty":
+		m.emptyTrash(first)
+		isExpected, err = true, s.emptyTrash(first)
+	default:
+		group := []string{"", "team"}[random.IntN(2)]
+		isExpected, err = m.changeAccess(first, mode, group), s.changeAccess(&pb.ChangeAccessRequest{Path: []byte(first), ModeChanges: newModeAssignment(mode), Group: &group})
+	}
+	require.Equal(s.t, isExpected, err == nil, "%s: %s %q %q: %v", m.user, kind, first, second, err)
+	if !isExpected {
+		return "refused"
+	}
+	return kind
+}
+
+func (m *namespaceModel) compareWith(s session) {
+	view, actual := s.GetView(), modelTree{"/": m.tree["/"]}
+	checkInvariants(s.t, view)
+	entries := listEntries(s.t, view)
+	require.True(s.t, slices.IsSortedFunc(entries, func(a, b catalog.Entry) int { return strings.Compare(a.SortKey(), b.SortKey()) }))
+	for _, entry := range entries {
+		actual[entry.Path] = modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
+		if entry.IsFile() {
+			_, err := view.NewAccess(&pb.Caller{Name: m.user}).RequireFile(entry.Content)
+			require.Equal(s.t, m.mayReach(entry.Path) && m.hasBits(entry.Path, 4), err == nil, "%s reads %q: %v", m.user, entry.Path, err)
+		}
+	}
+	require.Equal(s.t, m.tree, actual)
+	require.Len(s.t, collectAll(s.t, view.ScanTrash("/", "")), len(m.trash))
+}
+
+// versionHistory checks that the version at a path rises whenever what is there changes.
+type versionHistory map[string]struct {
+	state   string
+	version catalog.Revision
+}
+
+func (h versionHistory) check(s session, tree modelTree) {
+	view := s.GetView()
+	for _, entry := range listEntries(s.t, view) {
+		current := h[entry.Path]
+		previous := current
+		current.state = fmt.Sprint(maps.Clone(tree).extractSubtree(entry.Path))
+		if entry.IsDirectory() {
+			described, err := view.GetTree(entry)
+			require.NoError(s.t, err)
+			current.version = described.Version
+		} else {
+			file, err := view.NewAccess(nil).RequireFile(entry.Content)
+			require.NoError(s.t, err)
+			current.version = file.Version
+		}
+		require.True(s.t, current.version > previous.version || current == previous, "%q went from %+v to %+v", entry.Path, previous, current)
+		h[entry.Path] = current
+	}
+}
+
+func TestTreesTrashAndPermissionsMatchModelOnEveryManager(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			fixture, random := catalogtest.New(t), rand.New(rand.NewPCG(seed, 1))
+			log := &recordingLog{Log: fixture.Log}
+			fixture.Catalog = catalog.New(fixture.Store, log)
+			fixture.AddSites(3)
+			base, users := session{Fixture: fixture, t: t}, []string{"alice", "alice", "bob", "carol"}
+			base.addGroup("team", "alice", "bob")
+			sessions := map[string]session{"alice": base.switchUser("alice"), "bob": base.switchUser("bob"), "carol": base.switchUser("carol")}
+			model, history, outcomes := &namespaceModel{tree: modelTree{"/": {mode: 0o1777}}}, versionHistory{}, map[string]int{}
+			for range 300 {
+				model.user = users[random.IntN(len(users))]
+				s := sessions[model.user]
+				outcomes[model.applyToBoth(s, random)]++
+				model.compareWith(s)
+				history.check(s, model.tree)
+			}
+			require.Len(t, outcomes, 8, "every kind of command succeeds at times: %v", outcomes)
+			require.True(t, bytes.Equal(encodeSnapshot(t, fixture.Store), replayWithCrashes(t, random, nil, log.entries)), "replay diverged")
+		})
+	}
+}

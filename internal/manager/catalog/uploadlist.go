@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// ListUploads describes the uploads whose root is at or below a path, or which have a mark
+// there, in order of ID. It omits others' uploads to paths that the caller may not reach.
+func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
+	if err := ValidatePath(path); err != nil {
+		return nil, err
+	}
+	marks, err := a.ListMarksAt(path)
+	if err != nil {
+		return nil, err
+	}
+	infos := map[UploadID]*pb.UploadInfo{}
+	for _, mark := range marks {
+		if infos[mark.Upload], err = a.reader.describeMark(mark); err != nil {
+			return nil, err
+		}
+	}
+	for upload, err := range a.reader.ScanUploads() {
+		if err != nil {
+			return nil, err
+		}
+		if infos[upload.ID] != nil || exnode.IsWithin(upload.Root, path) {
+			infos[upload.ID] = a.reader.describeUpload(upload)
+		}
+	}
+	var visible []*pb.UploadInfo
+	for _, id := range slices.Sorted(maps.Keys(infos)) {
+		_, _, err := a.GetEntry(string(infos[id].GetRoot()))
+		if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
+			return nil, err
+		}
+		if err == nil || a.IsOwner(infos[id].GetOwner()) {
+			visible = append(visible, infos[id])
+		}
+	}
+	return visible, nil
+}
+
+func (r *reader) describeUpload(upload Upload) *pb.UploadInfo {
+	return &pb.UploadInfo{
+		Id: uint64(upload.ID), Owner: upload.Owner, Root: []byte(upload.Root), State: upload.GetState(), WriterSite: string(upload.WriterSite),
+		RemainingBytes: upload.RemainingBytes, AgeNanos: int64(r.time.Sub(upload.OpenedAt)), IdleNanos: int64(r.time.Sub(upload.LastHeartbeat)),
+	}
+}
+
+// describeMark describes an upload from its marks. It finds the root only for one that has ended.
+func (r *reader) describeMark(mark Mark) (*pb.UploadInfo, error) {
+	info := &pb.UploadInfo{Id: uint64(mark.Upload), Owner: mark.Owner, State: mark.State, AgeNanos: int64(r.time.Sub(mark.OpenedAt))}
+	if mark.State != pb.UploadState_UPLOAD_STATE_ENDED {
+		return info, nil
+	}
+	root := ""
+	for directory, err := range r.scanMarkedDirectories(mark.Upload) {
+		if err != nil {
+			return nil, err
+		}
+		if directory.path != "" && (root == "" || cmp.Or(cmp.Compare(len(directory.path), len(root)), cmp.Compare(directory.path, root)) < 0) {
+			root = directory.path
+		}
+	}
+	if name := string(mark.record.GetFileName()); name != "" {
+		root = joinPath(root, name)
+	}
+	info.Root = []byte(root)
+	return info, nil
+}
+
+func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {
+	path := string(request.GetPath())
+	infos, err := t.access.ListUploads(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(infos) == 0 {
+		return nil, reject(connect.CodeNotFound, "there is no upload at or below %q", path)
+	}
+	entry, exists, err := t.access.GetEntry(path)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.AbortUploadsResponse{}
+	for _, info := range infos {
+		isBelowPath := exnode.IsWithin(string(info.GetRoot()), path)
+		if !exists && !isBelowPath {
+			continue // it only may yet create path
+		}
+		isAborted, err := t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner))
+		if err != nil {
+			return nil, err
+		}
+		if isAborted {
+			response.Uploads = append(response.Uploads, info)
+		}
+	}
+	if len(response.GetUploads()) == 0 {
+		return nil, reject(connect.CodePermissionDenied, "the upload of %q belongs to %s, and only that user or an admin can abort it, at that path", infos[0].GetRoot(), infos[0].GetOwner())
+	}
+	t.recordChange(Change{Kind: UploadChanged, Path: path})
+	return response, nil
+}
+
+// abortListedUpload reports whether the caller may act on the upload. The
+// owner of the directory at path may clear the marks that others have left there.
+func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDirectory bool) (bool, error) {
+	id, isOwn := UploadID(info.GetId()), t.access.IsOwner(info.GetOwner())
+	if !isOwn && (!ownsDirectory || info.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE) {
+		return false, nil
+	}
+	if !isOwn {
+		return t.clearMarksInOwnDirectories(id, path)
+	}
+	upload, isOpen, err := t.GetUpload(id)
+	if err == nil && isOpen && (exnode.IsWithin(upload.Root, path) || !upload.Interrupted) {
+		err = t.abortUpload(upload)
+	}
+	if string(info.GetRoot()) == path { // the mark of a single file is on its parent
+		mark, markErr := t.getMark(id)
+		if err = cmp.Or(err, markErr); len(mark.record.GetFileName()) > 0 {
+			path, _ = splitPath(path)
+		}
+	}
+	return true, cmp.Or(err, t.clearMarksWithin(id, path))
+}
+
+func (t *transaction) clearMarksInOwnDirectories(upload UploadID, path string) (hasCleared bool, err error) {
+	for directory, err := range t.scanMarkedDirectories(upload) {
+		if err == nil && directory.path != "" && exnode.IsWithin(directory.path, path) {
+			var entry Entry
+			if entry, _, err = t.GetEntry(directory.path); err == nil && t.access.IsOwner(entry.Owner) {
+				hasCleared, err = true, t.clearMark(directory.id, upload)
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return hasCleared, nil
+}

@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"bytes"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Walk selects a part of a tree.
+type Walk struct {
+	// Start is a sort key, which need not exist. The walk yields no smaller one.
+	Start string
+	// Descend reports whether to visit the children of a directory, including the root of the walk.
+	Descend func(directory Entry) (bool, error)
+	// Seek, if set, skips entries without reading them. It returns the least sort key that is not
+	// below the given one and that may be of interest, or false if there is none.
+	Seek func(sortKey string) (string, bool)
+}
+
+// ScanDescendants iterates over the entries below root in order of sort key, without any permission check.
+func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
+	return func(yield func(Entry, error) bool) {
+		var walkErr error
+		err := r.withIterator(withPrefix(newKey(tableEntry)), func(iterator *pebble.Iterator) error {
+			_, walkErr = treeWalker{Walk: walk, iterator: iterator, yield: yield}.visitDirectory(root)
+			return nil
+		})
+		if err == nil {
+			err = walkErr
+		}
+		if err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// treeWalker visits a tree depth first, with one iterator for all of its directories.
+type treeWalker struct {
+	Walk
+	iterator *pebble.Iterator
+	yield    func(Entry, error) bool
+}
+
+// visitDirectory returns false if the walk is to end.
+func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
+	prefix := directory.SortKey()
+	if !directory.IsDirectory() || w.Start > prefix && !strings.HasPrefix(w.Start, prefix) {
+		return true, nil
+	}
+	if shouldDescend, err := w.Descend(directory); !shouldDescend || err != nil {
+		return err == nil, err
+	}
+	keyPrefix := encodeEntryKey(directory.Directory, "")
+	isValid := w.seekChild(directory, max(prefix, w.Start))
+	for isValid && bytes.HasPrefix(w.iterator.Key(), keyPrefix) {
+		child, err := decodeCurrentRow(w.iterator, decodeEntry)
+		if err != nil {
+			return false, wrapStorageError(err)
+		}
+		child = child.placeBelow(directory)
+		sortKey := child.SortKey()
+		if next, exists := w.findNextSortKey(sortKey); !exists {
+			return false, nil
+		} else if next != sortKey && (!child.IsDirectory() || !strings.HasPrefix(next, sortKey)) {
+			isValid = strings.HasPrefix(next, prefix) && w.seekChild(directory, next)
+			continue
+		}
+		if sortKey >= w.Start && !w.yield(child, nil) {
+			return false, nil
+		}
+		if !child.IsDirectory() {
+			isValid = w.iterator.Next()
+			continue
+		}
+		if shouldContinue, err := w.visitDirectory(child); !shouldContinue {
+			return false, err
+		}
+		isValid = w.iterator.SeekGE(encodeEntryKey(directory.Directory, child.getSortName()+"\x00"))
+	}
+	err := wrapStorageError(w.iterator.Error())
+	return err == nil, err
+}
+
+func (w treeWalker) findNextSortKey(sortKey string) (string, bool) {
+	if w.Seek == nil {
+		return sortKey, true
+	}
+	return w.Seek(sortKey)
+}
+
+// seekChild moves to the child of directory that is or contains sortKey, or else to the next one.
+func (w treeWalker) seekChild(directory Entry, sortKey string) bool {
+	sortName := strings.TrimPrefix(sortKey, directory.SortKey())
+	if end := strings.IndexByte(sortName, '/'); end >= 0 {
+		sortName = sortName[:end+1]
+	}
+	return w.iterator.SeekGE(encodeEntryKey(directory.Directory, sortName))
+}
+
+// scanTree iterates over root, unless it is "/", and its descendants.
+func (r *reader) scanTree(root Entry, walk Walk) Scan[Entry] {
+	return func(yield func(Entry, error) bool) {
+		if root.Path == rootPath || root.SortKey() < walk.Start || yield(root, nil) {
+			r.ScanDescendants(root, walk)(yield)
+		}
+	}
+}
+
+// ScanTree iterates over root and its descendants in order of sort key, starting at the given one,
+// which may be empty. It never yields "/". It fails at a directory that the caller may not list.
+func (a *Access) ScanTree(root Entry, start string) Scan[Entry] {
+	return a.reader.scanTree(root, Walk{Start: start, Descend: func(directory Entry) (bool, error) { return true, a.CheckRead(directory) }})
+}
+
+// File is a saved regular file. Its versions count the moves of its ancestors.
+type File struct {
+	Content
+	Entry Entry
+}
+
+// NewFile joins an entry to its content.
+func NewFile(entry Entry, content Content) File {
+	content.Path = entry.Path
+	content.Version, content.PolicyVersion = max(content.Version, entry.LinkRevision), max(content.PolicyVersion, entry.LinkRevision)
+	return File{Content: content, Entry: entry}
+}
+
+// ScanFiles iterates in path order over the regular files at or below root, starting at
+// firstPath. It fails at a file that the caller may not read, or a directory that it may not list.
+func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
+	return func(yield func(File, error) bool) {
+		contents := a.reader.NewContentReader()
+		defer contents.Close()
+		for entry, err := range a.ScanTree(root, firstPath) {
+			if err == nil && !entry.IsFile() {
+				continue
+			}
+			var file File
+			if err == nil {
+				err = a.CheckRead(entry)
+			}
+			if err == nil {
+				file, err = contents.RequireFile(entry)
+			}
+			if !yield(file, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// ContentReader looks up the contents of many entries. Files that were saved together have
+// consecutive IDs, so it costs little more than a scan. It must be closed before its view.
+type ContentReader struct{ cursor rowCursor[Content] }
+
+// NewContentReader returns a reader, which does not see later writes.
+func (r *reader) NewContentReader() *ContentReader {
+	return &ContentReader{rowCursor[Content]{source: r.source, decode: decodeContent}}
+}
+
+// RequireFile returns the file of an entry that is a regular file.
+func (r *ContentReader) RequireFile(entry Entry) (File, error) {
+	content, found, err := r.cursor.getRow(newKey(tableContent).withContent(entry.Content))
+	if err == nil && !found {
+		err = reject(connect.CodeNotFound, "content %d of %q does not exist", entry.Content, entry.Path)
+	}
+	return NewFile(entry, content), err
+}
+
+// Close releases the reader.
+func (r *ContentReader) Close() { r.cursor.close() }

@@ -1,0 +1,84 @@
+package fileservice
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Stat describes one entry.
+func (s *Service) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer page.view.Close()
+	entry, err := page.access.RequireEntry(string(request.GetPath()))
+	if err != nil {
+		return nil, err
+	}
+	file, err := page.addEntry(entry, request.GetIncludeExtents())
+	if err != nil {
+		return nil, err
+	}
+	if !request.GetSkipLeaseWait() {
+		page.fetchLeases(ctx)
+	}
+	return &pb.StatResponse{File: file, Depots: page.encodeExtents()}, nil
+}
+
+// ListExtents returns one page of the extents of a saved or pending content.
+func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error) {
+	offset := request.GetOffset()
+	if offset < 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d is negative", offset))
+	}
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer page.view.Close()
+	content, err := page.access.RequireFile(exnode.ContentID(request.GetContentId()))
+	if err != nil {
+		return nil, err
+	}
+	if offset, err = page.findExtentStart(content.ID, offset); err != nil {
+		return nil, err
+	}
+	response := &pb.ListExtentsResponse{}
+	if response.More, err = page.readExtents(&response.Extents, content.ID, offset, clampLimit(request.GetLimit(), maxPageExtents)); err != nil {
+		return nil, err
+	}
+	if !request.GetSkipLeaseWait() && !content.IsPending() {
+		page.fetchLeases(ctx)
+	}
+	response.Depots = page.encodeExtents()
+	return response, nil
+}
+
+// GetUsage returns the totals of a tree. Symlinks count as files, and a directory does not count itself.
+func (s *Service) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
+	view, err := s.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	access := view.NewAccess(catalog.GetCaller(ctx))
+	root, err := access.RequireEntry(string(request.GetPath()))
+	if err != nil {
+		return nil, err
+	}
+	if !root.IsDirectory() {
+		return &pb.GetUsageResponse{Files: 1, Bytes: root.Size}, nil
+	}
+	if err := access.CheckRead(root); err != nil {
+		return nil, err
+	}
+	tree, err := view.GetTree(root)
+	return &pb.GetUsageResponse{Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes}, err
+}

@@ -1,0 +1,71 @@
+package fileservice
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// ListTrash returns one page of the caller's items.
+func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (*pb.ListTrashResponse, error) {
+	path, cursor := string(request.GetPath()), string(request.GetCursor())
+	if err := catalog.ValidatePath(path); err != nil {
+		return nil, err
+	}
+	page, err := s.openPage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer page.view.Close()
+	page.isBrief = true
+	response := &pb.ListTrashResponse{}
+	if cursor == "" {
+		for item, err := range page.access.ScanNestedTrash(path) {
+			if err == nil {
+				err = page.addTrashItem(response, item)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	scannedCount := 0
+	for item, err := range page.view.ScanTrash(path, cursor) {
+		if err == nil && page.access.MayRestore(item) {
+			err = page.addTrashItem(response, item)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if scannedCount++; page.isFull() || scannedCount == maxScannedEntries {
+			response.NextCursor = []byte(item.GetCursor())
+			break
+		}
+	}
+	return response, nil
+}
+
+func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {
+	file, err := p.addEntry(item.Entry, false)
+	response.Items = append(response.Items, &pb.TrashItem{
+		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,
+		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, item.GetExpiryTime(p.view.Settings()).Sub(p.view.Time()))),
+	})
+	return err
+}
+
+// RestoreTrash moves an entry out of the trash, if its data passes the admission rule.
+func (s *Service) RestoreTrash(ctx context.Context, request *pb.RestoreTrashRequest) (*pb.RestoreTrashResponse, error) {
+	view := s.Catalog.OpenLocalView()
+	space := s.Resolver.EstimateSpace(view)
+	view.Close()
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: space, Operation: &pb.Command_RestoreTrash{RestoreTrash: request}})
+	return result.GetRestoreTrash(), err
+}
+
+// EmptyTrash purges one batch of the caller's items.
+func (s *Service) EmptyTrash(ctx context.Context, request *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
+	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_EmptyTrash{EmptyTrash: request}})
+	return result.GetEmptyTrash(), err
+}

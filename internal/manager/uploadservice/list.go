@@ -1,0 +1,25 @@
+package uploadservice
+
+import (
+	"context"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// ListUploads describes the uploads to a tree, and the ended ones that have left it unfinished.
+func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error) {
+	view, err := s.catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	uploads, err := view.NewAccess(catalog.GetCaller(ctx)).ListUploads(string(request.GetPath()))
+	return &pb.ListUploadsResponse{Uploads: uploads}, err
+}
+
+// AbortUploads ends the uploads to a tree, and clears its marks.
+func (s *Service) AbortUploads(ctx context.Context, request *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error) {
+	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_AbortUploads{AbortUploads: request}})
+	return result.GetAbortUploads(), err
+}
