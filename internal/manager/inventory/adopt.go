@@ -37,20 +37,27 @@ func planAdoptions(view *catalog.View, depots map[catalog.DepotNumber]*depotSurv
 			copies[item.Digest] = append(copies[item.Digest], unlistedCopy{number, id})
 		}
 	}
-	suspects, err := findSuspectExtents(view, depots)
-	if err != nil {
-		return nil, err
+	adoptions, isAdopted := map[catalog.DepotNumber][]adoption{}, map[catalog.ExtentID]bool{}
+	if len(copies) == 0 {
+		return adoptions, nil
 	}
-	adoptions := map[catalog.DepotNumber][]adoption{}
-	for id := range suspects {
-		content, extent, _, err := view.GetLiveExtent(id)
+	extents := view.NewExtentReader()
+	defer extents.Close()
+	for id, err := range scanSuspectExtents(view, depots) {
+		if err != nil {
+			return nil, err
+		}
+		if isAdopted[id] {
+			continue
+		}
+		content, extent, _, err := extents.GetLiveExtent(id)
 		if err != nil {
 			return nil, err
 		}
 		sites := findConfirmedSites(extent, depots)
 		for _, candidate := range copies[extent.Digest] {
 			if surveyed := depots[candidate.depot]; len(sites) < content.Policy.MinReplicas && !sites[surveyed.depot.Site] {
-				sites[surveyed.depot.Site] = true
+				sites[surveyed.depot.Site], isAdopted[id] = true, true
 				adoptions[candidate.depot] = append(adoptions[candidate.depot], adoption{surveyed.unlisted[candidate.id], id})
 			}
 		}
@@ -58,28 +65,28 @@ func planAdoptions(view *catalog.View, depots map[catalog.DepotNumber]*depotSurv
 	return adoptions, nil
 }
 
-// findSuspectExtents returns the extents that may have fewer than k replicas in existence.
-func findSuspectExtents(view *catalog.View, depots map[catalog.DepotNumber]*depotSurvey) (map[catalog.ExtentID]bool, error) {
-	suspects := map[catalog.ExtentID]bool{}
-	for _, surveyed := range depots {
-		for _, id := range surveyed.unconfirmed {
-			suspects[id] = true
+// scanSuspectExtents iterates over the extents that may have fewer than k replicas in existence. It may repeat one.
+func scanSuspectExtents(view *catalog.View, depots map[catalog.DepotNumber]*depotSurvey) catalog.Scan[catalog.ExtentID] {
+	return func(yield func(catalog.ExtentID, error) bool) {
+		for number, surveyed := range depots {
+			if surveyed.err == nil && len(surveyed.missing) == 0 {
+				continue
+			}
+			for row, err := range view.ScanDepotIndex(number, catalog.IndexRow{}) {
+				if (err != nil || !surveyed.isConfirmed(row.Key)) && !yield(row.ExtentID, err) {
+					return
+				}
+			}
 		}
+		view.ScanUnsettled(catalog.ExtentID{})(yield)
 	}
-	for id, err := range view.ScanUnsettled(catalog.ExtentID{}) {
-		if err != nil {
-			return nil, err
-		}
-		suspects[id] = true
-	}
-	return suspects, nil
 }
 
 func findConfirmedSites(extent catalog.Extent, depots map[catalog.DepotNumber]*depotSurvey) map[exnode.Site]bool {
 	sites := map[exnode.Site]bool{}
 	for _, replica := range extent.Replicas {
 		surveyed := depots[replica.Depot]
-		if _, isUnconfirmed := surveyed.unconfirmed[replica.Key]; !isUnconfirmed && replica.State == exnode.StateVerified {
+		if surveyed.isConfirmed(replica.Key) && replica.State == exnode.StateVerified {
 			sites[surveyed.depot.Site] = true
 		}
 	}

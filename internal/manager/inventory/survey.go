@@ -1,11 +1,13 @@
 package inventory
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -14,14 +16,17 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+// maxComparedReplicas bounds the memory of the depots that are compared at once. A larger depot is compared alone.
+const maxComparedReplicas = 1 << 20
+
 // depotSurvey is the difference between the catalog and one depot.
 type depotSurvey struct {
 	depot catalog.Depot
-	// err is why the depot's contents are unknown. All its replicas are then in unconfirmed.
-	err         error
-	freeBytes   int64
-	unconfirmed map[exnode.ManageKey]catalog.ExtentID
-	unlisted    map[exnode.AllocationID]depotclient.InventoryItem
+	// err is why the depot's contents are unknown.
+	err       error
+	freeBytes int64
+	missing   map[exnode.ManageKey]bool
+	unlisted  map[exnode.AllocationID]depotclient.InventoryItem
 }
 
 // survey is the difference between one revision of the catalog and all depots.
@@ -47,12 +52,17 @@ func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
 	result := survey{depots: map[catalog.DepotNumber]*depotSurvey{}}
 	var group errgroup.Group
 	group.SetLimit(depotConcurrency)
+	memory := semaphore.NewWeighted(maxComparedReplicas)
 	for _, depot := range view.Depots().List() {
 		surveyed := &depotSurvey{depot: depot}
 		result.depots[depot.Number] = surveyed
 		group.Go(func() error {
-			surveyed.unlisted, surveyed.freeBytes, surveyed.err = k.listAllocations(ctx, depot.Depot)
-			return surveyed.subtractListed(view)
+			weight := min(view.GetDepotUsage(depot.Number).Replicas, maxComparedReplicas)
+			if err := memory.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer memory.Release(weight)
+			return k.compareDepot(ctx, view, surveyed)
 		})
 	}
 	isHeld, err := view.IsHeld()
@@ -70,47 +80,71 @@ func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
 	return result, nil
 }
 
-// listAllocations returns a depot's complete contents, or none.
-func (k Keeper) listAllocations(ctx context.Context, depot exnode.Depot) (items map[exnode.AllocationID]depotclient.InventoryItem, freeBytes int64, err error) {
+// compareDepot fills in a depot's survey. It keeps only the IDs that the catalog lists there, and one page of the depot's.
+func (k Keeper) compareDepot(ctx context.Context, view *catalog.View, surveyed *depotSurvey) error {
+	rows := view.ScanDepotIndex(surveyed.depot.Number, catalog.IndexRow{})
+	listed := make([]exnode.AllocationID, 0, view.GetDepotUsage(surveyed.depot.Number).Replicas)
+	for row, err := range rows {
+		if err != nil {
+			return err
+		}
+		listed = append(listed, row.Key.AllocationID())
+	}
+	slices.SortFunc(listed, compareIDs)
+	isStored, unlisted := make([]bool, len(listed)), map[exnode.AllocationID]depotclient.InventoryItem{}
+	surveyed.freeBytes, surveyed.err = k.scanAllocations(ctx, surveyed.depot.Depot, func(item depotclient.InventoryItem) {
+		if index, found := slices.BinarySearchFunc(listed, item.ID, compareIDs); found {
+			isStored[index] = true
+		} else {
+			unlisted[item.ID] = item
+		}
+	})
+	if surveyed.err != nil {
+		return nil
+	}
+	surveyed.unlisted, surveyed.missing = unlisted, map[exnode.ManageKey]bool{}
+	if !slices.Contains(isStored, false) {
+		return nil
+	}
+	for row, err := range rows {
+		if err != nil {
+			return err
+		}
+		if index, _ := slices.BinarySearchFunc(listed, row.Key.AllocationID(), compareIDs); !isStored[index] {
+			surveyed.missing[row.Key] = true
+		}
+	}
+	return nil
+}
+
+func compareIDs(a, b exnode.AllocationID) int { return bytes.Compare(a[:], b[:]) }
+
+// scanAllocations visits a depot's allocations. After an error, it may have visited only some.
+func (k Keeper) scanAllocations(ctx context.Context, depot exnode.Depot, visit func(depotclient.InventoryItem)) (freeBytes int64, err error) {
 	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, depotTimeout, depotclient.ErrStalled)
 	defer stop()
 	status, err := k.Depots.GetStatus(ctx, depot)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
-	items = map[exnode.AllocationID]depotclient.InventoryItem{}
 	for cursor := uint32(0); ; {
 		reportProgress()
 		page, nextCursor, err := k.Depots.ListAllocations(ctx, depot, cursor)
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
 		for _, item := range page {
-			items[item.ID] = item
+			visit(item)
 		}
 		if nextCursor <= cursor {
-			return items, status.FreeBytes, nil
+			return status.FreeBytes, nil
 		}
 		cursor = nextCursor
 	}
 }
 
-// subtractListed removes the catalog's replicas from s.unlisted, and records those that were not in it.
-func (s *depotSurvey) subtractListed(view *catalog.View) error {
-	s.unconfirmed = map[exnode.ManageKey]catalog.ExtentID{}
-	for row, err := range view.ScanDepotIndex(s.depot.Number, catalog.IndexRow{}) {
-		if err != nil {
-			return err
-		}
-		id := row.Key.AllocationID()
-		if _, isStored := s.unlisted[id]; !isStored {
-			s.unconfirmed[row.Key] = row.ExtentID
-		}
-		delete(s.unlisted, id)
-	}
-	s.unlisted = maps.Collect(maps.All(s.unlisted)) // deletion does not shrink a map
-	return nil
-}
+// isConfirmed reports whether the depot has said that it holds a listed replica.
+func (s *depotSurvey) isConfirmed(key exnode.ManageKey) bool { return s.err == nil && !s.missing[key] }
 
 func (s *depotSurvey) encodeReport(view *catalog.View) *pb.TakeInventoryResponse_DepotInventory {
 	report := &pb.TakeInventoryResponse_DepotInventory{Depot: s.depot.Encode(), ListedCount: view.GetDepotUsage(s.depot.Number).Replicas}
@@ -118,7 +152,7 @@ func (s *depotSurvey) encodeReport(view *catalog.View) *pb.TakeInventoryResponse
 		report.Error = s.err.Error()
 		return report
 	}
-	report.MissingCount, report.UnlistedCount = int64(len(s.unconfirmed)), int64(len(s.unlisted))
+	report.MissingCount, report.UnlistedCount = int64(len(s.missing)), int64(len(s.unlisted))
 	for _, item := range s.unlisted {
 		report.UnlistedBytes += item.Length
 	}
