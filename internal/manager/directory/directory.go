@@ -80,13 +80,14 @@ func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
 
 type record struct {
 	Entry
-	incarnation    uint64
-	uptime         time.Duration // in the last heartbeat
-	heartbeatCount uint64
-	heardAt        time.Duration // in Directory.runningTime
-	renewalFailing bool
-	isPortClosed   bool
-	heartbeatAt    time.Duration // in Directory.runningTime
+	incarnation      uint64
+	uptime           time.Duration // in the last heartbeat
+	heartbeatCount   uint64
+	heardAt          time.Duration // in Directory.runningTime
+	renewalFailing   bool
+	isPortClosed     bool
+	heartbeatAt      time.Duration // in Directory.runningTime
+	firstLateGrantAt time.Duration // in Directory.runningTime; the first grant while a heartbeat was overdue
 	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
 	isHeartbeatLate bool
 	// directBeat is the last heartbeat that was not relayed, or nil once its connection has closed.
@@ -179,12 +180,28 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		return
 	}
 	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
-		record.LastGrantAt, record.heardAt = grantedAt, max(record.heardAt, d.runningTime-age)
+		if record.LastGrantAt = grantedAt; !d.acceptGrantAsHeartbeat(record) {
+			return
+		}
+		record.heardAt = max(record.heardAt, d.runningTime-age)
 		if grantedAt.After(record.OfflineSince) {
 			record.isPortClosed = false
 			d.markOnline(id)
 		}
 	}
+}
+
+// acceptGrantAsHeartbeat lets grants stand in for overdue heartbeats for one silence timeout, until
+// the next heartbeat. A depot that cannot connect outward is renewed all the time, but cannot
+// be the source of a repair, so its outage must not start anew with each grant.
+func (d *Directory) acceptGrantAsHeartbeat(record *record) bool {
+	if d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+		return true
+	}
+	if record.firstLateGrantAt <= record.heartbeatAt {
+		record.firstLateGrantAt = d.runningTime
+	}
+	return d.runningTime-record.firstLateGrantAt <= d.getSilenceTimeout()
 }
 
 // SetRenewalFailing keeps a depot offline, despite its heartbeats, while no

@@ -211,3 +211,24 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		}
 	})
 }
+
+func TestGrantsStandInForHeartbeatsOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newService()
+		directory := service.Directory
+		go directory.Run(t.Context())
+		for range 2 {
+			sendHeartbeat(t, service, newRequest())
+			time.Sleep(time.Minute)
+			directory.ReportGrant(testID, time.Now())
+			require.True(t, directory.Get(testID).Online)
+
+			for range 60 {
+				time.Sleep(time.Second)
+				directory.ReportGrant(testID, time.Now())
+			}
+			require.Greater(t, time.Since(directory.Get(testID).OfflineSince), 45*time.Second)
+			require.True(t, directory.Get(testID).IsOffline())
+		}
+	})
+}

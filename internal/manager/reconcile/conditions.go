@@ -58,9 +58,10 @@ func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 	var outageStarts []time.Time
 	for _, replica := range extent.resolved {
 		// An outage starts at the last proof that the depot worked. This manager may have detected it much later.
+		// A depot that only cannot connect outward is still renewed, so its proofs may also follow the detection.
 		if entry := s.resolver.Directory.Get(replica.Depot.ID); entry.IsOffline() {
 			proofs := []time.Time{entry.LastHealthyAt, s.resolver.Leases.GetCoverage(replica.Depot.ID).SweptAt}
-			outageStarts = append(outageStarts, slices.MaxFunc(proofs, time.Time.Compare))
+			outageStarts = append(outageStarts, slices.MaxFunc(proofs, time.Time.Compare), entry.OfflineSince)
 		}
 	}
 	if len(outageStarts) == 0 {
