@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,12 +10,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
-	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
-
-// surveyTime is the extra time allowed for a manager to count the damaged
-// extents, of which a lost site can leave millions.
-const surveyTime = 2 * time.Minute
 
 // staleStatusTimeout bounds the second request, after the catalog was unavailable.
 const staleStatusTimeout = 3 * time.Second
@@ -34,6 +30,11 @@ type ClusterStatus struct {
 	RepairBacklogBytes     int64 // to copy until every readable extent is at k
 	DamagedFileCount       int64
 	DamagedFiles           []DamagedFile // the worst few
+	// Extensive damage is counted in the background. The counts above are then DamageAge old,
+	// or, with DamageIsPartial, lower bounds until that count has finished.
+	DamageAge       time.Duration
+	DamageIsPartial bool
+	Repair          RepairStatus
 
 	Held         bool  // the catalog was restored or recovered, and frees no space until an admin releases it
 	LapsedLeases int64 // replicas ever lost to an expired lease
@@ -43,6 +44,36 @@ type ClusterStatus struct {
 
 	// Stale means that the catalog had no quorum, so the figures may be out of date.
 	Stale bool
+}
+
+// RepairStatus says whether the cluster has room for repair and for uploads, and why repair is not moving.
+type RepairStatus struct {
+	// All data could return to k after the loss of any RepairableSiteLosses sites. Admission
+	// keeps that at RequiredSiteLosses; it is lower only after capacity has been lost.
+	RepairableSiteLosses, RequiredSiteLosses int
+	RoomShortage                             string // why the stored data lacks room for repair; empty if it has room
+	AdmissibleBytes                          int64  // the largest upload that would be admitted at the default k
+	UploadRefusal                            string // why an upload of 1 MiB would be refused; empty if it would not
+	Delays                                   []RepairDelay
+}
+
+// RepairDelay counts the extents below k that are not being copied for one reason.
+type RepairDelay struct {
+	Reason         string // "awaiting_depot", "no_space", "no_site" or "no_source"
+	Description    string
+	Extents, Bytes int64
+}
+
+func decodeRepairStatus(message *pb.RepairStatus) RepairStatus {
+	status := RepairStatus{
+		RepairableSiteLosses: int(message.GetRepairableSiteLosses()), RequiredSiteLosses: int(message.GetRequiredSiteLosses()),
+		RoomShortage: message.GetRoomShortage(), AdmissibleBytes: message.GetAdmissibleBytes(), UploadRefusal: message.GetUploadRefusal(),
+	}
+	for _, delay := range message.GetDelays() {
+		reason := strings.ToLower(strings.TrimPrefix(delay.GetReason().String(), "REASON_"))
+		status.Delays = append(status.Delays, RepairDelay{reason, delay.GetDescription(), delay.GetExtents(), delay.GetBytes()})
+	}
+	return status
 }
 
 // DamagedFile is a file that has under-replicated extents.
@@ -55,7 +86,6 @@ type DamagedFile struct {
 // GetStatus summarises the cluster from the catalog and the directory, without
 // contacting depots. With [ErrUnavailable] it still returns a Stale status if any manager answers.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	ctx = managerclient.WithServerTime(ctx, surveyTime)
 	response, err := c.maintenance.GetStatus(ctx, &pb.GetStatusRequest{})
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		ctx, cancel := context.WithTimeout(ctx, staleStatusTimeout)
@@ -79,6 +109,9 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		LostExtents:            response.GetLostExtents(),
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
 		DamagedFileCount:       response.GetDamagedFileCount(),
+		DamageAge:              time.Duration(response.GetDamageAgeNanos()),
+		DamageIsPartial:        response.GetDamageIsPartial(),
+		Repair:                 decodeRepairStatus(response.GetRepair()),
 		Held:                   response.GetHeld(),
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),

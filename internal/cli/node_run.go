@@ -83,7 +83,7 @@ func (f *nodeFlags) getName() string {
 func (a *app) newDepotCommand() *cobra.Command {
 	run := a.newNodeRunCommand(identity.RoleDepot)
 	run.Example = "  depotfs depot run --token TOKEN --data-dir /srv/depotfs --capacity 10TB --max-lease 24h"
-	return newParentCommand("depot", "Lend disk space to a cluster", run)
+	return newParentCommand("depot", "Lend disk space to a cluster", run, a.newDepotRetireCommand())
 }
 
 func (a *app) newManagerCommand() *cobra.Command {

@@ -45,6 +45,21 @@ type statusReport struct {
 	Held                     bool                `json:"held"`
 	DamagedFileCount         int64               `json:"damaged_file_count"`
 	DamagedFiles             []damagedFileReport `json:"damaged_files,omitempty"`
+	DamageAgeSeconds         float64             `json:"damage_age_seconds"`
+	DamageIsPartial          bool                `json:"damage_is_partial"`
+	RepairableSiteLosses     int                 `json:"repairable_site_losses"`
+	RequiredSiteLosses       int                 `json:"required_site_losses"`
+	RoomShortage             string              `json:"room_shortage,omitempty"`
+	AdmissibleBytes          int64               `json:"admissible_bytes"`
+	UploadRefusal            string              `json:"upload_refusal,omitempty"`
+	RepairDelays             []repairDelayReport `json:"repair_delays,omitempty"`
+}
+
+type repairDelayReport struct {
+	Reason      string `json:"reason"`
+	Description string `json:"description"`
+	Extents     int64  `json:"extents"`
+	Bytes       int64  `json:"bytes"`
 }
 
 type damagedFileReport struct {
@@ -69,6 +84,16 @@ func newStatusReport(status client.ClusterStatus) statusReport {
 		Held:                     status.Held,
 		Stale:                    status.Stale,
 		DamagedFileCount:         status.DamagedFileCount,
+		DamageAgeSeconds:         status.DamageAge.Seconds(),
+		DamageIsPartial:          status.DamageIsPartial,
+		RepairableSiteLosses:     status.Repair.RepairableSiteLosses,
+		RequiredSiteLosses:       status.Repair.RequiredSiteLosses,
+		RoomShortage:             status.Repair.RoomShortage,
+		AdmissibleBytes:          status.Repair.AdmissibleBytes,
+		UploadRefusal:            status.Repair.UploadRefusal,
+	}
+	for _, delay := range status.Repair.Delays {
+		report.RepairDelays = append(report.RepairDelays, repairDelayReport(delay))
 	}
 	for _, file := range status.DamagedFiles {
 		report.DamagedFiles = append(report.DamagedFiles, damagedFileReport(file))
@@ -97,8 +122,9 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 	} else {
 		addRow("Leases:", "%d lapsed", status.LapsedLeases)
 	}
-	addRow("Extents:", "%d under-replicated, %d lost", status.UnderReplicatedExtents, status.LostExtents)
+	addRow("Extents:", "%d under-replicated, %d lost%s", status.UnderReplicatedExtents, status.LostExtents, describeDamageAge(status))
 	addRow("Repair:", "%s left to copy", terminal.FormatSize(status.RepairBacklogBytes))
+	addRepairRows(addRow, status.Repair)
 	for _, file := range status.DamagedFiles {
 		addRow("Damaged:", "%s (%d under-replicated, %d lost)", file.Path, file.UnderReplicatedExtents, file.LostExtents)
 	}
@@ -106,4 +132,31 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 		addRow("", `and %d more; "depotfs stat -r /" shows every replica, and "depotfs verify --json /" every lost extent`, omittedCount)
 	}
 	return table.Flush()
+}
+
+func describeDamageAge(status client.ClusterStatus) string {
+	switch {
+	case status.DamageIsPartial:
+		return " so far; the rest is still being counted"
+	case status.DamageAge > 0:
+		return fmt.Sprintf(", as of %s ago", terminal.FormatDuration(status.DamageAge))
+	default:
+		return ""
+	}
+}
+
+func addRepairRows(addRow func(label, format string, values ...any), repair client.RepairStatus) {
+	for _, delay := range repair.Delays {
+		addRow("Waiting:", "%s (%s): %s", terminal.FormatCount(delay.Extents, "extent"), terminal.FormatSize(delay.Bytes), delay.Description)
+	}
+	if repair.RoomShortage != "" {
+		addRow("Warning:", "%s", repair.RoomShortage)
+	} else if repair.RepairableSiteLosses > 0 {
+		addRow("Room:", "enough to repair the loss of any %s", terminal.FormatCount(repair.RepairableSiteLosses, "site"))
+	}
+	if repair.UploadRefusal != "" {
+		addRow("Uploads:", "refused from 1 MiB: %s", repair.UploadRefusal)
+	} else {
+		addRow("Uploads:", "up to %s more would be admitted", terminal.FormatSize(repair.AdmissibleBytes))
+	}
 }

@@ -171,6 +171,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.catalog.RunClock,
 		collector.New(m.catalog, m.depots, logger).Run,
 		m.auditor.Run,
+		m.maintenance.Run,
 		reconciler.Run,
 		monitor.Run,
 		m.watcher.Run,

@@ -47,6 +47,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
 		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, GetMinLease: m.getMinLease, Stopping: stopping,
 	}, small))
+	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))
 	mountFor(identity.RoleManager)(pbconnect.NewReachabilityServiceHandler(m.prober, small))
 	mountFor(identity.RoleManager)(m.node.Handler())

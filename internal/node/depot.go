@@ -68,6 +68,7 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sender.Go(func() { n.newHeartbeatSender(server, known, revocations).Run(ctx) })
+	sender.Go(func() { logExcess(ctx, server, n.logger) })
 	return server.Serve(ctx, n.listener)
 }
 

@@ -47,6 +47,7 @@ var rpcRules = map[protoreflect.Name]accessRule{
 	"GetGroupStatus":      {identity.RoleManager, slices.Concat(usersOnly, managersOnly)},
 	"LeaseService":        {identity.RoleManager, managersOnly},
 	"ReachabilityService": {identity.RoleManager, managersOnly},
+	"RetirementService":   {identity.RoleManager, []identity.Role{identity.RoleDepot}},
 	"MaintenanceService":  {identity.RoleManager, usersOnly},
 	"SetDraining":         {identity.RoleManager, adminsOnly},
 	"UploadService":       {identity.RoleManager, usersOnly},

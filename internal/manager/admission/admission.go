@@ -100,13 +100,18 @@ func (p Pool) CheckChange(change Demand) error {
 // CheckSites returns an error that says why, unless the data that is already
 // admitted fits on p.Sites at k, with room for repair.
 func (p Pool) CheckSites() error {
+	return cmp.Or(p.CheckPlacement(), p.checkRepair(SumDemands(p.Stored, p.Reserved)))
+}
+
+// CheckPlacement is like CheckSites, but requires no room for repair.
+func (p Pool) CheckPlacement() error {
 	total := SumDemands(p.Stored, p.Reserved)
 	for _, class := range total.ListClasses() {
 		if count := class.MinReplicas; len(p.Sites) < count {
 			return fmt.Errorf("too few sites: %s of files need %d sites, but only %d have a usable depot", formatSize(total.Classes[class]), count, len(p.Sites))
 		}
 	}
-	return p.checkRepair(total)
+	return p.checkLoss(total, 0)
 }
 
 // FindLargestUpload returns the most bytes that CheckUpload accepts under policy.
@@ -119,7 +124,7 @@ func (p Pool) FindLargestUpload(policy exnode.Policy) int64 {
 func (p Pool) CountRepairableLosses() (repairable, required int) {
 	total := SumDemands(p.Stored, p.Reserved)
 	required = p.getRequiredLosses(total)
-	for repairable < required && canPlace(p.listSurvivorBytes(repairable+1), total.listLoads(getMinReplicas)) {
+	for repairable < required && p.checkLoss(total, repairable+1) == nil {
 		repairable++
 	}
 	return repairable, required
@@ -157,18 +162,24 @@ func (p Pool) checkTargets(total Demand, needsSlack bool) error {
 // checkRepair requires room for all data at k, with up to the required number
 // of sites lost. Replicas above k do not count, because they give way.
 func (p Pool) checkRepair(total Demand) error {
-	loads := total.listLoads(getMinReplicas)
 	for lostCount := range p.getRequiredLosses(total) + 1 {
-		if capacities := p.listSurvivorBytes(lostCount); !canPlace(capacities, loads) {
-			shortage := "too little space"
-			if lostCount > 0 {
-				shortage += fmt.Sprintf(" would remain to repair the loss of the largest %d of %d sites", lostCount, len(p.Sites))
-			}
-			return fmt.Errorf("%s: %s of files need all their replicas at distinct sites, which do not fit on %d sites that can hold %s",
-				shortage, formatSize(total.CountBytes()), len(capacities), formatSize(sumBytes(capacities)))
+		if err := p.checkLoss(total, lostCount); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (p Pool) checkLoss(total Demand, lostCount int) error {
+	capacities, shortage := p.listSurvivorBytes(lostCount), "too little space"
+	if canPlace(capacities, total.listLoads(getMinReplicas)) {
+		return nil
+	}
+	if lostCount > 0 {
+		shortage += fmt.Sprintf(" would remain to repair the loss of the largest %d of %d sites", lostCount, len(p.Sites))
+	}
+	return fmt.Errorf("%s: %s of files need their replicas at distinct sites, which do not fit on %d sites that can hold %s",
+		shortage, formatSize(total.CountBytes()), len(capacities), formatSize(sumBytes(capacities)))
 }
 
 // getRequiredLosses returns the highest min(k - 1, sites - k) of any class. The

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/admission"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -14,13 +15,16 @@ import (
 // Select returns the depots that selection names, or CodeNotFound if there are none.
 func (t *DepotTable) Select(selection *pb.DepotSelection) ([]Depot, error) {
 	depots := slices.DeleteFunc(slices.Clone(t.rows), func(depot Depot) bool {
-		return string(depot.Site) != selection.GetSite() && !bytes.Equal(depot.ID[:], selection.GetDepotId())
+		isNamed := depot.NodeName != "" && depot.NodeName == selection.GetNodeName()
+		return !isNamed && string(depot.Site) != selection.GetSite() && !bytes.Equal(depot.ID[:], selection.GetDepotId())
 	})
 	switch {
 	case len(depots) > 0:
 		return depots, nil
 	case len(selection.GetDepotId()) > 0:
 		return nil, reject(connect.CodeNotFound, "no depot has the ID %x", selection.GetDepotId())
+	case selection.GetNodeName() != "":
+		return nil, reject(connect.CodeNotFound, "node %q has never run a depot", selection.GetNodeName())
 	default:
 		return nil, reject(connect.CodeNotFound, "no depot is at site %q", selection.GetSite())
 	}
@@ -29,10 +33,11 @@ func (t *DepotTable) Select(selection *pb.DepotSelection) ([]Depot, error) {
 // setDraining lets an admin drain any depot, and a depot itself. If the command has
 // an estimate of the space without the depots, the admitted data must fit into it.
 func (t *transaction) setDraining(request *pb.SetDrainingRequest) error {
-	depots, err := t.depots.Select(request.GetDepots())
-	if !t.caller.GetAdmin() && (err != nil || slices.ContainsFunc(depots, func(depot Depot) bool { return depot.NodeName != t.caller.GetName() })) {
+	isOwnDepot := t.caller != nil && proto.Equal(request.GetDepots(), &pb.DepotSelection{NodeName: t.caller.GetName()})
+	if !t.caller.GetAdmin() && !isOwnDepot {
 		return reject(connect.CodePermissionDenied, "%s is not an admin and cannot drain depots", t.caller.GetName())
 	}
+	depots, err := t.depots.Select(request.GetDepots())
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // SetDraining starts or stops draining depots.
@@ -44,9 +45,43 @@ func (s *Service) GetDrainProgress(ctx context.Context, request *pb.GetDrainProg
 	defer view.Close()
 	depots, err := view.Depots().Select(request.GetDepots())
 	response := &pb.GetDrainProgressResponse{}
+	response.Replicas, response.Bytes = sumUsage(view, depots)
+	return response, err
+}
+
+func selectOwnDepots(ctx context.Context) *pb.DepotSelection {
+	return &pb.DepotSelection{NodeName: transport.GetPeer(ctx).Name}
+}
+
+// SetRetiring starts or stops draining the calling depot.
+func (s *Service) SetRetiring(ctx context.Context, request *pb.SetRetiringRequest) (*pb.SetRetiringResponse, error) {
+	drain := &pb.SetDrainingRequest{Depots: selectOwnDepots(ctx), Draining: request.GetRetiring()}
+	_, err := s.config.Catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Operation: &pb.Command_SetDraining{SetDraining: drain}})
+	return &pb.SetRetiringResponse{}, err
+}
+
+// GetRetirement tells the calling depot what it still holds, and whether that can move.
+func (s *Service) GetRetirement(ctx context.Context, _ *pb.GetRetirementRequest) (*pb.GetRetirementResponse, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	depots, err := view.Depots().Select(selectOwnDepots(ctx))
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetRetirementResponse{Retiring: !slices.ContainsFunc(depots, func(depot catalog.Depot) bool { return !depot.Draining })}
+	response.Replicas, response.Bytes = sumUsage(view, depots)
+	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view, depots...))
+	response.Shortage = describeError(pool.CheckPlacement())
+	return response, err
+}
+
+func sumUsage(view *catalog.View, depots []catalog.Depot) (replicaCount, byteCount int64) {
 	for _, depot := range depots {
 		usage := view.GetDepotUsage(depot.Number)
-		response.Replicas, response.Bytes = response.GetReplicas()+usage.Replicas, response.GetBytes()+usage.Bytes
+		replicaCount, byteCount = replicaCount+usage.Replicas, byteCount+usage.Bytes
 	}
-	return response, err
+	return replicaCount, byteCount
 }

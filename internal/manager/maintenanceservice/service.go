@@ -21,16 +21,22 @@ type Config struct {
 	SweepDepot func(context.Context, catalog.Depot)
 }
 
-// Service handles the requests of members. The caller must authenticate them.
+// Service handles the requests of members, and those of depots that retire. The caller must authenticate them.
 type Service struct {
-	config  Config
-	surveys surveyCache
+	config            Config
+	surveys           surveyCache
+	maxRequestExtents int64
 }
 
-var _ pbconnect.MaintenanceServiceHandler = (*Service)(nil)
+var (
+	_ pbconnect.MaintenanceServiceHandler = (*Service)(nil)
+	_ pbconnect.RetirementServiceHandler  = (*Service)(nil)
+)
 
-// New returns a Service.
-func New(config Config) *Service { return &Service{config: config} }
+// New returns a Service. The caller must call Run.
+func New(config Config) *Service {
+	return &Service{config: config, maxRequestExtents: maxRequestExtents}
+}
 
 // ReportReplicas queues a check of each replica.
 func (s *Service) ReportReplicas(_ context.Context, request *pb.ReportReplicasRequest) (*pb.ReportReplicasResponse, error) {

@@ -3,6 +3,7 @@ package maintenanceservice
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -119,4 +120,52 @@ func TestStaleStatusRefusesARevokedUser(t *testing.T) {
 	c.Catalog.RevokeUser("bob")
 	_, err = service.GetStatus(ctx, request)
 	require.ErrorContains(t, err, "bob is revoked")
+}
+
+func TestStatusSaysWhyRepairIsNotMoving(t *testing.T) {
+	service, c := startService(t, 5*audittest.ExtentLength)
+	getRepair := func() *pb.RepairStatus {
+		status, err := service.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		return status.GetRepair()
+	}
+	requireDelays := func(expected map[pb.RepairDelay_Reason]int64) {
+		extentCounts := map[pb.RepairDelay_Reason]int64{}
+		for _, delay := range getRepair().GetDelays() {
+			extentCounts[delay.GetReason()] = delay.GetExtents()
+		}
+		require.Equal(t, expected, extentCounts)
+	}
+	c.SaveFile("/filler", 5, 5)
+	require.Contains(t, getRepair().GetRoomShortage(), "repair")
+	require.Contains(t, getRepair().GetUploadRefusal(), "too little space")
+	require.Equal(t, []uint32{0, 2}, []uint32{getRepair().GetRepairableSiteLosses(), getRepair().GetRequiredSiteLosses()})
+
+	c.StopDepot(4)
+	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_AWAITING_DEPOT: 2})
+	c.SetRepairWindow(time.Nanosecond)
+	c.SaveFile("/filler-2", 2, 1)
+	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_NO_SPACE: 2})
+	c.StopDepot(1)
+	c.StopDepot(5)
+	requireDelays(map[pb.RepairDelay_Reason]int64{pb.RepairDelay_REASON_NO_SITE: 5, pb.RepairDelay_REASON_NO_SOURCE: 7})
+}
+
+func TestExtensiveDamageIsCountedInTheBackground(t *testing.T) {
+	service, c := startService(t, 1<<20)
+	service.maxRequestExtents = 2
+	requireDamage := func(extentCount int64, isPartial bool) {
+		status, err := service.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []any{extentCount, isPartial}, []any{status.GetUnderReplicatedExtents(), status.GetDamageIsPartial()})
+	}
+	c.StopDepot(1)
+	requireDamage(2, true)
+	service.refreshSurvey(t.Context())
+	requireDamage(3, false)
+
+	c.StopDepot(4)
+	requireDamage(2, true)
+	service.refreshSurvey(t.Context())
+	requireDamage(5, false)
 }

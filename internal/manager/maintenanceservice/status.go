@@ -2,32 +2,17 @@ package maintenanceservice
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
-	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// A survey that took longer than minCachedSurveyTime is reused for
-// surveyReuseFactor times as long, so that polling cannot occupy a manager.
-const (
-	minCachedSurveyTime = 250 * time.Millisecond
-	surveyReuseFactor   = 3
-)
-
 // staleBarrierTimeout is how long a request that allows stale data waits for a quorum.
 const staleBarrierTimeout = 500 * time.Millisecond
-
-type surveyCache struct {
-	mutex     sync.Mutex
-	survey    reconcile.Survey
-	expiresAt time.Time
-}
 
 // ListDepots returns this manager's directory.
 func (s *Service) ListDepots(ctx context.Context, _ *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
@@ -46,7 +31,7 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer view.Close()
-	survey, err := s.surveyDamage(ctx, view)
+	survey, age, err := s.surveyDamage(ctx, view)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +43,11 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		LostExtents:            survey.LostExtents,
 		RepairBacklogBytes:     survey.BacklogBytes,
 		DamagedFileCount:       int64(survey.FileCount),
+		DamageAgeNanos:         int64(age),
+		DamageIsPartial:        survey.IsPartial,
+	}
+	if status.Repair, err = s.describeRepair(view, survey); err != nil {
+		return nil, err
 	}
 	for _, file := range survey.Files {
 		status.DamagedFiles = append(status.DamagedFiles,
@@ -107,18 +97,4 @@ func takeMinimum(optional *int64, value int64) *int64 {
 		return optional
 	}
 	return new(value)
-}
-
-func (s *Service) surveyDamage(ctx context.Context, view *catalog.View) (reconcile.Survey, error) {
-	s.surveys.mutex.Lock()
-	defer s.surveys.mutex.Unlock()
-	startedAt := time.Now()
-	if startedAt.Before(s.surveys.expiresAt) {
-		return s.surveys.survey, nil
-	}
-	survey, err := reconcile.SurveyDamage(ctx, view, s.config.Resolver)
-	if duration := time.Since(startedAt); err == nil && duration > minCachedSurveyTime {
-		s.surveys.survey, s.surveys.expiresAt = survey, time.Now().Add(surveyReuseFactor*duration)
-	}
-	return survey, err
 }

@@ -14,7 +14,7 @@ func TestRepairDeadlineCountsFromTheOldestOutageNotFromItsDetection(t *testing.T
 	heartbeatsEndedAt := time.Now()
 	f.SetRepairWindow(4 * time.Hour)
 	f.SaveFile("/file", 1, 1, 2, 3)
-	current := newSnapshot(f.Catalog.GetView(), f.Resolver, nil)
+	current := newSnapshot(f.Catalog.GetView(), f.Resolver)
 	defer current.Close()
 	extent, err := current.readExtent(f.ListExtents("/file")[0].ExtentID)
 	require.NoError(t, err)

@@ -19,7 +19,7 @@ func (n copyNeed) isBackground() bool { return n.pace.priority != priorityLastRe
 
 // addCopy adds one copy of an extent to one of sites.
 func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site, pace urgency) (exnode.Site, attempt) {
-	if !r.pool.CanChoose(r.newPlacementRequest(extent.Length, sites)) {
+	if sites = r.selectLeastPenalized(sites, extent.Length); len(sites) == 0 {
 		return "", attemptImpossible
 	}
 	need := copyNeed{length: extent.Length, sites: sites, pace: pace}
@@ -47,6 +47,21 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
 	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
 	return batch.target.Site, attemptStarted
+}
+
+// selectLeastPenalized returns those of sites without a penalty if one of them can take a
+// copy, and otherwise the one that can and that failed longest ago, if any.
+func (r *round) selectLeastPenalized(sites []exnode.Site, length int64) []exnode.Site {
+	penalizedSites := r.snapshot.space.penalizedSites
+	if preferred := exnode.SubtractSites(sites, penalizedSites); r.pool.CanChoose(r.newPlacementRequest(length, preferred)) {
+		return preferred
+	}
+	for _, site := range penalizedSites {
+		if single := []exnode.Site{site}; slices.Contains(sites, site) && r.pool.CanChoose(r.newPlacementRequest(length, single)) {
+			return single
+		}
+	}
+	return nil
 }
 
 // listSourceOptions describes the replicas at the indexes in sources, in random order.

@@ -20,11 +20,12 @@ const roundDelay = 10 * time.Millisecond
 // run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events        chan func()
-	backlogBytes  atomic.Int64 // of repair, as last scanned
-	jobs          sync.WaitGroup
-	shortages     shortageBoard
-	displacements displacementTable
+	events          chan func()
+	backlogBytes    atomic.Int64 // of repair, as last scanned
+	jobs            sync.WaitGroup
+	shortages       shortageBoard
+	displacements   displacementTable
+	targetPenalties targetPenalties
 
 	queue             taskQueue
 	copyCounts        map[catalog.ExtentID]int  // running copy batches that include the extent
@@ -84,6 +85,13 @@ func (d *dispatcher) run(ctx context.Context) {
 	}
 }
 
+// newSnapshot adds to a snapshot what only the leader knows about the sites.
+func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
+	current := newSnapshot(view, d.config.Resolver)
+	current.space.reservedSites, current.space.penalizedSites = d.displacements.getReservedSites(), d.targetPenalties.listSites(time.Now())
+	return current
+}
+
 // runRound starts as many queued tasks as the limits allow.
 func (d *dispatcher) runRound(ctx context.Context) {
 	view := d.config.Catalog.OpenLocalView()
@@ -98,7 +106,7 @@ func (d *dispatcher) runRound(ctx context.Context) {
 	d.pool.Update(listCandidates(view, directory))
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
 
-	current := newRound(d, newSnapshot(view, d.config.Resolver, d.displacements.getReservedSites()), userTransfers)
+	current := newRound(d, d.newSnapshot(view), userTransfers)
 	defer current.snapshot.Close()
 	d.queue.offerTasks(current.acceptTask)
 	d.queue.addTasks(current.requeued)
@@ -123,7 +131,9 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
-			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, d.config.Resolver.Directory.Get(batch.target.ID).Online, time.Now())
+			isTargetOnline := d.config.Resolver.Directory.Get(batch.target.ID).Online
+			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, isTargetOnline, time.Now())
+			d.targetPenalties.recordTransfer(batch.target.Site, transfer, isTargetOnline, time.Now())
 		})
 		outcome := d.completeBatch(ctx, batch, transfer)
 		d.postEvent(ctx, func() {

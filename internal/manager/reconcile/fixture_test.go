@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -134,7 +135,7 @@ func (f *fixture) requireGoodCopies(path string, siteCount int) {
 }
 
 func (f *fixture) surveyDamage() Survey {
-	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver)
+	survey, err := SurveyDamage(f.t.Context(), f.Catalog.GetView(), f.Resolver, math.MaxInt64)
 	require.NoError(f.t, err)
 	return survey
 }

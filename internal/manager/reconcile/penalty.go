@@ -2,6 +2,9 @@ package reconcile
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -40,4 +43,33 @@ func (t penaltyTable) recordTransfer(source exnode.DepotID, outcome copyOutcome,
 	case len(outcome.copied) > 0:
 		delete(t, source)
 	}
+}
+
+// targetPenalties holds the time at which a copy last failed to reach an online depot at each site.
+// A firewall cuts off a whole site, so its depots share the penalty. It is safe for concurrent use.
+type targetPenalties struct {
+	mutex    sync.Mutex
+	failedAt map[exnode.Site]time.Time
+}
+
+// recordTransfer penalizes the site of a target that is online but did not answer. Only a delivered copy clears the penalty.
+func (p *targetPenalties) recordTransfer(target exnode.Site, outcome copyOutcome, isTargetOnline bool, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failedAt == nil {
+		p.failedAt = map[exnode.Site]time.Time{}
+	}
+	if len(outcome.copied) > 0 {
+		delete(p.failedAt, target)
+	} else if isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable) {
+		p.failedAt[target] = now
+	}
+}
+
+// listSites returns the sites that have a penalty, the one that failed longest ago first.
+func (p *targetPenalties) listSites(now time.Time) []exnode.Site {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.failedAt, func(_ exnode.Site, failedAt time.Time) bool { return now.Sub(failedAt) >= penaltyDuration })
+	return slices.SortedFunc(maps.Keys(p.failedAt), func(a, b exnode.Site) int { return p.failedAt[a].Compare(p.failedAt[b]) })
 }

@@ -19,7 +19,7 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.StopDepot(1)
 	f.StopDepot(2)
 	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
-	require.Equal(t, Survey{damage, 1, []DamagedFile{{"/file", damage}}}, f.surveyDamage())
+	require.Equal(t, Survey{Damage: damage, FileCount: 1, Files: []DamagedFile{{"/file", damage}}}, f.surveyDamage())
 
 	f.startReconciler()
 

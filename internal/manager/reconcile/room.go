@@ -80,7 +80,7 @@ func (d *dispatcher) runRoomMaker(ctx context.Context) {
 func (m *roomMaker) runPass(ctx context.Context, shortages []shortage, hasEssentialWork bool) error {
 	view := m.config.Catalog.OpenLocalView()
 	defer view.Close()
-	current := newSnapshot(view, m.config.Resolver, m.reservedSites)
+	current := m.newSnapshot(view)
 	defer current.Close()
 	tasks, err := m.updateEntries(current)
 	if err != nil {

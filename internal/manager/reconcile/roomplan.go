@@ -190,7 +190,7 @@ func (p *roomPlanner) chooseDisplacement(current *search, extent *extentState, d
 		next.siteCount--
 		return next, nil, true
 	}
-	sites := exnode.SubtractSites(p.space.sites, keptSites)
+	sites := exnode.SubtractSites(p.space.sites, slices.Concat(keptSites, p.space.penalizedSites))
 	if !current.isEssential {
 		sites = exnode.SubtractSites(sites, slices.Concat(policy.ExcludedSites, p.space.reservedSites))
 		if slices.Contains(policy.PinnedSites, depot.site) {

@@ -91,6 +91,9 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 		}
 	}
 	for _, site := range work.missingPins {
+		if work.isEssential && slices.Contains(r.snapshot.space.penalizedSites, site) {
+			continue // k does not wait for a pinned site that may be cut off
+		}
 		tryCopy([]exnode.Site{site})
 	}
 	for range work.missingCount {

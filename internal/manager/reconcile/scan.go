@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -31,10 +32,10 @@ type snapshot struct {
 	space      *spaceMap
 }
 
-func newSnapshot(view *catalog.View, resolver *renewal.Resolver, reservedSites []exnode.Site) *snapshot {
+func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
 	return &snapshot{
 		ExtentReader: view.NewExtentReader(), view: view, resolver: resolver,
-		conditions: readConditions(view, resolver), space: readSpace(view, resolver, reservedSites),
+		conditions: readConditions(view, resolver), space: readSpace(view, resolver),
 	}
 }
 
@@ -50,6 +51,18 @@ func (s *snapshot) readExtent(id catalog.ExtentID) (*extentState, error) {
 // findAffectedReplica returns the index of the first replica on a depot that is not usable, or -1.
 func (e *extentState) findAffectedReplica() int {
 	return slices.IndexFunc(e.Replicas, func(replica catalog.Replica) bool { return e.conditions[replica.Depot] != conditionUsable })
+}
+
+// findFirstAffectedKey returns the key of the affected replica on the depot that scanAffected reads first.
+// So a scan that stops early has visited nearly every extent that it has read.
+func (e *extentState) findFirstAffectedKey() exnode.ManageKey {
+	first := e.Replicas[e.findAffectedReplica()]
+	for _, replica := range e.Replicas {
+		if replica.Depot < first.Depot && e.conditions[replica.Depot] != conditionUsable {
+			first = replica
+		}
+	}
+	return first.Key
 }
 
 // selectReplicas returns the extent with only the replicas at the given indexes.
@@ -77,13 +90,13 @@ func (s *snapshot) scanUnsettled(visit func(*extentState) error) error {
 
 // scanAffected visits, once each, the extents with a replica on a depot that is not usable.
 func (s *snapshot) scanAffected(visit func(*extentState) error) error {
-	for depot := range s.conditions {
+	for _, depot := range slices.Sorted(maps.Keys(s.conditions)) {
 		for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
 			if err != nil {
 				return err
 			}
 			err = s.visitExtent(row.ExtentID, func(extent *extentState) error {
-				if extent.Replicas[extent.findAffectedReplica()].Key != row.Key {
+				if extent.findFirstAffectedKey() != row.Key {
 					return nil
 				}
 				return visit(extent)

@@ -74,7 +74,7 @@ func (d *dispatcher) runScanner(ctx context.Context, scanner int) {
 func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tasks []task, repairBytes int64, isLast bool)) (scanResult, error) {
 	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
-	current := newSnapshot(view, d.config.Resolver, d.displacements.getReservedSites())
+	current := d.newSnapshot(view)
 	defer current.Close()
 	d.scans.Inc()
 	result := scanResult{conditions: current.conditions, space: current.space, lastUnsettled: view.GetLastUnsettledRevision(), superseded: view.Superseded()}
@@ -84,8 +84,8 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 	err := scanFuncs[scanner](current, func(extent *extentState) error {
 		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
 		result.recordPlan(work, extent.Length)
-		if work.isBlocked && isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
-			shortages.addCopy(work, extent.Length)
+		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
+			shortages.addCopy(current.space, work, extent.Length)
 		}
 		if work.needsWork() {
 			tasks = append(tasks, newTask(extent, work.getPriority()))
@@ -153,8 +153,8 @@ func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveEx
 	defer view.Close()
 	haveDepotsChanged = !maps.Equal(last.conditions, readConditions(view, d.config.Resolver))
 	if last.hasBlockedWork && !haveDepotsChanged {
-		space := readSpace(view, d.config.Resolver, d.displacements.getReservedSites())
-		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(space.reservedSites, last.space.reservedSites) ||
+		space := readSpace(view, d.config.Resolver)
+		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(d.displacements.getReservedSites(), last.space.reservedSites) ||
 			slices.ContainsFunc(last.shortages, func(next shortage) bool { return space.hasRoom(next.sites, next.length) })
 	}
 	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled

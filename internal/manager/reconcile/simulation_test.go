@@ -58,7 +58,9 @@ func (s *simulation) readSpace() *spaceMap {
 			depots = append(depots, &depotSpace{number: number, site: depot.site, freeBytes: depot.capacityBytes - depot.usedBytes})
 		}
 	}
-	return newSpaceMap(depots, s.reserved)
+	space := newSpaceMap(depots)
+	space.reservedSites = s.reserved
+	return space
 }
 
 func (s *simulation) readPool() admission.Pool {
@@ -150,10 +152,10 @@ func (s *simulation) reconcile() {
 		shortages, hasWorked, hasEssentialWork := shortageSet{}, false, false
 		for _, index := range s.random.Perm(len(s.extents)) {
 			extent := s.extents[index]
-			work := s.readSpace().planWithinSpace(extent)
-			if hasEssentialWork = hasEssentialWork || work.isEssential && len(work.targetSites) > 0; work.isBlocked {
-				shortages.addCopy(work, extent.Length)
-			}
+			space := s.readSpace()
+			work := space.planWithinSpace(extent)
+			hasEssentialWork = hasEssentialWork || work.isEssential && len(work.targetSites) > 0
+			shortages.addCopy(space, work, extent.Length)
 			hasWorked = s.applyPlan(extent, work) || hasWorked
 		}
 		if hasWorked {

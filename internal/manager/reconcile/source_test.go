@@ -86,3 +86,22 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingACutOffSource(t *testing.T) {
 	f.runRoundsUntilReplicaCount(d, "/file", 4)
 	f.requireGoodCopies("/file", 3)
 }
+
+func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[4].Stop() // the directory still lists it as online
+	d := newDispatcher(f.reconciler)
+	workingLink := d.pacer.getLinkState(getInboundLink(f.Depots[5].Site))
+	workingLink.streamCount += 2 * maxStreams
+
+	for range 3 {
+		f.runRoundToCompletion(d)
+		require.Equal(t, 4, f.readMetric("failed_copies_total"))
+	}
+	workingLink.streamCount -= 2 * maxStreams
+
+	f.runRoundsUntilReplicaCount(d, "/file", 4)
+	f.requireGoodCopies("/file", 3)
+}

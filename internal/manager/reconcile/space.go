@@ -30,10 +30,12 @@ type spaceMap struct {
 	depots map[exnode.Site][]*depotSpace
 	// reservedSites are short of space for essential copies, and take no others.
 	reservedSites []exnode.Site
+	// penalizedSites have recently been unreachable as targets, in the order in which to try them again.
+	penalizedSites []exnode.Site
 }
 
-func newSpaceMap(depots []*depotSpace, reservedSites []exnode.Site) *spaceMap {
-	space := &spaceMap{depots: map[exnode.Site][]*depotSpace{}, reservedSites: reservedSites}
+func newSpaceMap(depots []*depotSpace) *spaceMap {
+	space := &spaceMap{depots: map[exnode.Site][]*depotSpace{}}
 	for _, depot := range depots {
 		space.depots[depot.site] = append(space.depots[depot.site], depot)
 	}
@@ -41,12 +43,12 @@ func newSpaceMap(depots []*depotSpace, reservedSites []exnode.Site) *spaceMap {
 	return space
 }
 
-func readSpace(view *catalog.View, resolver *renewal.Resolver, reservedSites []exnode.Site) *spaceMap {
+func readSpace(view *catalog.View, resolver *renewal.Resolver) *spaceMap {
 	var depots []*depotSpace
 	for _, candidate := range listCandidates(view, resolver.ListDepots(view)) {
 		depots = append(depots, &depotSpace{number: catalog.DepotNumber(candidate.Number), site: candidate.Site, freeBytes: candidate.FreeBytes})
 	}
-	return newSpaceMap(depots, reservedSites)
+	return newSpaceMap(depots)
 }
 
 // listCandidates corrects the free space of each depot by the replicas that were listed after its last heartbeat.
@@ -133,17 +135,18 @@ type shortageKey struct {
 // shortageSet groups blocked copies, so that its size does not grow with their number.
 type shortageSet map[shortageKey]shortage
 
-// addCopy records one copy for a blocked plan. It does nothing if no site could take one.
-func (s shortageSet) addCopy(work plan, length int64) {
-	if len(work.targetSites) == 0 {
+// addCopy records one copy for a plan that has target sites, but room at none that is known to be reachable.
+func (s shortageSet) addCopy(space *spaceMap, work plan, length int64) {
+	sites := exnode.SubtractSites(work.targetSites, space.penalizedSites)
+	if len(sites) == 0 || space.hasRoom(sites, length) {
 		return
 	}
 	var names strings.Builder
-	for _, site := range work.targetSites {
+	for _, site := range sites {
 		names.WriteString(string(site) + "/")
 	}
 	key := shortageKey{names.String(), work.isEssential, bits.Len64(uint64(length))}
-	s[key] = shortage{work.targetSites, work.isEssential, max(length, s[key].length), length + s[key].byteCount}
+	s[key] = shortage{sites, work.isEssential, max(length, s[key].length), length + s[key].byteCount}
 }
 
 // listShortages returns the essential shortages first, and of those the shortest extents.

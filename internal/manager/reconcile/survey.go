@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -41,34 +42,87 @@ type Survey struct {
 	Damage
 	FileCount int
 	Files     []DamagedFile // the worst: by lost extents, then by under-replicated ones
+	Delays    [DelayReasonCount]Delay
+	// IsPartial means that the survey stopped at its limit, so its counts are lower bounds.
+	IsPartial bool
 }
 
-// SurveyDamage applies the health rule to every extent that may fail it. Its
+// DelayReason says why an extent below k is not being copied.
+type DelayReason int
+
+// The reasons for a delay.
+const (
+	DelayAwaitingDepot DelayReason = iota
+	DelayNoSpace
+	DelayNoSite
+	DelayNoSource
+	DelayReasonCount
+)
+
+// Delay counts the extents that are not being copied for one reason.
+type Delay struct{ ExtentCount, ByteCount int64 }
+
+// getDelayReason takes the plan of an extent below k.
+func getDelayReason(work plan) (reason DelayReason, isDelayed bool) {
+	switch {
+	case len(work.sources) == 0:
+		return DelayNoSource, true
+	case !work.isEssential:
+		return DelayAwaitingDepot, true
+	case len(work.targetSites) == 0:
+		return DelayNoSite, true
+	default:
+		return DelayNoSpace, work.isBlocked
+	}
+}
+
+// ListUnusableDepots returns the depots that list replicas and are offline or draining. The value says whether one is awaited.
+func ListUnusableDepots(view *catalog.View, resolver *renewal.Resolver) map[catalog.DepotNumber]bool {
+	depots := map[catalog.DepotNumber]bool{}
+	for number, state := range readConditions(view, resolver) {
+		depots[number] = state == conditionAwaited
+	}
+	return depots
+}
+
+var errSurveyLimit = errors.New("the survey has reached maxExtents")
+
+// SurveyDamage applies the health rule to every extent that may fail it, up to maxExtents. Its
 // cost grows with the damage, not with the catalog. Any manager may call it.
-func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver) (Survey, error) {
+func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Resolver, maxExtents int64) (Survey, error) {
+	current := newSnapshot(view, resolver)
+	defer current.Close()
 	var survey Survey
 	files := map[exnode.ContentID]Damage{}
 	countExtent := func(extent *extentState) error {
+		if maxExtents--; maxExtents < 0 {
+			return errSurveyLimit
+		}
 		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas
 		if extent.content.IsPending() || health.Satisfies(minReplicas) {
 			return ctx.Err()
 		}
 		survey.addExtent(extent.Length, health, minReplicas)
+		if reason, isDelayed := getDelayReason(current.space.planWithinSpace(extent)); isDelayed {
+			survey.Delays[reason].ExtentCount++
+			survey.Delays[reason].ByteCount += extent.Length
+		}
 		damage := files[extent.Content]
 		damage.addExtent(extent.Length, health, minReplicas)
 		files[extent.Content] = damage
 		return ctx.Err()
 	}
 
-	current := newSnapshot(view, resolver, nil)
-	defer current.Close()
-	err := cmp.Or(current.scanAffected(countExtent), current.scanUnsettled(func(extent *extentState) error {
-		if extent.findAffectedReplica() >= 0 {
-			return nil
-		}
-		return countExtent(extent)
-	}))
+	err := current.scanAffected(countExtent)
 	if err == nil {
+		err = current.scanUnsettled(func(extent *extentState) error {
+			if extent.findAffectedReplica() >= 0 {
+				return nil
+			}
+			return countExtent(extent)
+		})
+	}
+	if survey.IsPartial = errors.Is(err, errSurveyLimit); err == nil || survey.IsPartial {
 		survey.FileCount = len(files)
 		survey.Files, err = listWorstFiles(view, files)
 	}

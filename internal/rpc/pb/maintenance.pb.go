@@ -83,8 +83,12 @@ type GetStatusResponse struct {
 	DamagedFileCount       int64                  `protobuf:"varint,14,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"` // the catalog was restored or recovered, and frees nothing
 	Repair                 *RepairStatus          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Extensive damage is counted in the background. The counts are then this old, or,
+	// until the first survey since the last change of a depot has finished, only lower bounds.
+	DamageAgeNanos  int64 `protobuf:"varint,31,opt,name=damage_age_nanos,json=damageAgeNanos,proto3" json:"damage_age_nanos,omitempty"`
+	DamageIsPartial bool  `protobuf:"varint,32,opt,name=damage_is_partial,json=damageIsPartial,proto3" json:"damage_is_partial,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -227,6 +231,20 @@ func (x *GetStatusResponse) GetRepair() *RepairStatus {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetDamageAgeNanos() int64 {
+	if x != nil {
+		return x.DamageAgeNanos
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDamageIsPartial() bool {
+	if x != nil {
+		return x.DamageIsPartial
+	}
+	return false
 }
 
 type DamagedFile struct {
@@ -1332,11 +1350,12 @@ func (x *WaitForPolicyResponse) GetLostExtents() []*LostExtent {
 	return nil
 }
 
-// DepotSelection names the depots of a site, or one depot.
+// DepotSelection names the depots of a site or a node, or one depot.
 type DepotSelection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	DepotId       []byte                 `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	NodeName      string                 `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"` // every depot that has run with this certificate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,6 +1402,13 @@ func (x *DepotSelection) GetDepotId() []byte {
 		return x.DepotId
 	}
 	return nil
+}
+
+func (x *DepotSelection) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 type SetDrainingRequest struct {
@@ -1585,7 +1611,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\xc4\x05\n" +
+	"allowStale\"\x9a\x06\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1604,7 +1630,9 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12,\n" +
 	"\x12damaged_file_count\x18\x0e \x01(\x03R\x10damagedFileCount\x12\x12\n" +
 	"\x04held\x18\x14 \x01(\bR\x04held\x120\n" +
-	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repairB\x1c\n" +
+	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repair\x12(\n" +
+	"\x10damage_age_nanos\x18\x1f \x01(\x03R\x0edamageAgeNanos\x12*\n" +
+	"\x11damage_is_partial\x18  \x01(\bR\x0fdamageIsPartialB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
@@ -1694,10 +1722,11 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"nextCursor\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12%\n" +
 	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x129\n" +
-	"\flost_extents\x18\x05 \x03(\v2\x16.depotfs.v1.LostExtentR\vlostExtents\"?\n" +
+	"\flost_extents\x18\x05 \x03(\v2\x16.depotfs.v1.LostExtentR\vlostExtents\"\\\n" +
 	"\x0eDepotSelection\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x19\n" +
-	"\bdepot_id\x18\x02 \x01(\fR\adepotId\"\x83\x01\n" +
+	"\bdepot_id\x18\x02 \x01(\fR\adepotId\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\x83\x01\n" +
 	"\x12SetDrainingRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x122\n" +

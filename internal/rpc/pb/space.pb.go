@@ -73,7 +73,199 @@ func (x RepairDelay_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepairDelay_Reason.Descriptor instead.
 func (RepairDelay_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{3, 0}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{7, 0}
+}
+
+type SetRetiringRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Retiring      bool                   `protobuf:"varint,2,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetiringRequest) Reset() {
+	*x = SetRetiringRequest{}
+	mi := &file_depotfs_v1_space_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetiringRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetiringRequest) ProtoMessage() {}
+
+func (x *SetRetiringRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_space_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetiringRequest.ProtoReflect.Descriptor instead.
+func (*SetRetiringRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SetRetiringRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *SetRetiringRequest) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
+}
+
+type SetRetiringResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetiringResponse) Reset() {
+	*x = SetRetiringResponse{}
+	mi := &file_depotfs_v1_space_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetiringResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetiringResponse) ProtoMessage() {}
+
+func (x *SetRetiringResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_space_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetiringResponse.ProtoReflect.Descriptor instead.
+func (*SetRetiringResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{1}
+}
+
+type GetRetirementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRetirementRequest) Reset() {
+	*x = GetRetirementRequest{}
+	mi := &file_depotfs_v1_space_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRetirementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRetirementRequest) ProtoMessage() {}
+
+func (x *GetRetirementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_space_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRetirementRequest.ProtoReflect.Descriptor instead.
+func (*GetRetirementRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{2}
+}
+
+type GetRetirementResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      int64                  `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"` // still listed on the caller's depot
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Retiring      bool                   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	Shortage      string                 `protobuf:"bytes,4,opt,name=shortage,proto3" json:"shortage,omitempty"` // why the other depots cannot hold all data at k; empty if they can
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRetirementResponse) Reset() {
+	*x = GetRetirementResponse{}
+	mi := &file_depotfs_v1_space_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRetirementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRetirementResponse) ProtoMessage() {}
+
+func (x *GetRetirementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_space_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRetirementResponse.ProtoReflect.Descriptor instead.
+func (*GetRetirementResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetRetirementResponse) GetReplicas() int64 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *GetRetirementResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *GetRetirementResponse) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
+}
+
+func (x *GetRetirementResponse) GetShortage() string {
+	if x != nil {
+		return x.Shortage
+	}
+	return ""
 }
 
 // Demand is an amount of data by policy, in bytes before replication. In a change, they may be negative.
@@ -87,7 +279,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[0]
+	mi := &file_depotfs_v1_space_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +291,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[0]
+	mi := &file_depotfs_v1_space_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +304,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{0}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Demand) GetClasses() []*Demand_Class {
@@ -140,7 +332,7 @@ type PolicyCost struct {
 
 func (x *PolicyCost) Reset() {
 	*x = PolicyCost{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[1]
+	mi := &file_depotfs_v1_space_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +344,7 @@ func (x *PolicyCost) String() string {
 func (*PolicyCost) ProtoMessage() {}
 
 func (x *PolicyCost) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[1]
+	mi := &file_depotfs_v1_space_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +357,7 @@ func (x *PolicyCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyCost.ProtoReflect.Descriptor instead.
 func (*PolicyCost) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PolicyCost) GetSpace() *Demand {
@@ -199,7 +391,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[2]
+	mi := &file_depotfs_v1_space_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +403,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[2]
+	mi := &file_depotfs_v1_space_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +416,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RepairStatus) GetRepairableSiteLosses() uint32 {
@@ -282,7 +474,7 @@ type RepairDelay struct {
 
 func (x *RepairDelay) Reset() {
 	*x = RepairDelay{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[3]
+	mi := &file_depotfs_v1_space_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +486,7 @@ func (x *RepairDelay) String() string {
 func (*RepairDelay) ProtoMessage() {}
 
 func (x *RepairDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[3]
+	mi := &file_depotfs_v1_space_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +499,7 @@ func (x *RepairDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairDelay.ProtoReflect.Descriptor instead.
 func (*RepairDelay) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RepairDelay) GetReason() RepairDelay_Reason {
@@ -349,7 +541,7 @@ type Demand_Class struct {
 
 func (x *Demand_Class) Reset() {
 	*x = Demand_Class{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[4]
+	mi := &file_depotfs_v1_space_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +553,7 @@ func (x *Demand_Class) String() string {
 func (*Demand_Class) ProtoMessage() {}
 
 func (x *Demand_Class) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[4]
+	mi := &file_depotfs_v1_space_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +566,7 @@ func (x *Demand_Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_Class.ProtoReflect.Descriptor instead.
 func (*Demand_Class) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{0, 0}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Demand_Class) GetMinReplicas() uint32 {
@@ -408,7 +600,7 @@ type Demand_Pin struct {
 
 func (x *Demand_Pin) Reset() {
 	*x = Demand_Pin{}
-	mi := &file_depotfs_v1_space_proto_msgTypes[5]
+	mi := &file_depotfs_v1_space_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +612,7 @@ func (x *Demand_Pin) String() string {
 func (*Demand_Pin) ProtoMessage() {}
 
 func (x *Demand_Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_space_proto_msgTypes[5]
+	mi := &file_depotfs_v1_space_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +625,7 @@ func (x *Demand_Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_Pin.ProtoReflect.Descriptor instead.
 func (*Demand_Pin) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{0, 1}
+	return file_depotfs_v1_space_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Demand_Pin) GetSite() string {
@@ -455,7 +647,18 @@ var File_depotfs_v1_space_proto protoreflect.FileDescriptor
 const file_depotfs_v1_space_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/space.proto\x12\n" +
-	"depotfs.v1\"\x84\x02\n" +
+	"depotfs.v1\"O\n" +
+	"\x12SetRetiringRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
+	"\bretiring\x18\x02 \x01(\bR\bretiring\"\x15\n" +
+	"\x13SetRetiringResponse\"\x16\n" +
+	"\x14GetRetirementRequest\"\x81\x01\n" +
+	"\x15GetRetirementResponse\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
+	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x1a\n" +
+	"\bshortage\x18\x04 \x01(\tR\bshortage\"\x84\x02\n" +
 	"\x06Demand\x122\n" +
 	"\aclasses\x18\x01 \x03(\v2\x18.depotfs.v1.Demand.ClassR\aclasses\x12*\n" +
 	"\x04pins\x18\x02 \x03(\v2\x16.depotfs.v1.Demand.PinR\x04pins\x1ai\n" +
@@ -488,7 +691,10 @@ const file_depotfs_v1_space_proto_rawDesc = "" +
 	"\x15REASON_AWAITING_DEPOT\x10\x01\x12\x13\n" +
 	"\x0fREASON_NO_SPACE\x10\x02\x12\x12\n" +
 	"\x0eREASON_NO_SITE\x10\x03\x12\x14\n" +
-	"\x10REASON_NO_SOURCE\x10\x04B+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\x10REASON_NO_SOURCE\x10\x042\xb9\x01\n" +
+	"\x11RetirementService\x12N\n" +
+	"\vSetRetiring\x12\x1e.depotfs.v1.SetRetiringRequest\x1a\x1f.depotfs.v1.SetRetiringResponse\x12T\n" +
+	"\rGetRetirement\x12 .depotfs.v1.GetRetirementRequest\x1a!.depotfs.v1.GetRetirementResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_space_proto_rawDescOnce sync.Once
@@ -503,27 +709,35 @@ func file_depotfs_v1_space_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_space_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_depotfs_v1_space_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_depotfs_v1_space_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_depotfs_v1_space_proto_goTypes = []any{
-	(RepairDelay_Reason)(0), // 0: depotfs.v1.RepairDelay.Reason
-	(*Demand)(nil),          // 1: depotfs.v1.Demand
-	(*PolicyCost)(nil),      // 2: depotfs.v1.PolicyCost
-	(*RepairStatus)(nil),    // 3: depotfs.v1.RepairStatus
-	(*RepairDelay)(nil),     // 4: depotfs.v1.RepairDelay
-	(*Demand_Class)(nil),    // 5: depotfs.v1.Demand.Class
-	(*Demand_Pin)(nil),      // 6: depotfs.v1.Demand.Pin
+	(RepairDelay_Reason)(0),       // 0: depotfs.v1.RepairDelay.Reason
+	(*SetRetiringRequest)(nil),    // 1: depotfs.v1.SetRetiringRequest
+	(*SetRetiringResponse)(nil),   // 2: depotfs.v1.SetRetiringResponse
+	(*GetRetirementRequest)(nil),  // 3: depotfs.v1.GetRetirementRequest
+	(*GetRetirementResponse)(nil), // 4: depotfs.v1.GetRetirementResponse
+	(*Demand)(nil),                // 5: depotfs.v1.Demand
+	(*PolicyCost)(nil),            // 6: depotfs.v1.PolicyCost
+	(*RepairStatus)(nil),          // 7: depotfs.v1.RepairStatus
+	(*RepairDelay)(nil),           // 8: depotfs.v1.RepairDelay
+	(*Demand_Class)(nil),          // 9: depotfs.v1.Demand.Class
+	(*Demand_Pin)(nil),            // 10: depotfs.v1.Demand.Pin
 }
 var file_depotfs_v1_space_proto_depIdxs = []int32{
-	5, // 0: depotfs.v1.Demand.classes:type_name -> depotfs.v1.Demand.Class
-	6, // 1: depotfs.v1.Demand.pins:type_name -> depotfs.v1.Demand.Pin
-	1, // 2: depotfs.v1.PolicyCost.space:type_name -> depotfs.v1.Demand
-	4, // 3: depotfs.v1.RepairStatus.delays:type_name -> depotfs.v1.RepairDelay
-	0, // 4: depotfs.v1.RepairDelay.reason:type_name -> depotfs.v1.RepairDelay.Reason
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: depotfs.v1.Demand.classes:type_name -> depotfs.v1.Demand.Class
+	10, // 1: depotfs.v1.Demand.pins:type_name -> depotfs.v1.Demand.Pin
+	5,  // 2: depotfs.v1.PolicyCost.space:type_name -> depotfs.v1.Demand
+	8,  // 3: depotfs.v1.RepairStatus.delays:type_name -> depotfs.v1.RepairDelay
+	0,  // 4: depotfs.v1.RepairDelay.reason:type_name -> depotfs.v1.RepairDelay.Reason
+	1,  // 5: depotfs.v1.RetirementService.SetRetiring:input_type -> depotfs.v1.SetRetiringRequest
+	3,  // 6: depotfs.v1.RetirementService.GetRetirement:input_type -> depotfs.v1.GetRetirementRequest
+	2,  // 7: depotfs.v1.RetirementService.SetRetiring:output_type -> depotfs.v1.SetRetiringResponse
+	4,  // 8: depotfs.v1.RetirementService.GetRetirement:output_type -> depotfs.v1.GetRetirementResponse
+	7,  // [7:9] is the sub-list for method output_type
+	5,  // [5:7] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_space_proto_init() }
@@ -537,9 +751,9 @@ func file_depotfs_v1_space_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_space_proto_rawDesc), len(file_depotfs_v1_space_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_depotfs_v1_space_proto_goTypes,
 		DependencyIndexes: file_depotfs_v1_space_proto_depIdxs,

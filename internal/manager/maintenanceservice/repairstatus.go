@@ -1,0 +1,47 @@
+package maintenanceservice
+
+import (
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// probeUploadBytes is the size of the upload whose refusal means that the pool refuses uploads.
+const probeUploadBytes = 1 << 20
+
+var delayReasons = [reconcile.DelayReasonCount]struct {
+	code        pb.RepairDelay_Reason
+	description string
+}{
+	reconcile.DelayAwaitingDepot: {pb.RepairDelay_REASON_AWAITING_DEPOT, "a depot has just gone offline; repair starts if it does not return within an eighth of the repair window"},
+	reconcile.DelayNoSpace:       {pb.RepairDelay_REASON_NO_SPACE, "every site without a replica is full; unless other replicas can move or give way, add capacity or remove files"},
+	reconcile.DelayNoSite:        {pb.RepairDelay_REASON_NO_SITE, "every site with a usable depot already has a replica; bring a site back, or add one"},
+	reconcile.DelayNoSource:      {pb.RepairDelay_REASON_NO_SOURCE, "no good replica is reachable; bring one of their depots back before its leases end"},
+}
+
+func (s *Service) describeRepair(view *catalog.View, survey reconcile.Survey) (*pb.RepairStatus, error) {
+	pool, err := view.ReadPool(s.config.Resolver.EstimateSpace(view))
+	if err != nil {
+		return nil, err
+	}
+	policy, err := view.Settings().ResolvePolicy(nil)
+	repairable, required := pool.CountRepairableLosses()
+	status := &pb.RepairStatus{
+		RepairableSiteLosses: uint32(repairable), RequiredSiteLosses: uint32(required), RoomShortage: describeError(pool.CheckSites()),
+		AdmissibleBytes: pool.FindLargestUpload(policy), UploadRefusal: describeError(pool.CheckUpload(policy, probeUploadBytes)),
+	}
+	for reason, delay := range survey.Delays {
+		if known := delayReasons[reason]; delay.ExtentCount > 0 {
+			status.Delays = append(status.Delays, &pb.RepairDelay{Reason: known.code, Description: known.description, Extents: delay.ExtentCount, Bytes: delay.ByteCount})
+		}
+	}
+	return status, err
+}
+
+// describeError returns "" for nil.
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

@@ -1,0 +1,48 @@
+# Admission, and making room for repair
+
+**Problem.** The first release lost acknowledged files in pools that it had itself filled. It kept room for the loss of one site, the
+fullest, and counted that site's bytes as one replica that could go anywhere. With three sites of 200 MB and four of 20 MB, up to 103
+of 160 extents stayed below k after one large site died. An augment was checked against the sum of free bytes, outside the state
+machine, and its replicas never gave way. An upload that had lost its reservation took it back unchecked.
+
+## The rule
+
+| Option | Result |
+|---|---|
+| Check the actual placement: for each set of lost sites, a flow from damaged extents to free space | Not built. It needs the bytes of every combination of sites in the state machine (9,880 for 40 sites) and 780 flows a request, and its answer depends on placements that clients have yet to choose |
+| Check capacities only, and have the reconciler reach any feasible placement | Chosen. With divisible bytes, feasibility is the Gale-Ryser condition, and the worst loss is that of the largest sites. The state is one sum per (k, target) |
+
+The rule agrees with a max-flow oracle that tries every set of lost sites, in all 1,500 random cases of `TestRuleMatchesMaxFlow`.
+
+- **Reservations.** A client used to lower its reservation when a depot had the bytes. Until they were registered and a heartbeat had
+  arrived, they counted nowhere. Now the state machine moves bytes from the reservation to the ledger in one command.
+- **Which k.** Taking the losses from each file's own k would let one byte at k = 6 cut a 12-site pool from 10/12 to 7/12 for
+  everyone. The cluster's k caps them.
+- **Slack.** Tracking the largest stored extent would be exact, but a request's extent size is unknown when it is admitted. A fixed
+  share of each depot, which clients also respect, needs no state. It costs 0.003% of a 2 TB depot.
+
+## Making room
+
+A blocked copy is an unsaturated source in a flow network, and room is an augmenting path: evict a replica above k, or move one to a
+site that lacks it, perhaps after making room there. One move is not always enough. If E is at t and u, X at s and t, and only t has
+space, then something must move from u to t before X can move from s to u and E can go to s.
+
+A pass plans only the last step of each path, so no state about paths survives it, and a new leader simply starts again. A move or
+eviction is a temporary policy, so it uses the ordinary copy and the ordinary checked removal. Three details keep it from cycling:
+
+- Space that was freed for a repair is reserved, or the evicted replica would be copied straight back.
+- A depot is vacated only if that yields room for a whole extent. Otherwise small extents trade places for ever.
+- Beyond the first step, nothing moves to a site that the search has found full.
+
+`simulation_test.go` runs the rule and these decisions together, with every open choice made at random. With extents of one size, repair
+succeeds exactly when the oracle finds a placement, also beyond the admitted losses, and for drains and lowered capacities. It passed
+once with 20 times its seeds (16,900 clusters).
+
+## Found on the way
+
+- A drain never ended if a file had as many replicas as there were sites, or if only an excluded site could take the copy.
+- Work that nothing can be done about, such as a pin to a site that is down, was queued and dropped without rest. A scan now finds out
+  whether a copy has a target, and otherwise waits for the depots to change.
+- A site that could not connect outward kept its replicas for three repair windows. The first guess was the one-minute penalty of a
+  failed source, which matches that time. A run with nftables showed another cause: without heartbeats the depots went offline, but each
+  renewal proved them reachable and restarted the wait. A granted lease now stands in for heartbeats only once per silence.
