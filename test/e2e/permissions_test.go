@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestPermissionsAreEnforcedAsShown(t *testing.T) {
+	runTreeTests(t, map[string]func(*testing.T, treesFixture){
+		"private entries":        testPrivateEntries,
+		"another user's changes": testOthersCannotChangeARun,
+		"groups":                 testGroups,
+		"chmod and chown":        testChmodAndChown,
+	})
+}
+
+func testPrivateEntries(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 3)
+	require.NoError(t, os.Chmod(source+"/0/0", 0o600))
+	require.NoError(t, os.Chmod(source+"/1", 0o700))
+	notice := f.mira.MustRun("put", source, "/private").Stderr
+	require.Contains(t, f.omar.MustRun("ls", "-l", "/private/0").Stdout, "-rw-------")
+	for _, arguments := range [][]string{
+		{"cat", "/private/0/0"}, {"cat", "/private/1/1"}, {"stat", "/private/0/0"}, {"stat", "/private/1/1"}, {"ls", "/private/1"},
+		{"export", "/private/0/0", "-"}, {"export", "/private/1", "-"}, {"augment", "/private/0/0"},
+	} {
+		require.Contains(t, f.omar.Run(arguments...).RequireExitCode(1).Stderr, arguments[1][:len("/private/0")], arguments)
+	}
+	listing := f.omar.Run("ls", "-r", "/private").RequireExitCode(1)
+	require.Equal(t, "0/\n0/0\n1/\n2/\n2/2\n", listing.Stdout)
+
+	for _, flags := range [][]string{{}, {"--partial"}, {"--follow"}} {
+		output := t.TempDir()
+		refusal := f.omar.Run(append([]string{"get", "/private", output}, flags...)...).RequireExitCode(1).Stderr
+		require.Contains(t, refusal, `"/private/0/0"`)
+		require.Contains(t, refusal, `"/private/1"`)
+		require.NoFileExists(t, output+"/0/0")
+		require.FileExists(t, output+"/2/2")
+	}
+	f.omar.MustRun("get", "/private", t.TempDir(), "--exclude", "0", "--exclude", "1")
+	requireDownloadedContents(t, f.admin, "/private", source)
+
+	require.Contains(t, notice, "chmod")
+	f.mira.MustRun("chmod", "-R", "a+rX", "/private")
+	requireDownloadedContents(t, f.omar, "/private", source)
+}
+
+func testOthersCannotChangeARun(t *testing.T, f treesFixture) {
+	f.mira.MustRun("put", writeSmallTree(t, 1), "/owned/run", "--site", "site-02")
+	f.mira.MustRun("augment", "/owned/run", "--replicas", "4")
+	require.Contains(t, putText(f.omar, "/owned/run/0/added", "text").RequireExitCode(1).Stderr, "/owned/run/0")
+	putText(f.omar, "/owned/run/0/0", "text").RequireExitCode(1)
+	for _, arguments := range [][]string{
+		{"trim", "/owned/run", "--replicas", "3"}, {"trim", "/owned/run", "--site", "site-02"},
+		{"rm", "/owned/run/0/0"}, {"rm", "-r", "/owned"}, {"mv", "/owned/run", "/owned/other"}, {"chmod", "777", "/owned/run"},
+	} {
+		f.omar.Run(arguments...).RequireExitCode(1)
+	}
+	require.Contains(t, f.mira.MustRun("stat", "/owned/run/0/0").Stdout, "4 replicas (minimum 3), pinned to [site-02]")
+	putText(f.omar, "/owned/beside", "an implicit parent is shared").RequireExitCode(0)
+	f.mira.MustRun("rm", "-r", "/owned/run")
+}
+
+func testGroups(t *testing.T, f treesFixture) {
+	f.mira.Run("group", "add", "flash", "mira").RequireExitCode(1)
+	f.admin.Run("group", "add", "flash", "mira", "nobody").RequireExitCode(3)
+	f.admin.Run("group", "add", "two words", "mira").RequireExitCode(2)
+	require.Empty(t, f.mira.MustRun("group", "list", "--json").Stdout)
+	f.admin.MustRun("group", "add", "flash", "mira", "omar")
+	require.JSONEq(t, `{"name": "flash", "members": ["mira", "omar"]}`, f.mira.MustRun("group", "list", "--json").Stdout)
+
+	f.admin.MustRun("user", "quota", "omar", "1GB")
+	f.mira.MustRun("put", writeSmallTree(t, 1), "/project")
+	f.mira.MustRun("chown", "-R", ":flash", "/project")
+	f.mira.MustRun("chmod", "-R", "g+rwX,o=", "/project")
+	before := harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json"))
+	putText(f.omar, "/project/notes", "shared").RequireExitCode(0)
+	require.Regexp(t, `omar +flash .* notes`, f.mira.MustRun("ls", "-l", "/project").Stdout)
+	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
+	require.Equal(t, expected, harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json")))
+
+	f.admin.Run("group", "remove", "flahs", "omar").RequireExitCode(3)
+	f.admin.MustRun("group", "remove", "flash", "omar")
+	f.omar.Run("cat", "/project/0/0").RequireExitCode(1)
+}
+
+func testChmodAndChown(t *testing.T, f treesFixture) {
+	f.mira.MustRun("put", writeSmallTree(t, 2), "/access")
+	f.mira.Run("chmod", "rwx", "/access").RequireExitCode(2)
+	f.mira.Run("chown", "omar", "/access").RequireExitCode(1)
+	f.admin.Run("chown", "nobody", "/access").RequireExitCode(3)
+	f.admin.MustRun("chown", "omar", "/access/0/0")
+	require.Contains(t, f.mira.Run("chmod", "-R", "go-r", "/access").RequireExitCode(1).Stderr, `"/access/0/0"`)
+	f.mira.MustRun("chmod", "1777", "/access/0")
+	require.Regexp(t, `^drwxrwxrwt .* 0/\n-rw-r--r-- .* omar .* 0/0\ndrwx--x--x .* 1/\n-rw------- .* 1/1\n$`, f.mira.MustRun("ls", "-lr", "/access").Stdout)
+
+	output := t.TempDir()
+	f.mira.MustRun("get", "/access", output)
+	info, err := os.Stat(output + "/0")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o755, info.Mode().Perm(), "a shared remote directory is not writable by every local user")
+}
