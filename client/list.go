@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
@@ -141,23 +140,31 @@ type Usage struct {
 	Bytes       int64 `json:"bytes"`
 }
 
-// Usage returns the size of the file or tree at remotePath. It fails with
-// [ErrConflict] if entries of the tree are moved meanwhile.
+// Usage returns the size of the file or tree at remotePath. A symlink counts as a file.
 func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
-	return walkTree(ctx, c, remotePath, func(root string) (usage Usage, _ error) {
-		for request := (&pb.GetUsageRequest{Path: []byte(root)}); ; {
-			page, err := c.files.GetUsage(ctx, request)
-			if err != nil {
-				return Usage{}, err
-			}
-			usage.Files += page.GetFiles()
-			usage.Directories += page.GetDirectories()
-			usage.Bytes += page.GetBytes()
-			if request.Cursor = page.GetNextCursor(); len(request.Cursor) == 0 {
-				return usage, nil
-			}
-		}
-	})
+	entry, err := c.statThroughSymlinks(ctx, remotePath, c.Stat)
+	switch {
+	case err != nil:
+		return Usage{}, err
+	case entry.Type != exnode.TypeDirectory:
+		return Usage{Files: 1, Bytes: entry.Size}, nil
+	case entry.Unreadable:
+		return Usage{}, classifyError(listing.NewUnreadableError(entry.File))
+	default:
+		return Usage{Files: entry.Tree.Files, Directories: entry.Tree.Directories, Bytes: entry.Tree.Bytes}, nil
+	}
+}
+
+// statThroughSymlinks calls stat with the path that remotePath resolves to. A path without symlinks costs no further request.
+func (c *Client) statThroughSymlinks(ctx context.Context, remotePath string, stat func(context.Context, string) (Entry, error)) (Entry, error) {
+	entry, err := stat(ctx, remotePath)
+	if !errors.Is(err, ErrNotFound) && entry.Type != exnode.TypeSymlink {
+		return entry, err
+	}
+	if remotePath, err = c.ResolvePath(ctx, remotePath); err != nil {
+		return Entry{}, err
+	}
+	return stat(ctx, remotePath)
 }
 
 // walkTree calls walk with the canonical path that remotePath resolves to. Every operation that reads a tree

@@ -41,9 +41,8 @@ func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata 
 	return response.GetCreated(), classifyError(err)
 }
 
-// Move renames a file or tree to exactly destination, and returns the number
-// of entries moved. No data is copied. A large tree moves in batches, each
-// file atomically; repeating an interrupted Move completes it.
+// Move atomically renames a file or tree to exactly destination, and returns the number of entries moved. No data is
+// copied. A file replaces a file, which goes to the trash, and a directory replaces an empty directory.
 func (c *Client) Move(ctx context.Context, source, destination string) (entryCount int64, err error) {
 	if source, err = cleanPath(source); err != nil {
 		return 0, err
@@ -51,9 +50,8 @@ func (c *Client) Move(ctx context.Context, source, destination string) (entryCou
 	if destination, err = cleanPath(destination); err != nil {
 		return 0, err
 	}
-	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
-		return c.files.Move(ctx, &pb.MoveRequest{RequestId: requestID, Source: []byte(source), Destination: []byte(destination), Cursor: cursor})
-	})
+	response, err := c.files.Move(ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(source), Destination: []byte(destination)})
+	return response.GetEntries(), classifyError(err)
 }
 
 // RemoveOptions selects what [Client.Remove] may remove.
@@ -70,8 +68,7 @@ type RemoveOptions struct {
 	DryRun bool
 }
 
-// Remove deletes a file or tree, and returns the number of entries removed.
-// The space is returned to the depots shortly afterwards.
+// Remove atomically moves a file or tree to the trash, and returns the number of entries removed.
 func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOptions) (entryCount int64, err error) {
 	if remotePath, err = cleanPath(remotePath); err != nil {
 		return 0, err
@@ -82,31 +79,9 @@ func (c *Client) Remove(ctx context.Context, remotePath string, options RemoveOp
 			return 0, fmt.Errorf("%w: IfVersion is 0, but a path that does not exist cannot be removed", ErrInvalid)
 		}
 	}
-	return repeatBatches(func(requestID, cursor []byte) (batchResult, error) {
-		return c.files.Remove(ctx, &pb.RemoveRequest{
-			RequestId: requestID, Path: []byte(remotePath), Cursor: cursor,
-			Recursive: options.Recursive, ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion),
-			Purge: options.Purge, DryRun: options.DryRun,
-		})
+	response, err := c.files.Remove(ctx, &pb.RemoveRequest{
+		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Recursive: options.Recursive, Purge: options.Purge, DryRun: options.DryRun,
+		ExpectedType: pbconv.EncodeFileType(options.ExpectedType), IfVersion: uint64(ifVersion),
 	})
-}
-
-type batchResult interface {
-	GetEntries() int64
-	GetMore() bool
-	GetNextCursor() []byte
-}
-
-func repeatBatches(sendBatch func(requestID, cursor []byte) (batchResult, error)) (entryCount int64, err error) {
-	var cursor []byte
-	for {
-		result, err := sendBatch(managerclient.NewRequestID(), cursor)
-		if err != nil {
-			return entryCount, classifyError(err)
-		}
-		if entryCount += result.GetEntries(); !result.GetMore() {
-			return entryCount, nil
-		}
-		cursor = result.GetNextCursor()
-	}
+	return response.GetEntries(), classifyError(err)
 }

@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
 	"io/fs"
 	"sync/atomic"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
@@ -36,12 +34,9 @@ func (c *Client) Open(ctx context.Context, remotePath string) (*File, error) {
 // OpenRange is Open for a caller that expects to read length bytes at offset. If length is positive, it
 // fetches the extents of that range with the entry, instead of the first ones. Any range can still be read.
 func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, length int64) (*File, error) {
-	entry, err := c.StatRange(ctx, remotePath, offset, length)
-	if errors.Is(err, ErrNotFound) || entry.Type == exnode.TypeSymlink {
-		if remotePath, err = c.ResolvePath(ctx, remotePath); err == nil {
-			entry, err = c.StatRange(ctx, remotePath, offset, length)
-		}
-	}
+	entry, err := c.statThroughSymlinks(ctx, remotePath, func(ctx context.Context, resolved string) (Entry, error) {
+		return c.StatRange(ctx, resolved, offset, length)
+	})
 	if err != nil {
 		return nil, err
 	}

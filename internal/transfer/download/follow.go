@@ -34,14 +34,16 @@ type follower struct {
 	revision uint64
 	// needsResync is set until a listing has covered the whole tree.
 	needsResync bool
-	// unreadable holds the entries that the caller may not read at present, by path.
-	unreadable map[string]exnode.File
+	// hasJustListed means that the listing may have missed what was removed since the last poll.
+	hasJustListed bool
+	// unreadable holds the errors of the entries that the caller may not read at present, by path.
+	unreadable map[string]error
 }
 
 func newFollower(engine *Engine, t *transfer, options Options) *follower {
 	return &follower{
 		catalog: engine.catalog, transfer: t, mirror: newMirror(t), timeout: engine.timeout, linger: options.Linger, isPartial: options.Partial,
-		unreadable: map[string]exnode.File{},
+		unreadable: map[string]error{},
 	}
 }
 
@@ -66,7 +68,7 @@ func (f *follower) run(ctx context.Context) (err error) {
 		previous = uploads
 		quietPeriod, outcome := f.predictOutcome(uploads)
 		switch wait = min(maxPollWait, max(0, quietPeriod-time.Since(quietSince))); {
-		case f.needsResync:
+		case f.hasJustListed:
 			wait = 0
 		case isActive:
 			wait = maxPollWait
@@ -98,7 +100,7 @@ func (f *follower) predictOutcome(uploads *pb.ListChangesResponse) (quietPeriod 
 // reportOmissions records an error for each entry that is known but was not delivered. No job may be running.
 func (f *follower) reportOmissions(ctx context.Context) error {
 	for _, remotePath := range slices.Sorted(maps.Keys(f.unreadable)) {
-		f.transfer.tally.addError(listing.NewUnreadableError(f.unreadable[remotePath]))
+		f.transfer.tally.addError(f.unreadable[remotePath])
 	}
 	// A content that was freed before it was read is no loss if a later one has replaced it, because the feed has brought that one.
 	for _, remotePath := range slices.Compact(slices.Sorted(slices.Values(f.transfer.tally.takeSuperseded()))) {
@@ -119,7 +121,7 @@ func (f *follower) reportRemoval(remotePath string) {
 
 func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.ListChangesResponse, error) {
 	response, err := f.catalog.Files.ListChanges(managerclient.WithServerTime(ctx, wait), &pb.ListChangesRequest{
-		Path: []byte(f.feedRoot), AfterRevision: f.revision, WaitNanos: int64(wait),
+		Path: []byte(f.feedRoot), AfterRevision: f.revision, WaitNanos: int64(wait), ReportAllRemovals: f.hasJustListed,
 	})
 	if err != nil {
 		return nil, err
@@ -135,7 +137,8 @@ func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.Lis
 		}
 	}
 	err = f.applyFiles(ctx, response.GetFiles(), response.GetDepots())
-	if f.needsResync = f.needsResync || response.GetResyncRequired(); f.needsResync && err == nil {
+	f.needsResync = f.needsResync || response.GetResyncRequired()
+	if f.hasJustListed = f.needsResync; f.needsResync && err == nil {
 		err = f.resyncTree(ctx)
 	}
 	return response, err
@@ -149,6 +152,9 @@ func (f *follower) resyncTree(ctx context.Context) error {
 			return nil
 		case connect.CodeNotFound:
 			continue
+		case connect.CodePermissionDenied: // the feed asks for another listing if the mode changes
+			f.unreadable[f.transfer.remoteRoot], f.needsResync = err, false
+			return nil
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -194,14 +200,11 @@ func (f *follower) addSaved(ctx context.Context, node exnode.ExNode) error {
 	node.Path = f.toTransferPath(node.Path)
 	if node.Unreadable {
 		if f.transfer.isRequired(node.File) {
-			f.unreadable[node.Path] = node.File
+			f.unreadable[node.Path] = listing.NewUnreadableError(node.File)
 		}
 		return nil
 	}
-	if _, wasUnreadable := f.unreadable[node.Path]; wasUnreadable {
-		delete(f.unreadable, node.Path)
-		f.needsResync = f.needsResync || node.Type == exnode.TypeDirectory
-	}
+	delete(f.unreadable, node.Path)
 	return f.mirror.addSaved(ctx, node)
 }
 

@@ -2,13 +2,10 @@
 package listing
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -91,27 +88,22 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		readPage := r.prepareEntryPage(ctx, request, false)
-		var first, last *pb.ListResponse
-		for readPage != nil {
+		for isFirst := true; readPage != nil; isFirst = false {
 			page, err := readPage()
-			if options.FailOnMove && first != nil && connect.CodeOf(err) == connect.CodeNotFound {
-				err = newMoveError(path)
-			}
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			first, last = cmp.Or(first, page.ListResponse), page.ListResponse
+			if isFirst && options.FailOnMove {
+				request.ContinuesRevision = page.GetRevision()
+			}
 			readPage = nil
 			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
 				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
 			}
-			if !page.yieldEntries(yield, last == first && (options.IncludeRoot || !isDirectoryPage(first))) {
+			if !page.yieldEntries(yield, isFirst && (options.IncludeRoot || !isDirectoryPage(page.ListResponse))) {
 				return
 			}
-		}
-		if options.FailOnMove && hasMoveBetween(first, last) {
-			yield(Entry{}, newMoveError(path))
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package listing
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -21,24 +21,9 @@ func (r Reader) GuardWalk(ctx context.Context, path string, walk func() error) e
 	if !isDirectoryPage(before) || walkErr != nil && connect.CodeOf(walkErr) != connect.CodeNotFound {
 		return walkErr
 	}
-	switch after, err := r.Files.List(ctx, request); {
-	case connect.CodeOf(err) == connect.CodeNotFound || hasMoveBetween(before, after):
-		return newMoveError(path)
-	case err != nil:
-		return err
-	default:
-		return walkErr
-	}
-}
-
-// hasMoveBetween reports whether a walk that read the snapshots from first to last may have missed an entry.
-func hasMoveBetween(first, last *pb.ListResponse) bool {
-	return last.GetLastMoveRevision() > first.GetRevision()
-}
-
-func newMoveError(path string) error {
-	return connect.NewError(connect.CodeAborted,
-		fmt.Errorf("%q was moved or removed, wholly or in part, during the operation, so the result may be incomplete", path))
+	request.ContinuesRevision = before.GetRevision()
+	_, err = r.Files.List(ctx, request)
+	return cmp.Or(err, walkErr)
 }
 
 func isDirectoryPage(page *pb.ListResponse) bool {
