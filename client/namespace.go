@@ -42,7 +42,7 @@ func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata 
 }
 
 // Move atomically renames a file or tree to exactly destination, and returns the number of entries moved. No data is
-// copied. A file replaces a file, which goes to the trash, and a directory replaces an empty directory.
+// copied. A file replaces a file, which goes to the trash, and a directory is merged into a directory unless a file's name clashes.
 func (c *Client) Move(ctx context.Context, source, destination string) (entryCount int64, err error) {
 	if source, err = cleanPath(source); err != nil {
 		return 0, err

@@ -4,6 +4,7 @@ package interop
 
 import (
 	"context"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -47,5 +48,27 @@ func TestMountServesStandardTools(t *testing.T) {
 	runTool(t, "bsdtar", "-cf", archive, "-C", mount.directory, ".")
 	runTool(t, "bsdtar", "-xf", archive, "-C", output)
 	require.NoError(t, sampledata.CompareContents(source, output))
+	mount.stop()
+}
+
+func TestMountEnforcesPermissions(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	expected := harness.WriteRandomFile(t, source+"/directory/file", 100)
+	cluster.MustRun("put", source, "/run")
+	cluster.MustRun("chmod", "755", "/run")
+	mount := startMount(t, cluster.LogInNewUser("omar"))
+	filePath := mount.directory + "/directory/file"
+	for _, private := range []string{"/run/directory/file", "/run/directory"} {
+		harness.RequireFileContent(t, filePath, expected)
+		cluster.MustRun("chmod", "go=", private)
+		_, err := os.ReadFile(filePath)
+		require.ErrorIs(t, err, unix.EACCES)
+		require.ErrorIs(t, unix.Access(filePath, unix.R_OK), unix.EACCES)
+		cluster.MustRun("chmod", "go=rX", private)
+	}
+	cluster.MustRun("chmod", "go=", "/run/directory")
+	_, err := os.ReadDir(mount.directory + "/directory")
+	require.ErrorIs(t, err, unix.EACCES)
 	mount.stop()
 }

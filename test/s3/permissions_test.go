@@ -1,0 +1,44 @@
+package s3
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestGatewayActsAsItsUser(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	mira, omar := cluster.LogInNewUser("mira"), cluster.LogInNewUser("omar")
+	owner, other := newBucketClient(t, mira.StartGateway(), "run"), newBucketClient(t, omar.StartGateway(), "run")
+	owner.mustSend("PUT", "", "")
+	for _, key := range []string{"public", "secret", "hidden/file"} {
+		owner.mustSend("PUT", key, key)
+	}
+	mira.MustRun("chmod", "go=", "/run/secret", "/run/hidden")
+
+	// Modes are enforced.
+	other.requireContent("public", "public")
+	other.requireKeys("prefix=p", "public")
+	for _, target := range []string{"secret", "hidden/file", "?list-type=2", "?list-type=2&prefix=hidden/"} {
+		other.send("GET", target, "").requireError(403, "AccessDenied")
+	}
+	other.send("PUT", "public", "replaced").requireError(403, "AccessDenied")
+	other.send("PUT", "added", "").requireError(403, "AccessDenied")
+	other.send("DELETE", "public", "").requireError(403, "AccessDenied")
+
+	// Parts are private and bypass the trash.
+	uploadID, target := owner.createUpload("hidden/large")
+	owner.mustSend("PUT", target+"&partNumber=1", "part")
+	omar.Run("cat", "/.s3-multipart/parts/"+uploadID+".00001").RequireExitCode(1)
+	owner.mustSend("DELETE", target, "")
+	require.Empty(t, mira.MustRun("trash", "ls", "--json", "/.s3-multipart").Stdout)
+
+	// A deleted object is in the trash.
+	owner.mustSend("DELETE", "public", "")
+	mira.MustRun("trash", "restore", "/run/public")
+	other.requireContent("public", "public")
+}
