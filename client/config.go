@@ -3,8 +3,10 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -54,9 +56,23 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("client configuration: %s: %w", path, err)
 	}
 	if !filepath.IsAbs(config.CredentialsFile) {
-		config.CredentialsFile = filepath.Join(filepath.Dir(path), config.CredentialsFile)
+		config.CredentialsFile = locateCredentials(path, config.CredentialsFile)
 	}
 	return config, nil
+}
+
+// locateCredentials looks beside the file that configPath leads to, and then beside configPath, which may be a symlink.
+func locateCredentials(configPath, relativePath string) string {
+	besideLink := filepath.Join(filepath.Dir(configPath), relativePath)
+	target, err := filepath.EvalSymlinks(configPath)
+	if err != nil {
+		return besideLink
+	}
+	besideTarget := filepath.Join(filepath.Dir(target), relativePath)
+	if _, err := os.Stat(besideTarget); errors.Is(err, fs.ErrNotExist) {
+		return besideLink
+	}
+	return besideTarget
 }
 
 // Save writes the configuration to a file, atomically.

@@ -12,9 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/link/streams"
 	"github.com/suvela/depotfs/internal/rpc/identity"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
@@ -112,12 +110,12 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 	if err != nil {
 		return GetResult{}, fmt.Errorf(`invalid exNode file: "authority": %w`, err)
 	}
-	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(authority), SourceAddress: config.SourceAddress}
+	dialer := config.newDialer(identity.NewAnonymousCredentials(authority))
 	depots := depotclient.New(dialer)
 	defer depots.Close()
 	engine := download.NewEngine(download.Config{
 		Depots: depots, Site: config.Site, Timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		Streams: streams.Options{MaxStreams: config.MaxStreams, MeasureRoundTrip: dialer.MeasureRoundTrip},
+		Streams: config.newStreamOptions(dialer),
 	})
 	defer engine.Close()
 	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())

@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 
+	_ "github.com/suvela/depotfs/internal/base/budget/runtimelimits"
 	"github.com/suvela/depotfs/internal/cli"
 )
 

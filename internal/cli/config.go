@@ -43,7 +43,7 @@ func (a *app) findConfigPath() (string, error) {
 		return path, nil
 	}
 	for _, path := range []string{getDefaultConfigPath(), localcluster.GetAdminConfigPath(getDefaultClusterDirectory())} {
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) { // a dangling link must not select another cluster
 			return path, nil
 		}
 	}
@@ -53,7 +53,7 @@ func (a *app) findConfigPath() (string, error) {
 // chooseNewConfigPath returns where to write a client configuration. An existing one may hold the only admin key, so it is never replaced.
 func (a *app) chooseNewConfigPath() (string, error) {
 	path := cmp.Or(a.getExplicitConfigPath(), getDefaultConfigPath())
-	if _, err := os.Lstat(path); err == nil {
+	if _, err := os.Stat(path); err == nil {
 		return "", fmt.Errorf("the client configuration %s already exists; remove it, or choose another file with --config", path)
 	}
 	return path, os.MkdirAll(filepath.Dir(path), 0o700)

@@ -7,11 +7,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"path"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,15 +49,11 @@ exNode, outlive its leases, kill two sites, download the run and compare it. The
 cluster and its files are removed afterwards.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// A closed terminal or pipe must not end the process before it has stopped the nodes.
-			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
-			defer stop()
-			signal.Ignore(syscall.SIGPIPE)
 			d := &demo{app: a, narration: a.stdout}
 			if a.json {
 				d.narration = a.getProgressOutput()
 			}
-			return d.runOnTemporaryCluster(ctx)
+			return d.runOnTemporaryCluster(command.Context())
 		},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
@@ -45,10 +46,14 @@ func ignoreUnfinished(err error, isIgnored bool) error {
 }
 
 func (a *app) exportToFile(ctx context.Context, c *client.Client, remotePath, outputPath string, isPartial bool) error {
-	if info, err := os.Lstat(outputPath); err == nil && !info.Mode().IsRegular() {
+	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf(`%s exists and is not a regular file; use "-" for standard output`, outputPath)
 	}
-	output, err := renameio.NewPendingFile(outputPath, renameio.WithPermissions(0o600))
+	target, err := atomicfile.ResolveLinks(outputPath)
+	if err != nil {
+		return err
+	}
+	output, err := renameio.NewPendingFile(target, renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}

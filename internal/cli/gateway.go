@@ -9,13 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/frontend/gateway"
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/frontend/gateway/sigv4"
@@ -26,9 +26,6 @@ const (
 	secretKeyVariable = "DEPOTFS_S3_SECRET_KEY"
 	// defaultGatewayTimeout lets an error reach an AWS client before its own 60 s read timeout.
 	defaultGatewayTimeout = 30 * time.Second
-	// gatewayBallastBytes of untouched heap space out garbage collections while the live heap is small.
-	// Unlike a higher GOGC, this does not multiply the memory of large transfers (journal/s3-gateway.md).
-	gatewayBallastBytes = 64 << 20
 )
 
 type gatewayFlags struct {
@@ -110,8 +107,7 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 	if err := a.printResult(endpoint, "Serving S3 at %s", cmp.Or(endpoint.URL, endpoint.Socket)); err != nil {
 		return err
 	}
-	ballast := make([]byte, gatewayBallastBytes)
-	defer runtime.KeepAlive(ballast)
+	defer budget.Get().ReduceGarbage()()
 	return server.Serve(ctx)
 }
 

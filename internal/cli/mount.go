@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/frontend/mount"
 )
@@ -25,6 +26,7 @@ is an I/O error, and is named on standard error.`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			config.Client, config.RemotePath, config.Directory = c, arguments[0], arguments[1]
+			defer budget.Get().ReduceGarbage()()
 			return mount.Run(ctx, config)
 		}),
 	}

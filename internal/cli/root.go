@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -27,13 +24,10 @@ type app struct {
 	timeout    units.Duration
 }
 
-// Run executes one command line and returns its exit code. The first SIGINT or
-// SIGTERM cancels the command's context; a second one ends the process.
+// Run executes one command line and returns its exit code. If an ending signal
+// arrives, Run cancels the command's context, and then ends the process by that signal.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-
+	ctx, signals := watchSignals()
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, timeout: units.Duration(client.DefaultTimeout)}
 	root := a.newRootCommand()
 	root.SetArgs(arguments)
@@ -42,11 +36,13 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	// Cobra does not classify its errors: all that precede the end of this hook are about usage.
 	isUsageValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		signals.adaptTo(command)
 		err := a.validateFlags(command)
 		isUsageValid = err == nil
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	defer signals.stop(err == nil && isService(command))
 	if err == nil {
 		return exitSuccess
 	}

@@ -13,8 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/units"
@@ -128,5 +127,5 @@ func (d Directory) resolvePath(path string) string {
 }
 
 func (d Directory) writeSecret(name string, data []byte) error {
-	return renameio.WriteFile(d.resolvePath(name), data, 0o600)
+	return atomicfile.WritePrivate(d.resolvePath(name), data)
 }

@@ -9,11 +9,14 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,8 +35,11 @@ type Gateway struct {
 }
 
 // StartGateway serves plain HTTP on a free loopback port.
-func (u User) StartGateway(flags ...string) Gateway {
-	command := u.Command(append([]string{"gateway", "--json", "--listen", "127.0.0.1:0"}, flags...)...)
+func (u User) StartGateway(flags ...string) Gateway { return u.StartGatewayAfter("true", flags...) }
+
+// StartGatewayAfter is StartGateway with the prelude of [Command.WithShellPrelude].
+func (u User) StartGatewayAfter(prelude string, flags ...string) Gateway {
+	command := u.Command(append([]string{"gateway", "--json", "--listen", "127.0.0.1:0"}, flags...)...).WithShellPrelude(prelude)
 	command.Env = append(command.Env, "DEPOTFS_S3_ACCESS_KEY="+AccessKey, "DEPOTFS_S3_SECRET_KEY="+SecretKey)
 	command.Stdout = nil
 	stdout, err := command.StdoutPipe()
@@ -55,6 +61,20 @@ func (u User) StartTLSGateway() Gateway {
 	gateway := u.StartGateway("--tls-cert", certificatePath, "--tls-key", keyPath)
 	gateway.CertificatePath = certificatePath
 	return gateway
+}
+
+// GetProcessID returns the ID of the gateway's process.
+func (g Gateway) GetProcessID() int { return g.command.Process.Pid }
+
+// PresignGet returns a URL for "BUCKET/KEY" that is valid for an hour.
+func (g Gateway) PresignGet(objectPath string) string {
+	t := g.command.t
+	request, err := http.NewRequest(http.MethodGet, g.URL+"/"+objectPath+"?X-Amz-Expires=3600", nil)
+	require.NoError(t, err)
+	credentials := aws.Credentials{AccessKeyID: AccessKey, SecretAccessKey: SecretKey}
+	address, _, err := v4.NewSigner().PresignHTTP(t.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now())
+	require.NoError(t, err)
+	return address
 }
 
 // Stop interrupts the gateway, and returns its log.

@@ -1,8 +1,10 @@
 package budget
 
 import (
+	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"path"
 	"slices"
 	"strconv"
@@ -11,7 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const unlimited = math.MaxInt64
+const (
+	unlimited = math.MaxInt64
+	// In a build with cgo, the C library reserves these addresses for each thread, although it touches few of them.
+	threadStackBytes = 8 << 20
+	threadArenaBytes = 64 << 20
+)
 
 // limits are what the system lets the process use.
 type limits struct {
@@ -20,10 +27,10 @@ type limits struct {
 
 // readLimits takes the root of the file system, which holds proc and sys.
 func readLimits(root fs.FS) limits {
-	found := limits{
-		descriptors: getResourceLimit(unix.RLIMIT_NOFILE), threads: getResourceLimit(unix.RLIMIT_NPROC),
-		memoryBytes: getResourceLimit(unix.RLIMIT_DATA),
-	}
+	found := limits{descriptors: getResourceLimit(unix.RLIMIT_NOFILE), threads: getResourceLimit(unix.RLIMIT_NPROC), memoryBytes: unlimited}
+	mappedBytes, dataBytes := readMappedBytes(root)
+	found.applyAddressLimit(getResourceLimit(unix.RLIMIT_DATA)-dataBytes, threadStackBytes)
+	found.applyAddressLimit(getResourceLimit(unix.RLIMIT_AS)-mappedBytes, threadStackBytes+threadArenaBytes)
 	for _, group := range listControlGroups(root, "memory") {
 		for _, name := range []string{"memory.max", "memory.high", "memory.limit_in_bytes"} {
 			found.memoryBytes = min(found.memoryBytes, readNumber(root, path.Join(group, name), unlimited))
@@ -33,6 +40,19 @@ func readLimits(root fs.FS) limits {
 		found.threads = min(found.threads, readNumber(root, path.Join(group, "pids.max"), unlimited)-readNumber(root, path.Join(group, "pids.current"), 0))
 	}
 	return found
+}
+
+// applyAddressLimit divides the addresses that may still be reserved between the threads and the heap.
+func (l *limits) applyAddressLimit(freeBytes, bytesPerThread int64) {
+	l.threads, l.memoryBytes = min(l.threads, freeBytes/2/bytesPerThread), min(l.memoryBytes, max(0, freeBytes/2))
+}
+
+// readMappedBytes returns what counts against RLIMIT_AS and RLIMIT_DATA so far, or zeros if the system does not say.
+func readMappedBytes(root fs.FS) (mappedBytes, dataBytes int64) {
+	text, _ := fs.ReadFile(root, "proc/self/statm")
+	var mappedPages, dataPages, ignored int64
+	_, _ = fmt.Sscan(string(text), &mappedPages, &ignored, &ignored, &ignored, &ignored, &dataPages)
+	return mappedPages * int64(os.Getpagesize()), dataPages * int64(os.Getpagesize())
 }
 
 func getResourceLimit(resource int) int64 {

@@ -11,9 +11,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 )
 
 // Read decodes a file into value. An unknown field is an error, so that a
@@ -48,7 +49,7 @@ func Write(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(data, '\n'), 0o600)
+	return atomicfile.WritePrivate(path, append(data, '\n'))
 }
 
 // ReadVersioned is like [Read], but first checks the file's "version" field.

@@ -1,4 +1,4 @@
-// Package platform wraps the system calls for durable storage and boot time that package os lacks.
+// Package platform wraps the system calls for durable storage, boot time and signals that package os lacks.
 package platform
 
 import (

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,4 +47,11 @@ func ReadBootClock() (BootID, time.Duration) {
 		return BootID{}, 0
 	}
 	return readBootID(), time.Duration(uptime.Nano())
+}
+
+// restoreDefaultAction bypasses the Go runtime, which answers SIGQUIT with a stack dump, and restores an ignored SIGINT as ignored.
+func restoreDefaultAction(signal syscall.Signal) {
+	const signalSetSize = 8
+	var defaultAction [4]uint64 // a struct sigaction whose handler is SIG_DFL
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(signal), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0)
 }

@@ -4,6 +4,8 @@ package platform
 
 import (
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 )
 
@@ -18,3 +20,5 @@ func DropCache(*os.File, int64, int64) {}
 
 // ReadBootClock reports an unknown boot.
 func ReadBootClock() (BootID, time.Duration) { return BootID{}, 0 }
+
+func restoreDefaultAction(received syscall.Signal) { signal.Reset(received) }

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
 	"github.com/suvela/depotfs/internal/frontend/gateway/sigv4"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -69,6 +71,7 @@ func Listen(config Config) (server *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	listener = netutil.LimitListener(listener, getConnectionLimit())
 	scheme := "http://"
 	if config.Certificate != nil {
 		// HTTP/2 is not offered: it would put a client's parallel transfers on one connection.
@@ -86,6 +89,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		ReadHeaderTimeout: s.config.Timeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
+	limitIdleConnections(server, getConnectionLimit())
 	return transport.ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.Serve(s.listener) })
 }
 

@@ -4,11 +4,13 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -21,11 +23,13 @@ import (
 )
 
 const (
-	maxReadSize          = 1 << 20
-	unmountRetryInterval = time.Second
+	maxReadSize = 1 << 20
 	// managerSelectionInterval bounds how long lookups stay slower after a change of leader.
 	managerSelectionInterval = time.Minute
 )
+
+// unmountCommands are those of FUSE 3, FUSE 2 and macOS. The first that is installed has also made the mount.
+var unmountCommands = [][]string{{"fusermount3", "-uz", "--"}, {"fusermount", "-uz", "--"}, {"umount", "-f"}}
 
 // Config configures a mount.
 type Config struct {
@@ -49,7 +53,7 @@ type fileSystem struct {
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
-// While a process still uses the mount, it goes on serving and retries the unmount.
+// It does not wait for processes that still use the mount: their calls fail once this process has ended.
 func Run(ctx context.Context, config Config) error {
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -80,9 +84,17 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %w", config.Directory, err)
 	}
 	config.Logger.Info("mounted", "remote", entry.Path, "directory", config.Directory)
-	defer context.AfterFunc(ctx, func() { unmountWhenIdle(serveCtx, server, config.Logger) })()
-	server.Wait()
-	return nil
+	unmounted := make(chan struct{})
+	go func() {
+		server.Wait()
+		close(unmounted)
+	}()
+	select {
+	case <-unmounted:
+		return nil
+	case <-ctx.Done():
+		return detachMount(config.Directory)
+	}
 }
 
 // trackFastestManager runs until ctx ends. Programs wait for each lookup in turn, so latency limits their rate.
@@ -95,14 +107,20 @@ func trackFastestManager(ctx context.Context, c *client.Client) {
 	}
 }
 
-func unmountWhenIdle(ctx context.Context, server *fuse.Server, logger *slog.Logger) {
-	err := server.Unmount()
-	if err != nil {
-		logger.Warn("waiting for the mount to become idle", "error", err)
+// detachMount frees the mount point at once, even if the mount is in use.
+func detachMount(directory string) error {
+	var err error
+	for _, program := range unmountCommands {
+		command := exec.Command(program[0], append(program[1:], directory)...)
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a second interrupt at the terminal must not reach it
+		var output []byte
+		if output, err = command.CombinedOutput(); err == nil {
+			return nil
+		} else if !errors.Is(err, exec.ErrNotFound) {
+			return fmt.Errorf("unmount %s: %w: %s", directory, err, bytes.TrimSpace(output))
+		}
 	}
-	for ; err != nil && ctx.Err() == nil; err = server.Unmount() {
-		time.Sleep(unmountRetryInterval)
-	}
+	return err
 }
 
 // convertError logs what an error number cannot express.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/atomicfile"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/rpc/identity"
@@ -25,8 +25,12 @@ func (m Membership) SaveClientConfig(path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
+	path, err := atomicfile.ResolveLinks(path)
+	if err != nil {
+		return err
+	}
 	credentialsPath := strings.TrimSuffix(path, ".json") + ".pem"
-	if err := renameio.WriteFile(credentialsPath, m.Bundle, 0o600); err != nil {
+	if err := atomicfile.WritePrivate(credentialsPath, m.Bundle); err != nil {
 		return err
 	}
 	return client.Config{Managers: managerclient.ConvertManagers[client.Manager](m.Managers), CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
@@ -53,7 +57,7 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 		return nil, err
 	}
 	stored.Managers = managerclient.ConvertManagers[client.Manager](membership.Managers)
-	return membership.Credentials, errors.Join(renameio.WriteFile(config.CredentialsFile, membership.Bundle, 0o600), stored.Save(path))
+	return membership.Credentials, errors.Join(atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), stored.Save(path))
 }
 
 // IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/link/streams"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
@@ -35,15 +36,16 @@ type Engine struct {
 	fetcher *fetch.Fetcher
 	catalog *catalog
 	timeout time.Duration
-	// readAheadBudget bounds the bytes that all Readers hold beyond their own minimum.
-	readAheadBudget *semaphore.Weighted
+	buffers *budget.Memory
+	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
+	readerFetches *semaphore.Weighted
 }
 
 // NewEngine returns an Engine, which the caller must close.
 func NewEngine(config Config) *Engine {
 	engine := &Engine{
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout,
-		readAheadBudget: semaphore.NewWeighted(fetch.MaxStreams * fetch.MaxRequestBytes),
+		buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
 	}
 	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Streams: config.Streams}
 	if config.Files != nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
@@ -15,8 +16,10 @@ const (
 	maxCachedReadSegments = 4
 	// maxCachedSegments holds a full read-ahead window, and some blocks for small random reads.
 	maxCachedSegments = fetch.MaxStreams + 16
-	// maxUnbudgetedBytes is what a Reader may keep outside Engine.readAheadBudget.
-	maxUnbudgetedBytes = (minPipelineDepth + 1) * fetch.MaxRequestBytes
+	// maxDemandedBytes is what a Reader keeps of the segments that were not read ahead.
+	maxDemandedBytes = 3 * fetch.MaxRequestBytes
+	// idleTimeout is how long an unused Reader keeps its segments while memory is scarce.
+	idleTimeout = time.Second
 	// maxPartlyReadBytes keeps a reader that skips some bytes of every segment from using up the budget.
 	maxPartlyReadBytes = 10 * fetch.MaxRequestBytes
 	// minRunBytes is how much must be read in sequence, after a first read, before read-ahead starts.
@@ -31,6 +34,9 @@ type segmentCache struct {
 	mutex    sync.Mutex
 	entries  []*cacheEntry // disjoint, least recently used first
 	isClosed bool
+	// idleTimer is nil before the first read. It runs while no read is in progress.
+	idleTimer       *time.Timer
+	activeReadCount int
 }
 
 type cacheEntry struct {
@@ -68,7 +74,7 @@ func newSegmentCache(ctx context.Context, reader *Reader) *segmentCache {
 func (c *segmentCache) readAt(ctx context.Context, buffer []byte, offset int64) error {
 	end := offset + int64(len(buffer))
 	segments, err := c.acquireSegments(offset, end)
-	defer releaseSegments(segments)
+	defer c.finishRead(segments)
 	for _, segment := range segments {
 		data, err := segment.waitForBytes(ctx, offset, end)
 		if err != nil {
@@ -82,11 +88,37 @@ func (c *segmentCache) readAt(ctx context.Context, buffer []byte, offset int64) 
 	return err
 }
 
-// acquireSegments returns a reference to each segment that covers [offset, end).
+func (c *segmentCache) finishRead(segments []*segment) {
+	releaseSegments(segments)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch c.activeReadCount--; {
+	case c.isClosed:
+	case c.idleTimer == nil:
+		c.idleTimer = time.AfterFunc(idleTimeout, c.releaseIfIdle)
+	default:
+		c.idleTimer.Reset(idleTimeout)
+	}
+}
+
+// releaseIfIdle keeps files that are open but unused from holding the memory that others need.
+func (c *segmentCache) releaseIfIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.activeReadCount > 0 || len(c.entries) == 0:
+	case c.reader.engine.buffers.IsScarce():
+		c.releaseEntries()
+	default:
+		c.idleTimer.Reset(idleTimeout)
+	}
+}
+
+// acquireSegments returns a reference to each segment that covers [offset, end). The caller must call finishRead.
 func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed {
+	if c.activeReadCount++; c.isClosed {
 		return nil, fs.ErrClosed
 	}
 	run := &sequentialRun{start: end}
@@ -118,9 +150,6 @@ func (c *segmentCache) readAhead(run *sequentialRun, readEnd, next int64) {
 	step := min(alignUp(distance/4), segmentSize)
 	for distance > 0 && next < c.reader.file.Size && next+step <= readEnd+distance {
 		entry := c.ensureEntry(next, next+step, run, true)
-		if entry == nil && next-readEnd < segmentSize {
-			entry = c.ensureEntry(next, next+step, run, false)
-		}
 		if entry == nil {
 			return
 		}
@@ -151,7 +180,8 @@ func (c *segmentCache) ensureEntry(offset, maxEnd int64, run *sequentialRun, isO
 // Of those that were read to their end, it keeps one per run, which links the next read to the run.
 func (c *segmentCache) evictEntries() {
 	var keptRuns []*sequentialRun
-	var unbudgetedBytes, partlyReadBytes int64
+	var demandedBytes, partlyReadBytes int64
+	isOverShare := c.reader.engine.buffers.GetAllowance(c.reader.heldBytes.Load()) == 0
 	for index, entry := range slices.Backward(c.entries) {
 		length := entry.end - entry.offset
 		isEvicted := len(c.entries)-index > maxCachedSegments
@@ -162,9 +192,9 @@ func (c *segmentCache) evictEntries() {
 			partlyReadBytes += length
 			isEvicted = isEvicted || partlyReadBytes > maxPartlyReadBytes
 		}
-		if !isEvicted && !entry.isBudgeted {
-			unbudgetedBytes += length
-			isEvicted = unbudgetedBytes > maxUnbudgetedBytes
+		if !isEvicted && !entry.isOptional {
+			demandedBytes += length
+			isEvicted = demandedBytes > maxDemandedBytes || isOverShare && index < len(c.entries)-1
 		}
 		if isEvicted {
 			entry.release()
@@ -176,6 +206,10 @@ func (c *segmentCache) evictEntries() {
 func (c *segmentCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.releaseEntries()
+}
+
+func (c *segmentCache) releaseEntries() {
 	for _, entry := range c.entries {
 		entry.release()
 	}
@@ -184,7 +218,9 @@ func (c *segmentCache) clear() {
 
 func (c *segmentCache) close() {
 	c.mutex.Lock()
-	c.isClosed = true
-	c.mutex.Unlock()
-	c.clear()
+	defer c.mutex.Unlock()
+	if c.isClosed = true; c.idleTimer != nil {
+		c.idleTimer.Stop()
+	}
+	c.releaseEntries()
 }

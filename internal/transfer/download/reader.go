@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -21,6 +22,8 @@ type Reader struct {
 	cache   *segmentCache
 	// segmentSize is about one request: fewer bytes when extents are tiny.
 	segmentSize int64
+	// heldBytes is what the Reader's segments have charged to Engine.buffers.
+	heldBytes atomic.Int64
 }
 
 // NewReader returns a Reader, which the caller must close. Its read-ahead runs until then, or until ctx ends.
@@ -83,7 +86,11 @@ func (r *Reader) fetchRanges(ctx context.Context, buffer []byte, offset int64) (
 		ranges = append(ranges, &fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset, Buffer: buffer[:length]})
 		buffer, offset = buffer[length:], offset+length
 	}
+	if err := r.engine.readerFetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	r.engine.fetcher.Fetch(ctx, ranges)
+	r.engine.readerFetches.Release(1)
 	for _, fetched := range ranges {
 		if fetched.WasRefreshed {
 			r.extents.invalidatePages(fetched.Offset)

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
 )
@@ -29,7 +30,7 @@ func (f *fixture) openReader(file *fakeFile) *Reader {
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() {
 		reader.Close()
-		require.True(f.t, f.engine.readAheadBudget.TryAcquire(fetch.MaxStreams*fetch.MaxRequestBytes))
+		require.Zero(f.t, reader.heldBytes.Load())
 	})
 	return reader
 }
@@ -135,9 +136,39 @@ func TestReaderThatSkipsBytesReturnsItsBudget(t *testing.T) {
 			_, err := reader.ReadAt(t.Context(), buffer, offset)
 			require.NoError(t, err)
 		}
-		const expectedFreeBytes = fetch.MaxStreams*fetch.MaxRequestBytes - maxPartlyReadBytes
-		require.True(t, f.engine.readAheadBudget.TryAcquire(expectedFreeBytes))
-		f.engine.readAheadBudget.Release(expectedFreeBytes)
+		require.LessOrEqual(t, reader.heldBytes.Load(), int64(maxPartlyReadBytes+maxDemandedBytes))
+	})
+}
+
+func TestManyReadersShareTheMemoryAndIdleOnesReturnIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const capacity, readerCount, readSize = 4 << 20, 20, 2 * exnode.BlockSize
+		f.engine.buffers = budget.NewMemory(capacity)
+		data := getLargeData()[:3<<20]
+		file, buffer := f.saveFile("/a", data, 1<<20), make([]byte, readSize)
+		var readers []*Reader
+		for range readerCount {
+			reader := f.openReader(file)
+			for offset := int64(0); offset < 1<<20; offset += readSize {
+				_, err := reader.ReadAt(t.Context(), buffer, offset)
+				require.NoError(t, err)
+				require.True(t, bytes.HasPrefix(data[offset:], buffer))
+			}
+			readers = append(readers, reader)
+		}
+		var heldBytes int64
+		for _, reader := range readers {
+			heldBytes += reader.heldBytes.Load()
+		}
+		require.LessOrEqual(t, heldBytes, int64(capacity+readerCount*readSize))
+		require.True(t, f.engine.buffers.IsScarce())
+
+		var output bytes.Buffer
+		_, err := f.openReader(file).WriteRange(t.Context(), &output, 0, file.Size)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, output.Bytes()))
+		time.Sleep(2 * idleTimeout)
+		require.False(t, f.engine.buffers.IsScarce())
 	})
 }
 

@@ -3,9 +3,11 @@ package download
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
@@ -13,8 +15,8 @@ import (
 type segment struct {
 	reader      *Reader
 	offset, end int64
-	// isBudgeted means that the segment is charged to Engine.readAheadBudget.
-	isBudgeted bool
+	// isOptional means that no read was waiting for the segment when it started.
+	isOptional bool
 	references atomic.Int32
 	cancel     context.CancelFunc
 
@@ -24,14 +26,16 @@ type segment struct {
 	err    error // applies to the whole segment
 }
 
-// startSegment starts fetching up to segmentSize bytes, and returns the segment
-// with one reference. If isOptional, it returns nil when the read-ahead budget is spent.
+// startSegment starts fetching up to segmentSize bytes, and returns the segment with
+// one reference. If isOptional, it returns nil when the Reader has its share of the memory.
 func (r *Reader) startSegment(ctx context.Context, offset, maxEnd int64, isOptional bool) *segment {
-	length := min(r.segmentSize, maxEnd-offset)
-	if isOptional && !r.engine.readAheadBudget.TryAcquire(length) {
+	length := r.fitSegmentLength(min(r.segmentSize, maxEnd-offset), isOptional)
+	if length == 0 {
 		return nil
 	}
-	s := &segment{reader: r, offset: offset, end: offset + length, isBudgeted: isOptional, done: make(chan struct{})}
+	r.heldBytes.Add(getBufferCapacity(length))
+	r.engine.buffers.Charge(getBufferCapacity(length))
+	s := &segment{reader: r, offset: offset, end: offset + length, isOptional: isOptional, done: make(chan struct{})}
 	s.references.Store(1)
 	ctx, s.cancel = context.WithCancel(ctx)
 	go func() {
@@ -41,6 +45,20 @@ func (r *Reader) startSegment(ctx context.Context, offset, maxEnd int64, isOptio
 		s.failed = slices.DeleteFunc(s.failed, func(fetched *fetch.Range) bool { return fetched.Err == nil })
 	}()
 	return s
+}
+
+// fitSegmentLength shortens a segment to the memory that the Reader may still take. A required one keeps a block at
+// least. An optional one is dropped once the Reader holds a whole segment, so that its requests stay large.
+func (r *Reader) fitSegmentLength(length int64, isOptional bool) int64 {
+	heldBytes := r.heldBytes.Load()
+	switch allowance := r.engine.buffers.GetAllowance(heldBytes); {
+	case getBufferCapacity(length) <= allowance:
+		return length
+	case isOptional && (allowance < exnode.BlockSize || heldBytes >= r.segmentSize):
+		return 0
+	default:
+		return min(length, int64(1)<<(bits.Len64(uint64(max(allowance, exnode.BlockSize)))-1))
+	}
 }
 
 // waitForBytes returns the segment's part of [offset, end). A failure elsewhere
@@ -74,9 +92,8 @@ func (s *segment) release() {
 		return
 	}
 	s.cancel()
-	if s.isBudgeted {
-		s.reader.engine.readAheadBudget.Release(s.end - s.offset)
-	}
+	s.reader.heldBytes.Add(-getBufferCapacity(s.end - s.offset))
+	s.reader.engine.buffers.Release(getBufferCapacity(s.end - s.offset))
 	select {
 	case <-s.done:
 		releaseBuffer(s.buffer)

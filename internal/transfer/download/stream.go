@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// minPipelineDepth is how many segments a stream may hold when others have spent the read-ahead budget.
+	// minPipelineDepth is how many segments a stream may hold, however short, when others have taken the memory.
 	minPipelineDepth = 2
 	// A segment is written only once it is whole, so a long stream starts with short ones (journal/s3-gateway.md).
 	firstSegmentSize    = 256 << 10

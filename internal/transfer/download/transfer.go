@@ -171,7 +171,7 @@ func resolveFileDestination(localPath string, file exnode.File) (directory, name
 	switch info, err := stat(localPath); {
 	case strings.HasSuffix(localPath, "/") || strings.HasSuffix(localPath, "/.") || err == nil && info.IsDir():
 		return localPath, path.Base(file.Path), nil
-	case err == nil && info.Mode().Type()&^os.ModeSymlink != 0:
+	case err == nil && info.Mode().Type()&^os.ModeSymlink != 0, localPath == "/dev/stdout", strings.HasPrefix(localPath, "/dev/fd/"):
 		return "", "", fmt.Errorf("destination %s is a device, pipe or socket; use cat to stream a file", localPath)
 	default:
 		// Split, unlike Dir, leaves a ".." after a symlink for the kernel to resolve.

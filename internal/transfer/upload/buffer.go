@@ -3,11 +3,12 @@ package upload
 import (
 	"context"
 	"io"
+	"math"
+	"math/bits"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
@@ -61,62 +62,61 @@ func (b *streamBuffer) release() {
 	b.pages = nil
 }
 
-// sharedBufferBytes is the memory that all streams of a client share, beyond one buffer each.
-const sharedBufferBytes = 192 << 20
+// minScarceBufferSize is the shortest buffer, and so the shortest extent, that a lack of memory causes.
+const minScarceBufferSize = 1 << 20
 
-// bufferQuota limits the memory of one stream. Its first buffer is outside the shared budget, so
-// streams with stalled inputs cannot block the others.
+// bufferQuota is one stream's share of the process's memory. A stream may always
+// have one buffer, so streams with stalled inputs cannot block the others.
 type bufferQuota struct {
-	shared *semaphore.Weighted
+	memory *budget.Memory
 	// released has a value if a buffer has been released since the last wait.
-	released chan struct{}
-
-	mutex        sync.Mutex
-	sharedBytes  int64
-	hasOwnBuffer bool
+	released  chan struct{}
+	mutex     sync.Mutex
+	heldBytes int64
 }
 
-func newBufferQuota(shared *semaphore.Weighted) *bufferQuota {
-	return &bufferQuota{shared: shared, released: make(chan struct{}, 1)}
+func newBufferQuota(memory *budget.Memory) *bufferQuota {
+	return &bufferQuota{memory: memory, released: make(chan struct{}, 1)}
+}
+
+// getMaxBufferSize returns a power of two that the stream's share has room for, unless memory is very scarce.
+func (q *bufferQuota) getMaxBufferSize() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return 1 << (bits.Len64(uint64(max(q.heldBytes+q.memory.GetAllowance(q.heldBytes), minScarceBufferSize))) - 1)
 }
 
 // acquire waits until the stream may fill a buffer of size bytes.
 func (q *bufferQuota) acquire(ctx context.Context, size int64) (release func(), err error) {
-	for {
-		if sharedBytes, ok := q.tryAcquire(size); ok {
-			return func() { q.release(sharedBytes) }, nil
-		}
+	for !q.tryAcquire(size) {
 		select {
 		case <-q.released:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
 	}
+	return func() { q.release(size) }, nil
 }
 
-func (q *bufferQuota) tryAcquire(size int64) (sharedBytes int64, ok bool) {
+func (q *bufferQuota) tryAcquire(size int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case !q.hasOwnBuffer:
-		q.hasOwnBuffer = true
-		return 0, true
-	case q.shared.TryAcquire(size):
-		q.sharedBytes += size
-		return size, true
-	default:
-		return 0, false
+	if q.heldBytes > 0 && q.memory.GetAllowance(q.heldBytes) < size {
+		return false
 	}
+	q.heldBytes += size
+	q.memory.Charge(size)
+	return true
 }
 
-func (q *bufferQuota) release(sharedBytes int64) {
+func (q *bufferQuota) release(size int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.shared.Release(sharedBytes)
-	q.sharedBytes -= sharedBytes
-	q.hasOwnBuffer = q.hasOwnBuffer && sharedBytes > 0
+	size = min(size, q.heldBytes)
+	q.heldBytes -= size
+	q.memory.Release(size)
 	wait.Notify(q.released)
 }
 
-// close returns the quota of the buffers that were not released. No release may follow.
-func (q *bufferQuota) close() { q.shared.Release(q.sharedBytes) }
+// close returns the quota of the buffers that were not released.
+func (q *bufferQuota) close() { q.release(math.MaxInt64) }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -85,11 +84,10 @@ type Engine struct {
 	// each time. It must not change while an upload runs.
 	RereadBytes int64
 
-	cluster      session.Cluster
-	reader       listing.Reader
-	cancel       context.CancelFunc
-	shared       *sessionPool
-	bufferBudget *semaphore.Weighted
+	cluster session.Cluster
+	reader  listing.Reader
+	cancel  context.CancelFunc
+	shared  *sessionPool
 }
 
 // NewEngine returns an engine, which supplies cluster.Detector and cluster.Streams itself.
@@ -100,7 +98,7 @@ func NewEngine(cluster session.Cluster, streamOptions streams.Options) *Engine {
 	cluster.Streams = replicate.NewStreamController(streamOptions, cluster.Site)
 	return &Engine{
 		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
-		shared: newSessionPool(ctx, cluster), bufferBudget: semaphore.NewWeighted(sharedBufferBytes),
+		shared: newSessionPool(ctx, cluster),
 	}
 }
 

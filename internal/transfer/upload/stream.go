@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -54,7 +55,7 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 		return Result{}, err
 	}
 	options.SizeHint = max(0, options.SizeHint) // net/http reports an unknown length as -1
-	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(e.bufferBudget)}
+	u := &streamUpload{reporter: reporter{options: options.Options}, StreamOptions: options, path: remotePath, input: input, quota: newBufferQuota(budget.Get().Buffers)}
 	defer u.quota.close()
 	isShort := options.SizeHint <= maxSharedStreamBytes
 	if options.SizeHint < maxHeadBytes {
@@ -144,8 +145,9 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Resu
 
 // sendBuffer reads the next batch of extents from the input and adds it to file.
 func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLast bool, err error) {
-	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.GetDepotFreeBytes()), maxStreamExtentSize))
-	bufferSize := extentSize * min(max(replicate.MaxBatchBytes/extentSize, 1), replicate.MaxBatchExtents)
+	maxBufferSize := u.quota.getMaxBufferSize()
+	extentSize := cmp.Or(u.ExtentSize, min(u.chooseExtentSize(max(u.size, u.SizeHint), s.GetDepotFreeBytes()), maxStreamExtentSize, maxBufferSize))
+	bufferSize := extentSize * min(max(min(replicate.MaxBatchBytes, maxBufferSize)/extentSize, 1), replicate.MaxBatchExtents)
 	releaseQuota, err := u.quota.acquire(file.Context(), bufferSize)
 	if err != nil {
 		return false, err

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 )
 
@@ -88,7 +88,7 @@ func TestBuffersHoldTheWholeStream(t *testing.T) {
 
 func TestStalledStreamCannotBlockAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared := semaphore.NewWeighted(20)
+		shared := budget.NewMemory(40)
 		acquire := func(quota *bufferQuota) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -110,6 +110,6 @@ func TestStalledStreamCannotBlockAnother(t *testing.T) {
 
 		stalled.close()
 		other.close()
-		require.True(t, shared.TryAcquire(20))
+		require.Equal(t, budget.NewMemory(40), shared)
 	})
 }

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/suvela/depotfs/internal/base/budget"
+)
+
+// getConnectionLimit returns how many S3 connections are served at once. Further ones wait in the kernel's queue, so
+// that they cannot take the descriptors that the connections to depots need. A gateway opens no local files.
+func getConnectionLimit() int { return 2 * budget.Get().LocalFiles }
+
+// limitIdleConnections turns keep-alive off while more than half of connectionLimit are open, so that idle clients do not shut out others.
+func limitIdleConnections(server *http.Server, connectionLimit int) {
+	var mutex sync.Mutex
+	openCount := 0
+	server.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateActive || state == http.StateIdle {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		wasCrowded := openCount > connectionLimit/2
+		if state == http.StateNew {
+			openCount++
+		} else {
+			openCount--
+		}
+		if isCrowded := openCount > connectionLimit/2; isCrowded != wasCrowded {
+			server.SetKeepAlivesEnabled(!isCrowded)
+		}
+	}
+}
