@@ -127,23 +127,31 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 		content.Policy = content.Policy.Inherit(replaced.Policy, commit.GetSetsMinReplicas())
 		content.Additions, health.minReplicas = fitAdditions(replaced.Additions, content.Policy), content.Policy.MinReplicas
 	}
-	var end int64
+	prefix, err := t.checkPrefix(commit, destination.existing, replaced, health)
+	if err != nil {
+		return err
+	}
+	end, isContiguous := commit.GetPrefixLength(), true
 	var unsettled []Extent
 	for extent, err := range extents {
 		if err != nil {
 			return err
 		}
-		end = extent.End()
+		end, isContiguous = extent.End(), isContiguous && extent.Offset == end
 		health.addExtent(extent)
 		if !IsSettled(extent, content.Policy, t.depots) {
 			unsettled = append(unsettled, extent)
 		}
 	}
-	if size := commit.GetSize(); content.Size != size || end != size {
+	if size := commit.GetSize(); !isContiguous || end != size {
 		return reject(connect.CodeFailedPrecondition, "%q has size %d, but its extents hold %d bytes and end at offset %d", content.Path, size, content.Size, end)
 	}
 	if len(health.deficient) > 0 || content.Policy.MinReplicas > confirmedReplicas {
 		return nil
+	}
+	if len(prefix) > 0 {
+		t.takeOverPrefix(content, prefix, *destination.existing, replaced)
+		destination.existing = nil
 	}
 	if !commit.GetIsSameContent() {
 		replaced = Content{}

@@ -113,6 +113,11 @@ func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*Conf
 
 func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
 	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
+	if commit := update.GetCommit(); commit.GetPrefixLength() > 0 {
+		if err := plan.addContent(exnode.ContentID(commit.GetPrefixContentId()), r.scanPrefix(commit), nil); err != nil {
+			return err
+		}
+	}
 	content, found, err := r.getPendingContent(upload.ID, string(update.GetPath()))
 	switch {
 	case !found || update.GetRestart():

@@ -766,10 +766,14 @@ type FileCommit struct {
 	SetsMinReplicas bool `protobuf:"varint,6,opt,name=sets_min_replicas,json=setsMinReplicas,proto3" json:"sets_min_replicas,omitempty"`
 	// The content equals that of the replaced file, whose life the upload's retention may therefore
 	// only extend. keep_content_id implies it.
-	IsSameContent bool       `protobuf:"varint,7,opt,name=is_same_content,json=isSameContent,proto3" json:"is_same_content,omitempty"`
-	Checksums     *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSameContent bool `protobuf:"varint,7,opt,name=is_same_content,json=isSameContent,proto3" json:"is_same_content,omitempty"`
+	// If set, the file takes over the extents of the first prefix_length bytes of the one that it replaces,
+	// which must be the caller's, have this content, and pass the health rule. Otherwise the result is failed_precondition.
+	PrefixContentId uint64     `protobuf:"varint,8,opt,name=prefix_content_id,json=prefixContentId,proto3" json:"prefix_content_id,omitempty"`
+	PrefixLength    int64      `protobuf:"varint,9,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
+	Checksums       *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -849,6 +853,20 @@ func (x *FileCommit) GetIsSameContent() bool {
 		return x.IsSameContent
 	}
 	return false
+}
+
+func (x *FileCommit) GetPrefixContentId() uint64 {
+	if x != nil {
+		return x.PrefixContentId
+	}
+	return 0
+}
+
+func (x *FileCommit) GetPrefixLength() int64 {
+	if x != nil {
+		return x.PrefixLength
+	}
+	return 0
 }
 
 func (x *FileCommit) GetChecksums() *Checksums {
@@ -1622,7 +1640,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xeb\x02\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xbc\x03\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1634,7 +1652,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fkeep_content_id\x18\x04 \x01(\x04R\rkeepContentId\x12-\n" +
 	"\x12required_directory\x18\x05 \x01(\fR\x11requiredDirectory\x12*\n" +
 	"\x11sets_min_replicas\x18\x06 \x01(\bR\x0fsetsMinReplicas\x12&\n" +
-	"\x0fis_same_content\x18\a \x01(\bR\risSameContent\x123\n" +
+	"\x0fis_same_content\x18\a \x01(\bR\risSameContent\x12*\n" +
+	"\x11prefix_content_id\x18\b \x01(\x04R\x0fprefixContentId\x12#\n" +
+	"\rprefix_length\x18\t \x01(\x03R\fprefixLength\x123\n" +
 	"\tchecksums\x18\n" +
 	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksumsB\r\n" +
 	"\v_if_version\"\xab\x01\n" +

@@ -40,10 +40,13 @@ func (s *Session) Reserve(ctx context.Context, byteCount int64) error {
 	if err == nil {
 		s.isAdmitted.Store(true)
 	} else {
-		s.reservation.claimedBytes.Add(-byteCount)
+		s.ReleaseReservation(byteCount)
 	}
 	return err
 }
+
+// ReleaseReservation takes back reserved bytes that will not be added to a File. Later calls of Reserve use them first.
+func (s *Session) ReleaseReservation(byteCount int64) { s.reservation.claimedBytes.Add(-byteCount) }
 
 func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
 	r := &s.reservation

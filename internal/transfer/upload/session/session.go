@@ -206,6 +206,9 @@ func (s *Session) fail(err error) {
 // Err returns the reason why the session can save no more files, or nil.
 func (s *Session) Err() error { return context.Cause(s.ctx) }
 
+// Done returns a channel that is closed once Err has a reason.
+func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
+
 func (s *Session) addSentBytes(sentBytes, repeatedBytes int64) {
 	s.sentBytes.Add(sentBytes)
 	s.repeatedBytes.Add(repeatedBytes)

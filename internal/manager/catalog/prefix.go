@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A file that has grown is saved again without its old bytes: the commit moves the first extents of the
+// replaced content to the new one. The allocations stay listed throughout, so nothing is copied or freed.
+
+// scanPrefix iterates over the extents that a commit takes over.
+func (r *reader) scanPrefix(commit *pb.FileCommit) Scan[Extent] {
+	return func(yield func(Extent, error) bool) {
+		for extent, err := range r.ScanExtents(exnode.ContentID(commit.GetPrefixContentId()), 0) {
+			if err == nil && extent.Offset >= commit.GetPrefixLength() || !yield(extent, err) {
+				return
+			}
+		}
+	}
+}
+
+// checkPrefix returns the extents that a commit takes over from replaced, if any. They must pass health as new ones do.
+func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replaced Content, health *healthCheck) ([]Extent, error) {
+	if commit.GetPrefixLength() == 0 {
+		return nil, nil
+	}
+	// Someone who may write a file but not read it must not get its bytes this way.
+	if replaced.ID == 0 || replaced.ID != exnode.ContentID(commit.GetPrefixContentId()) || !t.mayModify(existing.Owner) {
+		return nil, reject(connect.CodeFailedPrecondition, "the prefix, content %d, is not the caller's file at this path", commit.GetPrefixContentId())
+	}
+	prefix, hasMore, err := Collect(t.scanPrefix(commit), maxConcatenatedExtents)
+	if err != nil {
+		return nil, err
+	}
+	if hasMore || len(prefix) == 0 || prefix[len(prefix)-1].End() != commit.GetPrefixLength() {
+		return nil, reject(connect.CodeFailedPrecondition, "prefix_length %d is not the end of one of the first %d extents", commit.GetPrefixLength(), maxConcatenatedExtents)
+	}
+	for _, extent := range prefix {
+		if health.addExtent(extent); len(health.deficient) > 0 {
+			health.deficient = nil // the client cannot add replicas to another content
+			return nil, reject(connect.CodeFailedPrecondition, "the prefix's extent at offset %d is confirmed at fewer than %d sites", extent.Offset, health.minReplicas)
+		}
+	}
+	return prefix, nil
+}
+
+// takeOverPrefix moves prefix to content, and deletes the rest of the replaced file. That does not go
+// to the trash, since the new version has all its bytes.
+func (t *transaction) takeOverPrefix(content *Content, prefix []Extent, existing Entry, replaced Content) {
+	for _, extent := range prefix {
+		t.deleteExtent(extent)
+		extent.Content = content.ID
+		t.insertExtent(content, extent)
+		t.updateUnsettled(content, extent)
+		t.insertedBytes -= extent.Length // these bytes use none of the upload's reservation
+	}
+	replaced.ExtentCount -= int64(len(prefix))
+	t.removeRow(existing)
+	t.discardContent(replaced)
+}

@@ -1,0 +1,51 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// newAppend returns an update that keeps the first keptCount extents of saved, and adds the one with newIndex.
+func newAppend(saved *pb.FileResult, keptCount int64, newIndex int) *pb.FileUpdate {
+	update := newCommitUpdate("/log", int64(newIndex)+1, catalogtest.NewExtent(newIndex, 1, 2, 4))
+	update.Commit.PrefixContentId, update.Commit.PrefixLength = saved.GetContentId(), keptCount*catalogtest.ExtentLength
+	return update
+}
+
+func TestAppendTakesOverTheExtentsOfTheReplacedFile(t *testing.T) {
+	s := startSession(t)
+	first := s.mustSaveFile(catalogtest.NewFile("/log", 2))
+	original := s.listExtents(first)
+	second := s.mustSaveFile(newAppend(first, 2, 2))
+	require.Len(t, s.listExtents(second), 3)
+	require.Equal(t, original[1].Replicas, s.listExtents(second)[1].Replicas)
+
+	shortened := s.listExtents(s.mustSaveFile(newAppend(second, 1, 1)))
+	require.Len(t, shortened, 2)
+	require.Equal(t, original[0].Replicas, shortened[0].Replicas)
+	require.NotEqual(t, original[1].Replicas, shortened[1].Replicas)
+}
+
+func TestAppendNeedsAWholeHealthyPrefixOfTheCallersFile(t *testing.T) {
+	s := startSession(t)
+	older := s.mustSaveFile(catalogtest.NewFile("/log", 2))
+	writable := catalogtest.NewFile("/log", 2)
+	writable.Commit.Attributes.Mode = 0o622
+	saved := s.mustSaveFile(writable)
+	inside, overlapping := newAppend(saved, 2, 2), newAppend(saved, 2, 3)
+	inside.Commit.PrefixLength--
+	overlapping.Extents = append(overlapping.Extents, catalogtest.NewExtent(1, 1, 2, 3))
+	for _, update := range []*pb.FileUpdate{newAppend(older, 2, 2), newAppend(saved, 3, 3), newAppend(saved, 1, 2), inside, overlapping} {
+		s.requireRejected(connect.CodeFailedPrecondition, update)
+	}
+	s.switchUser("bob").requireRejected(connect.CodeFailedPrecondition, newAppend(saved, 2, 2))
+
+	result := s.saveFile(newAppend(saved, 2, 2), func(confirmation *pb.Confirmation) { confirmation.Contents = nil })
+	require.Equal(t, connect.CodeFailedPrecondition, connect.Code(result.GetErrorCode()))
+	require.Len(t, s.listExtents(saved), 2)
+}
