@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 func (b *benchmark) runLargeFile(ctx context.Context) error {
@@ -41,7 +42,10 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		return err
 	}
 	destination := filepath.Join(b.scratch, "destination")
-	fmt.Println("| Command | Seconds | µs per extent | Other user p99, ms | Other user worst, ms | Peak manager MiB |\n|---|---|---|---|---|---|")
+	fmt.Println("| Command | Seconds | µs per extent | Other user's median stat and put, ms | p99, ms | Worst, ms | Peak manager MiB |\n|---|---|---|---|---|---|---|")
+	if err := b.timeStep(ctx, "idle", func() error { return wait.Sleep(ctx, 3*time.Second) }); err != nil {
+		return err
+	}
 	for _, arguments := range [][]string{
 		{"put", "--extent-size", fmt.Sprint(exnode.MinExtentSize), source, "/large"},
 		{"ls", "-l", "/large"},
@@ -54,7 +58,10 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 		{"verify", "/large"},
 		{"augment", "/large"},
 		{"trim", "/large"},
+		{"chmod", "-R", "g+w", "/large"},
 		{"mv", "/large", "/moved"},
+		{"rm", "-r", "/moved"},
+		{"trash", "restore", "/moved"},
 		{"rm", "-r", "--purge", "/moved"},
 	} {
 		if err := b.timeStep(ctx, arguments[0], b.newCommand(ctx, arguments...).Run); err != nil {
@@ -81,8 +88,8 @@ func (b *benchmark) timeStep(ctx context.Context, name string, step func() error
 	if err != nil {
 		return err
 	}
-	fmt.Printf("| %s | %.3f | %.1f | %.0f | %.0f | %d |\n", name, elapsed.Seconds(), float64(elapsed.Microseconds())/float64(b.count),
-		other.GetPercentile(99, operations...), other.GetPercentile(100, operations...), slices.Max(peakBytes)>>20)
+	fmt.Printf("| %s | %.3f | %.1f | %.2f, %.1f | %.0f | %.0f | %d |\n", name, elapsed.Seconds(), float64(elapsed.Microseconds())/float64(b.count),
+		other.GetPercentile(50, "stat"), other.GetPercentile(50, "put"), other.GetPercentile(99, operations...), other.GetPercentile(100, operations...), slices.Max(peakBytes)>>20)
 	return nil
 }
 
@@ -90,6 +97,9 @@ func (b *benchmark) timeStep(ctx context.Context, name string, step func() error
 func (b *benchmark) waitUntilFreed(ctx context.Context) error {
 	const otherUserAllocations = 5000
 	for ; ; time.Sleep(100 * time.Millisecond) {
+		if _, err := b.client.EmptyTrash(ctx, "/"); err != nil { // what the other user has overwritten
+			return err
+		}
 		depots, err := b.client.ListDepots(ctx)
 		var allocationCount int64
 		for _, depot := range depots {

@@ -51,6 +51,23 @@ func (r *reader) HasExpiredTrash() (bool, error) {
 	return false, nil
 }
 
+// minLargeTrashEntries is the size from which the trash may be what fills the managers' disks.
+const minLargeTrashEntries = 100_000
+
+// CountExcessTrashBytes returns an argument for PurgeTrash. It is zero unless writes are being refused for the
+// managers' disks while the trash has a fifth of the catalog's entries, and otherwise a small part of the trash.
+func (c *Catalog) CountExcessTrashBytes(view *View) (int64, error) {
+	if c.diskGuard == nil || c.diskGuard.checkSpace() == nil {
+		return 0, nil
+	}
+	trash, trashErr := view.GetTree(newRootEntry(trashDirectory))
+	root, err := view.GetTree(newRootEntry(rootDirectory))
+	if trash.CountEntries() <= max(minLargeTrashEntries, root.CountEntries()/4) {
+		return 0, cmp.Or(trashErr, err)
+	}
+	return 1 + trash.Bytes/64, err
+}
+
 // PurgeTrash purges the expired items, and then the oldest until their files have byteCount bytes
 // before replication or the trash is empty. It returns that size. The collector frees the allocations.
 func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes int64, err error) {

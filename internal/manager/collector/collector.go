@@ -82,8 +82,12 @@ func (c *Collector) expireFiles(ctx context.Context, view *catalog.View) error {
 
 func (c *Collector) expireTrash(ctx context.Context, view *catalog.View) error {
 	hasExpired, err := view.HasExpiredTrash()
-	if hasExpired {
-		_, err = c.catalog.PurgeTrash(ctx, 0)
+	if err != nil {
+		return err
+	}
+	excessBytes, err := c.catalog.CountExcessTrashBytes(view)
+	if err == nil && (hasExpired || excessBytes > 0) {
+		_, err = c.catalog.PurgeTrash(ctx, excessBytes)
 	}
 	return err
 }

@@ -3,11 +3,13 @@ package fileservice
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -37,8 +39,31 @@ func (s *Service) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 	return listing.readPage(ctx, page, clampLimit(request.GetLimit(), maxPageFiles))
 }
 
-// StreamList sends the pages of a listing from one view.
+// StreamList sends the pages of a listing from one view. Another goroutine reads them, so that
+// reading overlaps sending, and a client that stops receiving does not keep the view open.
 func (s *Service) StreamList(ctx context.Context, request *pb.ListRequest, stream *connect.ServerStream[pb.ListResponse]) error {
+	return s.streamPages(ctx, request, stream.Send)
+}
+
+func (s *Service) streamPages(ctx context.Context, request *pb.ListRequest, send func(*pb.ListResponse) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan *pb.ListResponse, 1)
+	group.Go(func() error {
+		defer close(pages)
+		return s.readPages(ctx, request, pages)
+	})
+	group.Go(func() error {
+		for response := range pages {
+			if err := send(response); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *Service) readPages(ctx context.Context, request *pb.ListRequest, pages chan<- *pb.ListResponse) error {
 	page, err := s.openPage(ctx)
 	if err != nil {
 		return err
@@ -48,15 +73,23 @@ func (s *Service) StreamList(ctx context.Context, request *pb.ListRequest, strea
 	if err != nil {
 		return err
 	}
-	deadline, remainingFiles := time.Now().Add(maxStreamDuration), clampLimit(request.GetLimit(), 1<<31-1)
+	deadline, remainingFiles := time.Now().Add(maxStreamDuration), clampLimit(request.GetLimit(), math.MaxInt32)
 	for pageFiles := firstStreamPageFiles; ; page, pageFiles = page.startNext(), maxPageFiles {
 		response, err := listing.readPage(ctx, page, min(pageFiles, remainingFiles))
-		if err == nil {
-			err = stream.Send(response)
+		if err != nil {
+			return err
 		}
 		remainingFiles -= len(response.GetFiles())
-		if err != nil || len(response.GetNextStartAfter()) == 0 || remainingFiles == 0 || time.Now().After(deadline) {
-			return err
+		isLast := len(response.GetNextStartAfter()) == 0 || remainingFiles == 0 || time.Now().After(deadline)
+		select {
+		case pages <- response:
+		case <-time.After(max(time.Until(deadline), time.Second)):
+			return nil // the previous page says where to continue
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if isLast {
+			return nil
 		}
 	}
 }
