@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/cli/terminal"
 	"github.com/suvela/depotfs/internal/manager"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/node"
@@ -30,36 +33,23 @@ func (a *app) newGroupClient(connection *access.Connection) groupclient.Client {
 }
 
 type managerReport struct {
-	Name    string `json:"name"`
-	Site    string `json:"site"`
-	Address string `json:"address"`
-	Role    string `json:"role"`
-	// State is the manager's own account: ready, recovering, leaderless, or else unreachable.
-	State        string `json:"state"`
-	LogIndex     uint64 `json:"log_index"`
-	AppliedIndex uint64 `json:"applied_index"`
+	Name          string              `json:"name"`
+	Site          exnode.Site         `json:"site"`
+	Address       string              `json:"address"`
+	Role          client.ManagerRole  `json:"role"`
+	State         client.ManagerState `json:"state"`
+	LogIndex      uint64              `json:"log_index"`
+	AppliedIndex  uint64              `json:"applied_index"`
+	Version       string              `json:"version,omitempty"`
+	DiskFreeBytes int64               `json:"disk_free_bytes"`
+	StorageFault  string              `json:"storage_fault,omitempty"`
 }
 
-func newManagerReport(member *pb.RaftMember, replies []groupclient.Reply) managerReport {
-	report := managerReport{Name: member.GetName(), Site: member.GetSite(), Address: member.GetAddress(), Role: "standby", State: "unreachable"}
-	if member.GetVoter() {
-		report.Role = "voter"
+func newManagerReports(group client.ManagerGroup) (reports []managerReport) {
+	for _, m := range group.Managers {
+		reports = append(reports, managerReport{m.Name, m.Site, m.Address, m.Role, m.State, m.LogIndex, m.AppliedIndex, m.Version, m.DiskFreeBytes, m.StorageFault})
 	}
-	index := slices.IndexFunc(replies, func(reply groupclient.Reply) bool { return reply.Status.GetName() == report.Name })
-	if index < 0 {
-		return report
-	}
-	status := replies[index].Status
-	report.State, report.LogIndex, report.AppliedIndex = "ready", status.GetLast().GetIndex(), status.GetAppliedIndex()
-	switch {
-	case status.GetRecovering():
-		report.State = "recovering"
-	case status.GetLeader() == "":
-		report.State = "leaderless"
-	case status.GetLeader() == report.Name:
-		report.Role = "leader"
-	}
-	return report
+	return reports
 }
 
 func (a *app) newManagerListCommand() *cobra.Command {
@@ -69,31 +59,25 @@ func (a *app) newManagerListCommand() *cobra.Command {
 		Long:    "List the managers and their state. Without a leader it still lists them, and exits with code 7.",
 		Example: "  depotfs manager list",
 		Args:    cobra.NoArgs,
-		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, _ []string) error {
-			replies := a.newGroupClient(connection).SurveyManagers(ctx)
-			best := groupclient.FindMostAdvanced(replies)
-			if best == nil {
-				return groupclient.NewNoReplyError(replies)
-			}
-			if err := a.printManagers(best.GetMembers(), replies); err != nil {
+		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			group, err := c.GetManagerGroup(ctx)
+			if err != nil {
 				return err
 			}
-			if _, hasLeader := groupclient.FindLeader(replies); !hasLeader {
+			header := []any{"NAME", "SITE", "ADDRESS", "ROLE", "STATE", "LOG INDEX", "APPLIED", "DISK FREE", "VERSION"}
+			err = printRows(a, newManagerReports(group), header, func(r managerReport) []any {
+				diskFree := "-"
+				if r.Version != "" {
+					diskFree = terminal.FormatSize(r.DiskFreeBytes)
+				}
+				return []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex, diskFree, cmp.Or(r.Version, "-")}
+			})
+			if err == nil && !group.HasLeader {
 				return resultPrintedError{groupclient.ErrNoLeader}
 			}
-			return nil
+			return err
 		}),
 	}
-}
-
-func (a *app) printManagers(members []*pb.RaftMember, replies []groupclient.Reply) error {
-	var reports []managerReport
-	for _, member := range members {
-		reports = append(reports, newManagerReport(member, replies))
-	}
-	return printRows(a, reports, []any{"NAME", "SITE", "ADDRESS", "ROLE", "STATE", "LOG INDEX", "APPLIED"}, func(r managerReport) []any {
-		return []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex}
-	})
 }
 
 type managerRemovalReport struct {

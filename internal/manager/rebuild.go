@@ -11,6 +11,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 // RebuildOptions control RebuildGroup.
@@ -52,9 +53,9 @@ func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) er
 	})
 }
 
-func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []groupclient.Reply) error {
+func (o RebuildOptions) checkNoBetterCopy(own *pb.GetGroupStatusResponse, replies []survey.Reply) error {
 	leader, hasLeader := groupclient.FindLeader(replies)
-	best := groupclient.FindMostAdvanced(append([]groupclient.Reply{{Status: own}}, replies...))
+	best := groupclient.FindMostAdvanced(append([]survey.Reply{{Status: own}}, replies...))
 	switch {
 	case o.Force:
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
 // A manager whose storage fails restarts itself with the storage read-only. It then
@@ -73,7 +74,7 @@ func (m *manager) recoverStorage(ctx context.Context, config Config) {
 }
 
 // hasReplacementCatalog reports whether the manager that sent reply is intact, and has every entry that this one knows to be committed.
-func (m *manager) hasReplacementCatalog(reply groupclient.Reply) bool {
+func (m *manager) hasReplacementCatalog(reply survey.Reply) bool {
 	committedIndex := max(m.store.AppliedIndex(), m.node.Status().CommitIndex, 1)
 	return reply.Status.GetHealth().GetStorageFault() == "" && reply.Status.GetLast().GetIndex() >= committedIndex
 }

@@ -5,9 +5,7 @@ package groupclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -36,51 +35,17 @@ type Client struct {
 	Timeout time.Duration
 }
 
-// Reply is one manager's answer to a survey.
-type Reply struct {
-	Address string
-	Status  *pb.GetGroupStatusResponse // nil if Err is set
-	Err     error
-}
-
 func (c Client) newService(address string) pbconnect.GroupServiceClient {
 	return pbconnect.NewGroupServiceClient(c.HTTP, "https://"+address, transport.WithoutCompression())
 }
 
 // SurveyManagers asks every manager that it can discover for its own view.
-func (c Client) SurveyManagers(ctx context.Context) []Reply {
-	var (
-		calls        sync.WaitGroup
-		mutex        sync.Mutex
-		replies      []Reply
-		asked        sync.Map
-		queryManager func(address string)
-	)
-	queryManager = func(address string) {
-		if _, isAsked := asked.LoadOrStore(address, nil); isAsked {
-			return
-		}
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, maxStatusTimeout))
-			defer cancel()
-			status, err := c.newService(address).GetGroupStatus(ctx, &pb.GetGroupStatusRequest{})
-			for _, member := range status.GetMembers() {
-				queryManager(member.GetAddress())
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			replies = append(replies, Reply{Address: address, Status: status, Err: err})
-		})
-	}
-	for _, address := range c.Addresses {
-		queryManager(address)
-	}
-	calls.Wait()
-	return replies
+func (c Client) SurveyManagers(ctx context.Context) []survey.Reply {
+	return survey.QueryManagers(ctx, c.HTTP, c.Addresses, min(c.Timeout, maxStatusTimeout))
 }
 
 // FindMostAdvanced returns the status with the most up-to-date log, or nil if no manager answered.
-func FindMostAdvanced(replies []Reply) (best *pb.GetGroupStatusResponse) {
+func FindMostAdvanced(replies []survey.Reply) (best *pb.GetGroupStatusResponse) {
 	for _, reply := range replies {
 		if best == nil || consensus.ComparePositions(reply.Status.GetLast(), best.GetLast()) > 0 {
 			best = reply.Status
@@ -90,17 +55,17 @@ func FindMostAdvanced(replies []Reply) (best *pb.GetGroupStatusResponse) {
 }
 
 // FindLeader returns the reply of a manager that leads the group.
-func FindLeader(replies []Reply) (Reply, bool) {
+func FindLeader(replies []survey.Reply) (survey.Reply, bool) {
 	for _, reply := range replies {
 		if reply.Err == nil && reply.Status.GetLeader() == reply.Status.GetName() {
 			return reply, true
 		}
 	}
-	return Reply{}, false
+	return survey.Reply{}, false
 }
 
 // WaitForLeader surveys the managers until one leads, for up to c.Timeout.
-func (c Client) WaitForLeader(ctx context.Context) (Reply, error) {
+func (c Client) WaitForLeader(ctx context.Context) (survey.Reply, error) {
 	for start := time.Now(); ctx.Err() == nil; time.Sleep(leaderPollInterval) {
 		replies := c.SurveyManagers(ctx)
 		if leader, hasLeader := FindLeader(replies); hasLeader {
@@ -108,24 +73,11 @@ func (c Client) WaitForLeader(ctx context.Context) (Reply, error) {
 		}
 		var err error = ErrNoLeader
 		if FindMostAdvanced(replies) == nil {
-			err = NewNoReplyError(replies)
+			err = survey.NewNoReplyError(replies)
 		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(start) > c.Timeout {
-			return Reply{}, err
+			return survey.Reply{}, err
 		}
 	}
-	return Reply{}, ctx.Err()
-}
-
-// NewNoReplyError returns the error for a survey that no manager answered. A
-// refusal of the caller's credentials says more than a connection failure.
-func NewNoReplyError(replies []Reply) error {
-	cause := errors.New("no manager address is configured")
-	for _, reply := range replies {
-		if code := connect.CodeOf(reply.Err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
-			return reply.Err
-		}
-		cause = reply.Err
-	}
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no manager answered: %s", cause.Error()))
+	return survey.Reply{}, ctx.Err()
 }

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
+)
+
+// managerReplyTimeout covers a new connection across the world, with a lost packet.
+const managerReplyTimeout = 3 * time.Second
+
+// ManagerRole is a manager's part in the catalog's consensus.
+type ManagerRole string
+
+// The roles. A standby holds a full copy and renews leases, but does not vote.
+const (
+	RoleLeader  ManagerRole = "leader"
+	RoleVoter   ManagerRole = "voter"
+	RoleStandby ManagerRole = "standby"
+)
+
+// ManagerState is a manager's own account of itself, or ManagerUnreachable.
+type ManagerState string
+
+// The states. A manager renews leases in all but the last.
+const (
+	ManagerReady        ManagerState = "ready"
+	ManagerRecovering   ManagerState = "recovering" // it has started, and has not caught up
+	ManagerLeaderless   ManagerState = "leaderless"
+	ManagerRenewingOnly ManagerState = "renewing-only" // its storage has failed
+	ManagerUnreachable  ManagerState = "unreachable"
+)
+
+// ManagerStatus describes one manager. The fields after State are zero if it is unreachable,
+// and those from Version on also if its release is too old to report them.
+type ManagerStatus struct {
+	Name    string
+	Site    exnode.Site
+	Address string
+	Role    ManagerRole
+	State   ManagerState
+
+	LogIndex, AppliedIndex uint64
+
+	Version      string
+	StorageFault string // the cause of ManagerRenewingOnly
+	// With less free space than DiskReserveBytes, the catalog must not grow on this disk.
+	DiskFreeBytes, DiskSizeBytes, DiskReserveBytes int64
+	DescriptorLimit                                int64
+	// ClockOffset is how far its wall clock is ahead of this host's, within the network's delay.
+	ClockOffset time.Duration
+	// OutboundBlockedSites have running depots that it cannot connect to. InboundBlockedSites
+	// have running depots that cannot connect to it.
+	OutboundBlockedSites, InboundBlockedSites []string
+	Renewal                                   RenewalStatus
+}
+
+// RenewalStatus tells whether leases are being renewed.
+type RenewalStatus struct {
+	// LeasedDepots counts the depots that hold a replica, and RenewedDepots those whose leases are renewed on schedule.
+	LeasedDepots, RenewedDepots int64
+	// MinLeaseRemaining is how long the replicas on the renewed depots would last if renewal stopped.
+	MinLeaseRemaining time.Duration
+}
+
+// ManagerGroup is what the managers say about themselves.
+type ManagerGroup struct {
+	Managers []ManagerStatus // in the order in which they joined
+	// HasLeader is false while the catalog is unavailable.
+	HasLeader bool
+	// Renewal is the account of the manager that knows of the most renewed depots.
+	Renewal RenewalStatus
+}
+
+// CountReady returns the number of managers that serve the catalog.
+func (g ManagerGroup) CountReady() (count int) {
+	for _, manager := range g.Managers {
+		if manager.State == ManagerReady {
+			count++
+		}
+	}
+	return count
+}
+
+// GetManagerGroup asks every manager for its state, and waits up to 3 seconds for a
+// silent one. It needs no quorum, and fails with [ErrUnavailable] only if none answers.
+func (c *Client) GetManagerGroup(ctx context.Context) (ManagerGroup, error) {
+	// A connection limit would keep the pool of each call forever, and a survey needs only one connection to each manager.
+	dialer := c.dialer
+	dialer.Limit = nil
+	httpClient := dialer.NewClient(identity.RoleManager)
+	defer httpClient.CloseIdleConnections()
+	replies := survey.QueryManagers(ctx, httpClient, c.managers.ListAddresses(), min(c.config.Timeout, managerReplyTimeout))
+	var newest *pb.GetGroupStatusResponse
+	for _, reply := range replies {
+		if reply.Err == nil && (len(newest.GetMembers()) == 0 || reply.Status.GetAppliedIndex() > newest.GetAppliedIndex()) {
+			newest = reply.Status
+		}
+	}
+	if newest == nil {
+		return ManagerGroup{}, classifyError(survey.NewNoReplyError(replies))
+	}
+	var group ManagerGroup
+	for _, member := range newest.GetMembers() {
+		manager := ManagerStatus{
+			Name: member.GetName(), Site: exnode.Site(member.GetSite()), Address: member.GetAddress(), Role: RoleStandby, State: ManagerUnreachable,
+		}
+		if member.GetVoter() {
+			manager.Role = RoleVoter
+		}
+		if index := slices.IndexFunc(replies, func(reply survey.Reply) bool { return reply.Status.GetName() == manager.Name }); index >= 0 {
+			manager.applyReply(replies[index])
+		}
+		group.addManager(manager)
+	}
+	return group, nil
+}
+
+func (g *ManagerGroup) addManager(manager ManagerStatus) {
+	g.Managers = append(g.Managers, manager)
+	g.HasLeader = g.HasLeader || manager.Role == RoleLeader
+	if own, best := manager.Renewal, g.Renewal; own.RenewedDepots > best.RenewedDepots || (best.RenewedDepots == 0 && own.LeasedDepots > best.LeasedDepots) {
+		g.Renewal = own
+	}
+}
+
+func (m *ManagerStatus) applyReply(reply survey.Reply) {
+	status, health := reply.Status, reply.Status.GetHealth()
+	m.State, m.LogIndex, m.AppliedIndex = ManagerReady, status.GetLast().GetIndex(), status.GetAppliedIndex()
+	switch {
+	case health.GetStorageFault() != "":
+		m.State = ManagerRenewingOnly
+	case status.GetRecovering():
+		m.State = ManagerRecovering
+	case status.GetLeader() == "":
+		m.State = ManagerLeaderless
+	case status.GetLeader() == m.Name:
+		m.Role = RoleLeader
+	}
+	if health == nil {
+		return
+	}
+	m.Version, m.StorageFault, m.DescriptorLimit = health.GetVersion(), health.GetStorageFault(), int64(health.GetDescriptorLimit())
+	m.DiskFreeBytes, m.DiskSizeBytes, m.DiskReserveBytes = health.GetDiskFreeBytes(), health.GetDiskSizeBytes(), health.GetDiskReserveBytes()
+	m.ClockOffset = time.Unix(0, health.GetWallTimeUnixNanos()).Sub(reply.ReceivedAt)
+	m.OutboundBlockedSites, m.InboundBlockedSites = health.GetOutboundBlockedSites(), health.GetInboundBlockedSites()
+	m.Renewal = RenewalStatus{health.GetLeasedDepotCount(), health.GetRenewedDepotCount(), time.Duration(health.GetMinLeaseRemainingNanos())}
+}
