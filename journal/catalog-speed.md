@@ -43,3 +43,16 @@ No request failed in any run. The two fixes were measured together, but each has
 | Slowest read | 2.7 s; 2.7 s | 1.9 s | A read of a new file waited 1 s for lease times from the dead manager. Readers no longer ask for them |
 
 The first was noticed only because the emulated network prints each site's byte count.
+
+## Followers that fell behind
+
+In the fault run, managers that had not restarted fell thousands of entries behind after about 30,000, and were demoted. The first guess was
+the trimming of the log. Replaying one run's 19,485 entries into an empty catalog showed the cause: 84% of the time went to scans of the upload
+table, which stepped over the tombstone of every closed upload. A restart had hidden it by flushing them. The table is now also kept in memory.
+
+| Entries | Before | After |
+|---|---|---|
+| 1 to 2,000 | 0.34 s | 0.23 s |
+| 12,001 to 14,000 | 11.9 s | 0.31 s |
+
+One replay each, on a loaded machine.

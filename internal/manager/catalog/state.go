@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -75,6 +76,7 @@ type state struct {
 	depots        *DepotTable
 	depotUsage    []DepotUsage // at the depot's number minus one
 	ledger        ledger       // its maps are replaced, never modified
+	uploadRows    []uploadRow  // in order of ID; replaced, never modified
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
@@ -136,7 +138,7 @@ func (r *reader) loadState() error {
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
 	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}
 	r.ledger, r.lastUnsettled = decodeLedger(record.GetLedger()), r.revision
-	return r.loadDepots()
+	return cmp.Or(r.loadDepots(), r.loadUploadRows())
 }
 
 func (t *transaction) applySettings(message *pb.Settings) error {

@@ -92,7 +92,7 @@ func (u Upload) encodeToken() *pb.UploadToken {
 }
 
 func (t *transaction) writeUpload(upload Upload) {
-	t.setMessage(encodeUploadKey(upload.ID), &pb.UploadRecord{
+	t.replaceUploadRow(upload.ID, &pb.UploadRecord{
 		Token:          upload.encodeToken(),
 		Owner:          upload.Owner,
 		Root:           []byte(upload.Root),
@@ -106,11 +106,6 @@ func (t *transaction) writeUpload(upload Upload) {
 		RootRemoved:    upload.RootRemoved,
 		WriterSite:     string(upload.WriterSite),
 	})
-}
-
-// ScanUploads iterates over the active and interrupted uploads in order of ID.
-func (r *reader) ScanUploads() Scan[Upload] {
-	return scanRows(r, withPrefix(newKey(tableUpload)), decodeUpload)
 }
 
 // GetUpload returns an active or interrupted upload.
@@ -247,7 +242,7 @@ func (t *transaction) dropUpload(upload Upload) error {
 	if err := t.discardPendingFiles(upload); err != nil {
 		return err
 	}
-	t.deleteRow(encodeUploadKey(upload.ID))
+	t.replaceUploadRow(upload.ID, nil)
 	t.recordChange(Change{Kind: UploadChanged, Path: upload.Root})
 	return t.deleteRegistrations(upload.Epoch)
 }
