@@ -140,6 +140,29 @@ func TestDrainThatLeavesNoRoomIsRefused(t *testing.T) {
 	require.NotContains(t, f.MustRun("depots").Stdout, "draining")
 }
 
+func TestSymlinksCountAgainstTheQuota(t *testing.T) {
+	f := startSpaceFixture(t, 100, 100, 100)
+	source := t.TempDir()
+	for index := range 2000 {
+		require.NoError(t, os.Symlink(strings.Repeat("x", 1000), filepath.Join(source, fmt.Sprint(index))))
+	}
+	require.Contains(t, f.addUser("mira", "1kB").Run("put", source, "/links", "--timeout", "3s").RequireExitCode(4).Stderr, "quota exceeded")
+}
+
+func TestTrashGivesWayOldestFirst(t *testing.T) {
+	f := startSpaceFixture(t, 100, 100, 100, 100)
+	for _, remotePath := range []string{"/old", "/recent"} {
+		f.preparePut(remotePath, 45).Run().RequireExitCode(0)
+		f.MustRun("rm", "-r", remotePath)
+	}
+	f.preparePut("/run", 50, "--timeout", "1m").Run().RequireExitCode(0)
+	require.NotContains(t, f.MustRun("trash", "ls").Stdout, "/old")
+	require.Contains(t, f.MustRun("trash", "ls").Stdout, "/recent")
+	f.preparePut("/more", 25, "--timeout", "1m").Run().RequireExitCode(0)
+
+	f.loseSitesAndWaitForRepair("site-01")
+}
+
 func TestDrainedAndRevokedDepotsAreForgotten(t *testing.T) {
 	f := startSpaceFixture(t, 100, 100, 100, 100, 100)
 	f.preparePut("/run", 10).Run().RequireExitCode(0)
@@ -220,6 +243,20 @@ func TestLoweredCapacityMovesTheExcess(t *testing.T) {
 	harness.WaitUntil(t, "the depot is within its capacity", func() bool { return strings.Contains(f.ReadLog(depot), "within its capacity") })
 	f.WaitUntilReady()
 	harness.WaitUntil(t, "the managers list only the excess as moved", func() bool { return f.getUsedBytes("site-01") == 10*spaceUnit })
+	f.MustRun("verify", "/")
+}
+
+func TestReplicasLeaveADepotThatIsRenewedButCannotReachAManager(t *testing.T) {
+	f := startSpaceFixture(t, 100, 100, 100, 100)
+	f.preparePut("/run", 20).Run().RequireExitCode(0)
+	depot := f.NodesAt("site-01")[0]
+	f.Stop(depot)
+	peers := fmt.Appendf(nil, `{"version": 1, "managers": [%q]}`, harness.NewAddressAllocator(t)())
+	require.NoError(t, os.WriteFile(filepath.Join(string(depot.Directory), "peers.json"), peers, 0o600))
+
+	f.Start(depot)
+
+	harness.WaitUntil(t, "no replica is listed at the site", func() bool { return !strings.Contains(f.MustRun("stat", "-r", "--json", "/run").Stdout, `"site-01"`) })
 	f.MustRun("verify", "/")
 }
 

@@ -206,7 +206,7 @@ func TestPutWaitsForSpace(t *testing.T) {
 	cluster.Run("stat", "/second").RequireExitCode(3)
 
 	waiting := cluster.Command("put", source, "/second").Start()
-	cluster.MustRun("rm", "--purge", "/first")
+	cluster.MustRun("rm", "/first")
 	waiting.Wait().RequireExitCode(0)
 	requireRemoteContent(t, cluster.User, "/second", data)
 }

@@ -130,6 +130,16 @@ func (p Pool) CountRepairableLosses() (repairable, required int) {
 	return repairable, required
 }
 
+// CountMissingUploadBytes returns how much more space must be free, at least, for the reserved uploads to finish.
+func (p Pool) CountMissingUploadBytes() int64 {
+	freeBytes := listBytes(p.Sites, func(site SiteSpace) int64 { return site.FreeBytes - site.SlackBytes })
+	missingBytes := countMissingBytes(freeBytes, p.Reserved.listLoads(getTargetReplicas))
+	for index, site := range p.Sites {
+		missingBytes = max(missingBytes, float64(p.Reserved.Pins[site.Site])-freeBytes[index])
+	}
+	return int64(min(missingBytes, MaxRequestBytes))
+}
+
 func (p Pool) findPinnedSite(name exnode.Site) (SiteSpace, error) {
 	index := slices.IndexFunc(p.Sites, func(site SiteSpace) bool { return site.Site == name })
 	if index < 0 {
@@ -226,6 +236,11 @@ func sumBytes(byteCounts []float64) (total float64) {
 // must hold for the loads with at least k replicas, for each k (the Gale-Ryser theorem).
 // A load that needs more sites than there are takes one replica at each.
 func canPlace(capacities []float64, loads []load) bool {
+	return countMissingBytes(capacities, loads) == 0
+}
+
+// countMissingBytes returns the most by which any of the conditions of canPlace fails.
+func countMissingBytes(capacities []float64, loads []load) (missingBytes float64) {
 	var distinctBytes, replicatedBytes float64
 	for _, next := range slices.SortedStableFunc(slices.Values(loads), func(a, b load) int { return cmp.Compare(b.replicas, a.replicas) }) {
 		distinctBytes += next.byteCount
@@ -234,11 +249,9 @@ func canPlace(capacities []float64, loads []load) bool {
 		for _, capacity := range capacities {
 			usableBytes += min(capacity, distinctBytes)
 		}
-		if usableBytes < replicatedBytes {
-			return false
-		}
+		missingBytes = max(missingBytes, replicatedBytes-usableBytes)
 	}
-	return true
+	return missingBytes
 }
 
 func formatSize[T int64 | float64](byteCount T) string {

@@ -324,6 +324,13 @@ func (d *Directory) ensureRecord(id exnode.DepotID) *record {
 	return d.records[id]
 }
 
+// GetHeartbeatInterval returns how often each depot reports its status.
+func (d *Directory) GetHeartbeatInterval() time.Duration {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.getHeartbeatInterval()
+}
+
 func (d *Directory) getHeartbeatInterval() time.Duration {
 	return min(max(time.Duration(len(d.records))*intervalPerDepot, minHeartbeatInterval), maxHeartbeatInterval)
 }

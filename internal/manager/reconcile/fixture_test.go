@@ -60,11 +60,11 @@ func (f *fixture) runRoundToCompletion(d *dispatcher) {
 	}
 }
 
-func (f *fixture) runRoundsUntilReplicaCount(d *dispatcher, path string, replicaCount int) {
+func (f *fixture) runRoundsUntilReplicaCount(d *dispatcher, replicaCount int) {
 	f.t.Helper()
-	f.WaitUntil("each extent has the expected replica count", func() bool {
+	f.WaitUntil("each extent of /file has the expected replica count", func() bool {
 		f.runRoundToCompletion(d)
-		return !slices.ContainsFunc(f.ListExtents(path), func(extent catalog.Extent) bool { return len(extent.Replicas) != replicaCount })
+		return !slices.ContainsFunc(f.ListExtents("/file"), func(extent catalog.Extent) bool { return len(extent.Replicas) != replicaCount })
 	})
 }
 

@@ -238,12 +238,12 @@ func TestTrimDoesNotWaitForARunningCopy(t *testing.T) {
 	f.SaveFile("/file", 1, 1, 2, 3)
 	d := newDispatcher(f.reconciler)
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 4})
-	f.runRoundsUntilReplicaCount(d, "/file", 4)
+	f.runRoundsUntilReplicaCount(d, 4)
 	d.copyCounts[f.ListExtents("/file")[0].ExtentID]++
 
 	f.changePolicy("/file", &pb.PolicyChange{Trim: true})
 
-	f.runRoundsUntilReplicaCount(d, "/file", 3)
+	f.runRoundsUntilReplicaCount(d, 3)
 }
 
 func TestInterruptedCopyIsNotListed(t *testing.T) {

@@ -16,14 +16,19 @@ import (
 
 const (
 	roomInterval = 250 * time.Millisecond
-	// freeReportDelay is how long it may take until a delisted replica is freed and its depot has reported the space.
-	freeReportDelay = 3 * time.Second
+	// freeDelay is how long the collector may take to free a delisted replica.
+	freeDelay = 1500 * time.Millisecond
 	// A displacement is abandoned after this part of the repair window, but no less than minDisplacementTimeout.
 	displacementTimeoutDivisor = 4
 	minDisplacementTimeout     = 10 * time.Second
 	// maxOptionalRows bounds what one pass reads for copies that are not essential, so that it cannot delay a repair.
 	maxOptionalRows = 1 << 20
 )
+
+// getFreeReportDelay returns how long it may take until a depot has reported the space of a delisted replica.
+func (r *Reconciler) getFreeReportDelay() time.Duration {
+	return freeDelay + r.config.Resolver.Directory.GetHeartbeatInterval()
+}
 
 // shortageBoard passes the latest findings of each scanner to the room maker.
 type shortageBoard struct {
@@ -54,30 +59,28 @@ func (b *shortageBoard) readResults() (shortages []shortage, hasEssentialWork bo
 // roomMaker runs the [roomPlanner], and follows its displacements to their end.
 type roomMaker struct {
 	*dispatcher
+	purger trashPurger
+	// stuckExcess is the depots above their capacity from which the last pass could displace nothing.
+	stuckExcess   []shortage
 	entries       map[catalog.ExtentID]runningDisplacement
 	reservedSites []exnode.Site
+	// The planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
+	restUntil, idleUntil time.Time
+	plannedVersion       int
 }
 
-// runRoomMaker makes room until ctx ends. After a pass that found none to make, it rests as an idle scanner does.
+// runRoomMaker makes room until ctx ends.
 func (d *dispatcher) runRoomMaker(ctx context.Context) {
-	maker := &roomMaker{dispatcher: d}
-	var lastVersion int
-	var restUntil, idleUntil time.Time
+	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: d.Reconciler}}
 	for wait.Sleep(ctx, roomInterval) == nil {
-		shortages, hasEssentialWork, version := d.shortages.readResults()
-		startedAt := time.Now()
-		if startedAt.Before(restUntil) || startedAt.Before(idleUntil) && version == lastVersion && len(maker.entries) == 0 {
-			continue
-		}
-		if err := maker.runPass(ctx, shortages, hasEssentialWork); err != nil && ctx.Err() == nil {
+		if err := maker.runPass(ctx); err != nil && ctx.Err() == nil {
 			d.config.Logger.Error("cannot make room for repair", "error", err)
 		}
-		duration := time.Since(startedAt)
-		lastVersion, restUntil, idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 	}
 }
 
-func (m *roomMaker) runPass(ctx context.Context, shortages []shortage, hasEssentialWork bool) error {
+func (m *roomMaker) runPass(ctx context.Context) error {
+	shortages, hasEssentialWork, version := m.shortages.readResults()
 	view := m.config.Catalog.OpenLocalView()
 	defer view.Close()
 	current := m.newSnapshot(view)
@@ -90,7 +93,15 @@ func (m *roomMaker) runPass(ctx context.Context, shortages []shortage, hasEssent
 	for id := range m.entries {
 		planner.running[id] = true
 	}
-	planner.planRoom(shortages)
+	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
+	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(shortages, m.stuckExcess))
+	hasChanged := version != m.plannedVersion || len(m.entries) > 0
+	if startedAt := time.Now(); !isPurging && startedAt.After(m.restUntil) && (hasChanged || startedAt.After(m.idleUntil)) {
+		planner.planRoom(shortages)
+		duration := time.Since(startedAt)
+		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
+		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(planner.planned))
+	}
 
 	expiresAt := time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/displacementTimeoutDivisor))
 	for _, next := range planner.planned {
@@ -107,7 +118,17 @@ func (m *roomMaker) runPass(ctx context.Context, shortages []shortage, hasEssent
 	if len(tasks) > 0 {
 		m.postEvent(ctx, func() { m.queue.addTasks(tasks) })
 	}
-	return err
+	return cmp.Or(err, purgeErr)
+}
+
+// listStuckExcess describes the depots above their capacity as shortages, unless displacements are running.
+func listStuckExcess(space *spaceMap, displacementCount int) (shortages []shortage) {
+	for _, depot := range space.listDepots(space.sites) {
+		if depot.freeBytes < 0 && displacementCount == 0 {
+			shortages = append(shortages, shortage{sites: []exnode.Site{depot.site}, byteCount: -depot.freeBytes})
+		}
+	}
+	return shortages
 }
 
 func newDisplacementTask(extent *extentState, next displacement) task {
@@ -133,7 +154,7 @@ func (m *roomMaker) updateEntries(current *snapshot) (tasks []task, err error) {
 			case err != nil:
 				return nil, err
 			case extent == nil || extent.findReplicaOn(running.depot) < 0:
-				running.isFinished, running.expiresAt = true, now.Add(freeReportDelay)
+				running.isFinished, running.expiresAt = true, now.Add(m.getFreeReportDelay())
 			case extent.content.PolicyVersion != running.policyVersion:
 				continue
 			default:

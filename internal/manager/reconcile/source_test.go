@@ -83,7 +83,7 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingACutOffSource(t *testing.T) {
 	}
 	workingLink.streamCount -= 2 * maxStreams
 
-	f.runRoundsUntilReplicaCount(d, "/file", 4)
+	f.runRoundsUntilReplicaCount(d, 4)
 	f.requireGoodCopies("/file", 3)
 }
 
@@ -102,6 +102,6 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.
 	}
 	workingLink.streamCount -= 2 * maxStreams
 
-	f.runRoundsUntilReplicaCount(d, "/file", 4)
+	f.runRoundsUntilReplicaCount(d, 4)
 	f.requireGoodCopies("/file", 3)
 }

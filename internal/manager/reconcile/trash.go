@@ -1,0 +1,75 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+const (
+	// purgeGrowthFactor multiplies each further purge for one shortage, because the
+	// oldest trash may not be at the sites that are short.
+	purgeGrowthFactor = 4
+	maxPurgeBytes     = 1 << 56
+)
+
+// trashPurger empties the trash, oldest first, as far as uploads and copies need its space.
+type trashPurger struct {
+	*Reconciler
+	lastBytes int64 // requested by the last purge for this shortage
+	// emptyCount is how often the trash has been emptied during this shortage. Users
+	// keep adding to it, so only the purges up to the first are waited for.
+	emptyCount int
+	// The space of the last purge is expected at reportedAt, which moves while the collector works, until collectedAt.
+	reportedAt, collectedAt time.Time
+}
+
+// purgeForSpace purges trash if space is short. It reports whether other ways to make room should wait for the result.
+func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shortages []shortage) (isPending bool, err error) {
+	if now := time.Now(); now.Before(p.reportedAt) {
+		isCollecting, err := hasUncollectedFiles(current.view)
+		if isCollecting && now.Before(p.collectedAt) {
+			p.reportedAt = now.Add(p.getFreeReportDelay())
+		}
+		return p.emptyCount <= 1, err
+	}
+	hasTrash, trashErr := current.view.HasTrash()
+	neededBytes, err := current.estimatePurgeBytes(shortages)
+	if neededBytes == 0 {
+		p.lastBytes, p.emptyCount = 0, 0
+	}
+	if err = cmp.Or(trashErr, err); err != nil || !hasTrash || neededBytes == 0 {
+		return false, err
+	}
+	p.lastBytes = min(max(neededBytes, p.lastBytes*purgeGrowthFactor), maxPurgeBytes)
+	purgedBytes, err := p.config.Catalog.PurgeTrash(ctx, p.lastBytes)
+	if err != nil {
+		return false, err
+	}
+	if purgedBytes < p.lastBytes || p.emptyCount > 0 {
+		p.emptyCount++
+	}
+	p.config.Logger.Info("purged trash to make room", "bytes", purgedBytes)
+	p.reportedAt, p.collectedAt = time.Now().Add(p.getFreeReportDelay()), time.Now().Add(current.view.Settings().RepairWindow/graceDivisor)
+	return p.emptyCount <= 1, nil
+}
+
+func hasUncollectedFiles(view *catalog.View) (bool, error) {
+	hasEntries, entriesErr := view.HasPurgedEntries()
+	_, hasGarbage, err := catalog.Collect(view.ScanGarbage(), 0)
+	return hasEntries || hasGarbage, cmp.Or(entriesErr, err)
+}
+
+// estimatePurgeBytes returns how much trash, before replication, should free the space that is short.
+func (s *snapshot) estimatePurgeBytes(shortages []shortage) (int64, error) {
+	pool, err := s.view.ReadPoolWithTrash(s.resolver.EstimateSpace(s.view))
+	replicaCount, siteCount := int64(pool.DefaultReplicas), int64(len(s.space.sites))
+	replicaBytes := pool.CountMissingUploadBytes()
+	// Of the replicas that a purge frees, only a part is at the sites that are short.
+	for _, next := range shortages {
+		replicaBytes += 2 * next.byteCount * siteCount / int64(len(next.sites))
+	}
+	return (replicaBytes + replicaCount - 1) / replicaCount, err
+}
