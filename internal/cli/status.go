@@ -12,12 +12,16 @@ import (
 )
 
 func (a *app) newStatusCommand() *cobra.Command {
-	return &cobra.Command{
+	var listsFiles bool
+	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show space, lease margin, damaged files and repair progress",
 		Example: "  depotfs status",
 		Args:    cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			if listsFiles {
+				return a.printDamagedFiles(ctx, c)
+			}
 			status, err := c.GetStatus(ctx)
 			if status.Stale {
 				err = resultPrintedError{err}
@@ -27,6 +31,8 @@ func (a *app) newStatusCommand() *cobra.Command {
 			return cmp.Or(a.printStatus(status), err)
 		}),
 	}
+	command.Flags().BoolVar(&listsFiles, "files", false, "list every file that is lost or at risk instead")
+	return command
 }
 
 type statusReport struct {
@@ -129,7 +135,7 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 		addRow("Damaged:", "%s (%d under-replicated, %d lost)", file.Path, file.UnderReplicatedExtents, file.LostExtents)
 	}
 	if omittedCount := status.DamagedFileCount - int64(len(status.DamagedFiles)); omittedCount > 0 {
-		addRow("", `and %d more; "depotfs stat -r /" shows every replica, and "depotfs verify --json /" every lost extent`, omittedCount)
+		addRow("", `and %d more; "depotfs status --files" lists them all, and "depotfs verify --json /" every lost extent`, omittedCount)
 	}
 	return table.Flush()
 }

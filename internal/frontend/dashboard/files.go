@@ -32,7 +32,8 @@ func listBreadcrumbs(remotePath string) []breadcrumb {
 type directoryRow struct {
 	exnode.File
 	// Name ends in "/" for a directory, which makes it the sort key within the parent.
-	Name string
+	Name   string
+	Damage damageCounts
 }
 
 type directoryModel struct {
@@ -45,6 +46,8 @@ type directoryModel struct {
 	// Find is the text that the page starts at, and HasNoMatch says that no name starts with it.
 	Find       string
 	HasNoMatch bool
+	// HasUnmarkedDamage means that too many files are below k for every one to be marked.
+	HasUnmarkedDamage bool
 }
 
 type fileModel struct {
@@ -99,7 +102,8 @@ func (h *pageHandler) loadDirectory(request *http.Request, directory, namePrefix
 		model.Rows = append(model.Rows, row)
 	}
 	model.HasNoMatch = namePrefix != "" && (len(model.Rows) == 0 || !strings.HasPrefix(model.Rows[0].Name, namePrefix))
-	return page{templateName: "directory.html", model: model}, nil
+	err := h.markDamagedRows(request.Context(), &model)
+	return page{templateName: "directory.html", model: model}, err
 }
 
 func (h *pageHandler) loadFile(request *http.Request, entry client.Entry) (page, error) {

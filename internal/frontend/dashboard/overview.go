@@ -25,6 +25,7 @@ const (
 	depotOnline   depotState = "online"
 	depotDraining depotState = "draining"
 	depotLowLease depotState = "low-lease"
+	depotDamaged  depotState = "damaged"
 	depotOffline  depotState = "offline"
 )
 
@@ -39,6 +40,8 @@ func classifyDepot(depot client.DepotStatus) depotState {
 		return depotOffline
 	case depot.MinLeaseRemaining > 0 && depot.MinLeaseRemaining < depot.MaxLease/lowLeaseDivisor:
 		return depotLowLease
+	case depot.DamagedAllocations > 0:
+		return depotDamaged
 	case depot.Draining:
 		return depotDraining
 	default:
@@ -46,24 +49,25 @@ func classifyDepot(depot client.DepotStatus) depotState {
 	}
 }
 
-// siteSummary lists a site's depots. Its totals cover the online ones.
+// siteSummary lists a site's depots. Only the online ones count toward its free space and lease.
 type siteSummary struct {
-	Name                     exnode.Site
-	Depots                   []depotSummary
-	OnlineCount              int
-	CapacityBytes, FreeBytes int64
-	MinLeaseRemaining        time.Duration // zero if no lease is known
-	HasLowLease              bool
+	Name                                exnode.Site
+	Depots                              []depotSummary
+	OnlineCount                         int
+	CapacityBytes, UsedBytes, FreeBytes int64
+	MinLeaseRemaining                   time.Duration // zero if no lease is known
+	HasLowLease                         bool
 }
 
 func (s *siteSummary) addDepot(depot client.DepotStatus) {
 	state := classifyDepot(depot)
 	s.Depots = append(s.Depots, depotSummary{depot, state})
+	s.CapacityBytes += depot.CapacityBytes
+	s.UsedBytes += depot.UsedBytes
 	if !depot.Online {
 		return
 	}
 	s.OnlineCount++
-	s.CapacityBytes += depot.CapacityBytes
 	s.FreeBytes += depot.FreeBytes
 	s.HasLowLease = s.HasLowLease || state == depotLowLease
 	s.MinLeaseRemaining = selectShorterLease(s.MinLeaseRemaining, depot.MinLeaseRemaining)

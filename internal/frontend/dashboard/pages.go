@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"path"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -42,6 +43,7 @@ func newPageHandler(cluster Cluster) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", h.servePage(h.loadOverview))
 	mux.Handle("GET /site", h.servePage(h.loadSite))
+	mux.Handle("GET /damaged", h.servePage(h.loadDamagedFiles))
 	mux.Handle("GET /files", h.servePage(h.loadPath))
 	mux.Handle("GET /static/{name}", http.FileServerFS(staticFiles))
 	return mux
@@ -55,6 +57,7 @@ func parseTemplates() *template.Template {
 		"formatNumber":   humanize.Comma,
 		"formatPercent":  formatPercent,
 		"formatTime":     func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") },
+		"isPath":         path.IsAbs,
 		"getTime":        time.Now,
 	}).ParseFS(templateFiles, "templates/*"))
 }

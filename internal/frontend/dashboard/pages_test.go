@@ -3,6 +3,8 @@ package dashboard
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +109,25 @@ func TestFindOpensTheNamedEntryOrStartsAtItsPrefix(t *testing.T) {
 	require.Equal(t, []string{"files?path=%2fplt_1", "files?path=%2fplt_2"}, findLinks(body, `class="name"`))
 	require.NotContains(t, body, "No name")
 	require.Contains(t, cluster.getPage(t, "files?path=/&find=log", http.StatusOK), "No name")
+}
+
+func TestEveryDamagedFileIsListedAndMarked(t *testing.T) {
+	cluster := fakeCluster{paths: []string{"/0", "/healthy"}}
+	for index := range 2*damagedPageSize + 1 {
+		cluster.status.DamagedFiles = append(cluster.status.DamagedFiles, client.DamagedFile{Path: fmt.Sprint("/", index), UnderReplicatedExtents: 1, LostExtents: 1})
+	}
+	var listed []string
+	for next := []string{"damaged"}; len(next) > 0; {
+		body := cluster.getPage(t, next[0], http.StatusOK)
+		listed, next = append(listed, findLinks(body, `class="name"`)...), findLinks(body, `rel="next"`)
+	}
+	require.Len(t, slices.Compact(listed), len(cluster.status.DamagedFiles))
+	require.Equal(t, 1, strings.Count(cluster.getPage(t, "files", http.StatusOK), `class="state lost"`))
+}
+
+func TestPagesSayWhyRepairWaitsAndWhichDepotsAreDamaged(t *testing.T) {
+	cluster := fakeCluster{depots: []client.DepotStatus{{Online: true, CapacityBytes: 3 << 20, UsedBytes: 1 << 20, DamagedAllocations: 7}, {CapacityBytes: 2 << 20}}}
+	cluster.status.Repair = client.RepairStatus{UploadRefusal: "the pool is full", Delays: []client.RepairDelay{{Description: "no site has space"}}}
+	require.Regexp(t, `(?s)the pool is full.*no site has space`, cluster.getPage(t, "", http.StatusOK))
+	require.Regexp(t, `(?s)1(\.0)? MiB used .* of 5(\.0)? MiB lent.*7 damaged`, cluster.getPage(t, "site?name=", http.StatusOK))
 }

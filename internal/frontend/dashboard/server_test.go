@@ -31,6 +31,11 @@ func (c fakeCluster) ListDepots(context.Context) ([]client.DepotStatus, error) {
 	return c.depots, c.err
 }
 
+func (c fakeCluster) ListDamagedFiles(_ context.Context, offset, limit int) (client.DamagedFilePage, error) {
+	files := c.status.DamagedFiles
+	return client.DamagedFilePage{Files: files[offset:min(len(files), offset+limit)], TotalFiles: int64(len(files))}, nil
+}
+
 func (c fakeCluster) Stat(_ context.Context, remotePath string) (entry client.Entry, err error) {
 	entry.Path, entry.Type, entry.ExtentCount = remotePath, exnode.TypeFile, int64(len(c.extents))
 	if remotePath == "/" {

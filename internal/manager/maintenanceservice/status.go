@@ -49,9 +49,8 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if status.Repair, err = s.describeRepair(view, survey); err != nil {
 		return nil, err
 	}
-	for _, file := range survey.Files {
-		status.DamagedFiles = append(status.DamagedFiles,
-			&pb.DamagedFile{Path: []byte(file.Path), UnderReplicatedExtents: file.UnderReplicatedExtents, LostExtents: file.LostExtents})
+	if status.DamagedFiles, err = describeDamagedFiles(ctx, view, survey.Ranking[:len(survey.Files)]); err != nil {
+		return nil, err
 	}
 	for _, depot := range s.config.Resolver.ListDepots(view) {
 		addDepot(status, depot)

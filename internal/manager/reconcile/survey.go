@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
@@ -37,11 +36,18 @@ type DamagedFile struct {
 	Damage
 }
 
+// DamagedContent is the damage to one file, whose path has not been looked up.
+type DamagedContent struct {
+	Content exnode.ContentID
+	Damage
+}
+
 // Survey is the damage to all saved files.
 type Survey struct {
 	Damage
 	FileCount int
-	Files     []DamagedFile // the worst: by lost extents, then by under-replicated ones
+	Files     []DamagedFile    // the worst: by lost extents, then by under-replicated ones
+	Ranking   []DamagedContent // every damaged file, in that order
 	Delays    [DelayReasonCount]Delay
 	// IsPartial means that the survey stopped at its limit, so its counts are lower bounds.
 	IsPartial bool
@@ -123,20 +129,27 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 		})
 	}
 	if survey.IsPartial = errors.Is(err, errSurveyLimit); err == nil || survey.IsPartial {
-		survey.FileCount = len(files)
-		survey.Files, err = listWorstFiles(view, files)
+		survey.FileCount, survey.Ranking = len(files), rankFiles(files)
+		survey.Files, err = listWorstFiles(view, survey.Ranking)
 	}
 	return survey, err
 }
 
-func listWorstFiles(view *catalog.View, files map[exnode.ContentID]Damage) ([]DamagedFile, error) {
-	ids := slices.SortedFunc(maps.Keys(files), func(a, b exnode.ContentID) int {
-		first, second := files[a], files[b]
-		return cmp.Or(cmp.Compare(second.LostExtents, first.LostExtents), cmp.Compare(second.UnderReplicatedExtents, first.UnderReplicatedExtents), cmp.Compare(a, b))
+func rankFiles(files map[exnode.ContentID]Damage) []DamagedContent {
+	ranking := make([]DamagedContent, 0, len(files))
+	for id, damage := range files {
+		ranking = append(ranking, DamagedContent{id, damage})
+	}
+	slices.SortFunc(ranking, func(a, b DamagedContent) int {
+		return cmp.Or(cmp.Compare(b.LostExtents, a.LostExtents), cmp.Compare(b.UnderReplicatedExtents, a.UnderReplicatedExtents), cmp.Compare(a.Content, b.Content))
 	})
+	return ranking
+}
+
+func listWorstFiles(view *catalog.View, ranking []DamagedContent) ([]DamagedFile, error) {
 	var worst []DamagedFile
-	for _, id := range ids[:min(len(ids), maxDamagedFiles)] {
-		content, err := view.RequireContent(id)
+	for _, damaged := range ranking[:min(len(ranking), maxDamagedFiles)] {
+		content, err := view.RequireContent(damaged.Content)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +157,7 @@ func listWorstFiles(view *catalog.View, files map[exnode.ContentID]Damage) ([]Da
 		if err != nil {
 			return nil, err
 		}
-		worst = append(worst, DamagedFile{path, files[id]})
+		worst = append(worst, DamagedFile{path, damaged.Damage})
 	}
 	return worst, nil
 }

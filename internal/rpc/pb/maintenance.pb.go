@@ -307,6 +307,119 @@ func (x *DamagedFile) GetLostExtents() int64 {
 	return 0
 }
 
+// ListDamagedFilesRequest selects a page of the files below k, ranked by lost and then by under-replicated extents.
+type ListDamagedFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDamagedFilesRequest) Reset() {
+	*x = ListDamagedFilesRequest{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDamagedFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDamagedFilesRequest) ProtoMessage() {}
+
+func (x *ListDamagedFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDamagedFilesRequest.ProtoReflect.Descriptor instead.
+func (*ListDamagedFilesRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListDamagedFilesRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListDamagedFilesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListDamagedFilesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*DamagedFile         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	TotalFiles    int64                  `protobuf:"varint,2,opt,name=total_files,json=totalFiles,proto3" json:"total_files,omitempty"`
+	IsPartial     bool                   `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // as GetStatusResponse.damage_is_partial
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDamagedFilesResponse) Reset() {
+	*x = ListDamagedFilesResponse{}
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDamagedFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDamagedFilesResponse) ProtoMessage() {}
+
+func (x *ListDamagedFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDamagedFilesResponse.ProtoReflect.Descriptor instead.
+func (*ListDamagedFilesResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListDamagedFilesResponse) GetFiles() []*DamagedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ListDamagedFilesResponse) GetTotalFiles() int64 {
+	if x != nil {
+		return x.TotalFiles
+	}
+	return 0
+}
+
+func (x *ListDamagedFilesResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 type ListDepotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -315,7 +428,7 @@ type ListDepotsRequest struct {
 
 func (x *ListDepotsRequest) Reset() {
 	*x = ListDepotsRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[3]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +440,7 @@ func (x *ListDepotsRequest) String() string {
 func (*ListDepotsRequest) ProtoMessage() {}
 
 func (x *ListDepotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[3]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +453,7 @@ func (x *ListDepotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDepotsRequest.ProtoReflect.Descriptor instead.
 func (*ListDepotsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{5}
 }
 
 type ListDepotsResponse struct {
@@ -353,7 +466,7 @@ type ListDepotsResponse struct {
 
 func (x *ListDepotsResponse) Reset() {
 	*x = ListDepotsResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[4]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +478,7 @@ func (x *ListDepotsResponse) String() string {
 func (*ListDepotsResponse) ProtoMessage() {}
 
 func (x *ListDepotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[4]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +491,7 @@ func (x *ListDepotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDepotsResponse.ProtoReflect.Descriptor instead.
 func (*ListDepotsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDepotsResponse) GetDepots() []*DepotInfo {
@@ -407,7 +520,7 @@ type ExtentCursor struct {
 
 func (x *ExtentCursor) Reset() {
 	*x = ExtentCursor{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[5]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +532,7 @@ func (x *ExtentCursor) String() string {
 func (*ExtentCursor) ProtoMessage() {}
 
 func (x *ExtentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[5]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +545,7 @@ func (x *ExtentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentCursor.ProtoReflect.Descriptor instead.
 func (*ExtentCursor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentCursor) GetPath() []byte {
@@ -471,7 +584,7 @@ type CheckFilesRequest struct {
 
 func (x *CheckFilesRequest) Reset() {
 	*x = CheckFilesRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[6]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +596,7 @@ func (x *CheckFilesRequest) String() string {
 func (*CheckFilesRequest) ProtoMessage() {}
 
 func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[6]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +609,7 @@ func (x *CheckFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesRequest.ProtoReflect.Descriptor instead.
 func (*CheckFilesRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckFilesRequest) GetPath() []byte {
@@ -563,7 +676,7 @@ type CheckFilesResponse struct {
 
 func (x *CheckFilesResponse) Reset() {
 	*x = CheckFilesResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[7]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +688,7 @@ func (x *CheckFilesResponse) String() string {
 func (*CheckFilesResponse) ProtoMessage() {}
 
 func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[7]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +701,7 @@ func (x *CheckFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckFilesResponse.ProtoReflect.Descriptor instead.
 func (*CheckFilesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckFilesResponse) GetFiles() int64 {
@@ -671,7 +784,7 @@ type DeficientExtent struct {
 
 func (x *DeficientExtent) Reset() {
 	*x = DeficientExtent{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +796,7 @@ func (x *DeficientExtent) String() string {
 func (*DeficientExtent) ProtoMessage() {}
 
 func (x *DeficientExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[8]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +809,7 @@ func (x *DeficientExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeficientExtent.ProtoReflect.Descriptor instead.
 func (*DeficientExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeficientExtent) GetOffset() int64 {
@@ -724,7 +837,7 @@ type DepotDamage struct {
 
 func (x *DepotDamage) Reset() {
 	*x = DepotDamage{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +849,7 @@ func (x *DepotDamage) String() string {
 func (*DepotDamage) ProtoMessage() {}
 
 func (x *DepotDamage) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[9]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +862,7 @@ func (x *DepotDamage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotDamage.ProtoReflect.Descriptor instead.
 func (*DepotDamage) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DepotDamage) GetDepot() *Depot {
@@ -777,7 +890,7 @@ type LostExtent struct {
 
 func (x *LostExtent) Reset() {
 	*x = LostExtent{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +902,7 @@ func (x *LostExtent) String() string {
 func (*LostExtent) ProtoMessage() {}
 
 func (x *LostExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[10]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +915,7 @@ func (x *LostExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostExtent.ProtoReflect.Descriptor instead.
 func (*LostExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostExtent) GetPath() []byte {
@@ -835,7 +948,7 @@ type ReportReplicasRequest struct {
 
 func (x *ReportReplicasRequest) Reset() {
 	*x = ReportReplicasRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +960,7 @@ func (x *ReportReplicasRequest) String() string {
 func (*ReportReplicasRequest) ProtoMessage() {}
 
 func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[11]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +973,7 @@ func (x *ReportReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReportReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportReplicasRequest) GetReplicas() []*SuspectReplica {
@@ -881,7 +994,7 @@ type SuspectReplica struct {
 
 func (x *SuspectReplica) Reset() {
 	*x = SuspectReplica{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1006,7 @@ func (x *SuspectReplica) String() string {
 func (*SuspectReplica) ProtoMessage() {}
 
 func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[12]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1019,7 @@ func (x *SuspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectReplica.ProtoReflect.Descriptor instead.
 func (*SuspectReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuspectReplica) GetContentId() uint64 {
@@ -938,7 +1051,7 @@ type ReportReplicasResponse struct {
 
 func (x *ReportReplicasResponse) Reset() {
 	*x = ReportReplicasResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1063,7 @@ func (x *ReportReplicasResponse) String() string {
 func (*ReportReplicasResponse) ProtoMessage() {}
 
 func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[13]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1076,7 @@ func (x *ReportReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReportReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 // PolicyChange is an augment or a trim.
@@ -981,7 +1094,7 @@ type PolicyChange struct {
 
 func (x *PolicyChange) Reset() {
 	*x = PolicyChange{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1106,7 @@ func (x *PolicyChange) String() string {
 func (*PolicyChange) ProtoMessage() {}
 
 func (x *PolicyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[14]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1119,7 @@ func (x *PolicyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyChange.ProtoReflect.Descriptor instead.
 func (*PolicyChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PolicyChange) GetTrim() bool {
@@ -1053,7 +1166,7 @@ type ChangePolicyRequest struct {
 
 func (x *ChangePolicyRequest) Reset() {
 	*x = ChangePolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1178,7 @@ func (x *ChangePolicyRequest) String() string {
 func (*ChangePolicyRequest) ProtoMessage() {}
 
 func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[15]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1191,7 @@ func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyRequest.ProtoReflect.Descriptor instead.
 func (*ChangePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangePolicyRequest) GetRequestId() []byte {
@@ -1143,7 +1256,7 @@ type ChangePolicyResponse struct {
 
 func (x *ChangePolicyResponse) Reset() {
 	*x = ChangePolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1268,7 @@ func (x *ChangePolicyResponse) String() string {
 func (*ChangePolicyResponse) ProtoMessage() {}
 
 func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[16]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1281,7 @@ func (x *ChangePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyResponse.ProtoReflect.Descriptor instead.
 func (*ChangePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangePolicyResponse) GetFiles() int64 {
@@ -1218,7 +1331,7 @@ type WaitForPolicyRequest struct {
 
 func (x *WaitForPolicyRequest) Reset() {
 	*x = WaitForPolicyRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1343,7 @@ func (x *WaitForPolicyRequest) String() string {
 func (*WaitForPolicyRequest) ProtoMessage() {}
 
 func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[17]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1356,7 @@ func (x *WaitForPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyRequest.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitForPolicyRequest) GetPath() []byte {
@@ -1287,7 +1400,7 @@ type WaitForPolicyResponse struct {
 
 func (x *WaitForPolicyResponse) Reset() {
 	*x = WaitForPolicyResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1412,7 @@ func (x *WaitForPolicyResponse) String() string {
 func (*WaitForPolicyResponse) ProtoMessage() {}
 
 func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[18]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1425,7 @@ func (x *WaitForPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPolicyResponse.ProtoReflect.Descriptor instead.
 func (*WaitForPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitForPolicyResponse) GetBytes() int64 {
@@ -1362,7 +1475,7 @@ type DepotSelection struct {
 
 func (x *DepotSelection) Reset() {
 	*x = DepotSelection{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1487,7 @@ func (x *DepotSelection) String() string {
 func (*DepotSelection) ProtoMessage() {}
 
 func (x *DepotSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[19]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1500,7 @@ func (x *DepotSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSelection.ProtoReflect.Descriptor instead.
 func (*DepotSelection) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DepotSelection) GetSite() string {
@@ -1422,7 +1535,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1547,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[20]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1560,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetDrainingRequest) GetRequestId() []byte {
@@ -1479,7 +1592,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1604,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[21]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1617,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 type GetDrainProgressRequest struct {
@@ -1516,7 +1629,7 @@ type GetDrainProgressRequest struct {
 
 func (x *GetDrainProgressRequest) Reset() {
 	*x = GetDrainProgressRequest{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1641,7 @@ func (x *GetDrainProgressRequest) String() string {
 func (*GetDrainProgressRequest) ProtoMessage() {}
 
 func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[22]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1654,7 @@ func (x *GetDrainProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetDrainProgressRequest) GetDepots() *DepotSelection {
@@ -1561,7 +1674,7 @@ type GetDrainProgressResponse struct {
 
 func (x *GetDrainProgressResponse) Reset() {
 	*x = GetDrainProgressResponse{}
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1686,7 @@ func (x *GetDrainProgressResponse) String() string {
 func (*GetDrainProgressResponse) ProtoMessage() {}
 
 func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_maintenance_proto_msgTypes[23]
+	mi := &file_depotfs_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1699,7 @@ func (x *GetDrainProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetDrainProgressResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetDrainProgressResponse) GetReplicas() int64 {
@@ -1637,7 +1750,16 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
 	"\x18under_replicated_extents\x18\x02 \x01(\x03R\x16underReplicatedExtents\x12!\n" +
-	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\"\x13\n" +
+	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\"G\n" +
+	"\x17ListDamagedFilesRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x89\x01\n" +
+	"\x18ListDamagedFilesResponse\x12-\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.depotfs.v1.DamagedFileR\x05files\x12\x1f\n" +
+	"\vtotal_files\x18\x02 \x01(\x03R\n" +
+	"totalFiles\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x13\n" +
 	"\x11ListDepotsRequest\"u\n" +
 	"\x12ListDepotsResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x120\n" +
@@ -1737,9 +1859,10 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x06depots\x18\x01 \x01(\v2\x1a.depotfs.v1.DepotSelectionR\x06depots\"L\n" +
 	"\x18GetDrainProgressResponse\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\x03R\breplicas\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes2\xf9\x05\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes2\xd8\x06\n" +
 	"\x12MaintenanceService\x12H\n" +
-	"\tGetStatus\x12\x1c.depotfs.v1.GetStatusRequest\x1a\x1d.depotfs.v1.GetStatusResponse\x12K\n" +
+	"\tGetStatus\x12\x1c.depotfs.v1.GetStatusRequest\x1a\x1d.depotfs.v1.GetStatusResponse\x12]\n" +
+	"\x10ListDamagedFiles\x12#.depotfs.v1.ListDamagedFilesRequest\x1a$.depotfs.v1.ListDamagedFilesResponse\x12K\n" +
 	"\n" +
 	"ListDepots\x12\x1d.depotfs.v1.ListDepotsRequest\x1a\x1e.depotfs.v1.ListDepotsResponse\x12M\n" +
 	"\fRefreshFiles\x12\x1d.depotfs.v1.CheckFilesRequest\x1a\x1e.depotfs.v1.CheckFilesResponse\x12L\n" +
@@ -1762,85 +1885,90 @@ func file_depotfs_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_maintenance_proto_rawDescData
 }
 
-var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_depotfs_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_depotfs_v1_maintenance_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: depotfs.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: depotfs.v1.GetStatusResponse
 	(*DamagedFile)(nil),              // 2: depotfs.v1.DamagedFile
-	(*ListDepotsRequest)(nil),        // 3: depotfs.v1.ListDepotsRequest
-	(*ListDepotsResponse)(nil),       // 4: depotfs.v1.ListDepotsResponse
-	(*ExtentCursor)(nil),             // 5: depotfs.v1.ExtentCursor
-	(*CheckFilesRequest)(nil),        // 6: depotfs.v1.CheckFilesRequest
-	(*CheckFilesResponse)(nil),       // 7: depotfs.v1.CheckFilesResponse
-	(*DeficientExtent)(nil),          // 8: depotfs.v1.DeficientExtent
-	(*DepotDamage)(nil),              // 9: depotfs.v1.DepotDamage
-	(*LostExtent)(nil),               // 10: depotfs.v1.LostExtent
-	(*ReportReplicasRequest)(nil),    // 11: depotfs.v1.ReportReplicasRequest
-	(*SuspectReplica)(nil),           // 12: depotfs.v1.SuspectReplica
-	(*ReportReplicasResponse)(nil),   // 13: depotfs.v1.ReportReplicasResponse
-	(*PolicyChange)(nil),             // 14: depotfs.v1.PolicyChange
-	(*ChangePolicyRequest)(nil),      // 15: depotfs.v1.ChangePolicyRequest
-	(*ChangePolicyResponse)(nil),     // 16: depotfs.v1.ChangePolicyResponse
-	(*WaitForPolicyRequest)(nil),     // 17: depotfs.v1.WaitForPolicyRequest
-	(*WaitForPolicyResponse)(nil),    // 18: depotfs.v1.WaitForPolicyResponse
-	(*DepotSelection)(nil),           // 19: depotfs.v1.DepotSelection
-	(*SetDrainingRequest)(nil),       // 20: depotfs.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),      // 21: depotfs.v1.SetDrainingResponse
-	(*GetDrainProgressRequest)(nil),  // 22: depotfs.v1.GetDrainProgressRequest
-	(*GetDrainProgressResponse)(nil), // 23: depotfs.v1.GetDrainProgressResponse
-	(*Settings)(nil),                 // 24: depotfs.v1.Settings
-	(*RepairStatus)(nil),             // 25: depotfs.v1.RepairStatus
-	(*DepotInfo)(nil),                // 26: depotfs.v1.DepotInfo
-	(*Depot)(nil),                    // 27: depotfs.v1.Depot
-	(*PolicyCost)(nil),               // 28: depotfs.v1.PolicyCost
+	(*ListDamagedFilesRequest)(nil),  // 3: depotfs.v1.ListDamagedFilesRequest
+	(*ListDamagedFilesResponse)(nil), // 4: depotfs.v1.ListDamagedFilesResponse
+	(*ListDepotsRequest)(nil),        // 5: depotfs.v1.ListDepotsRequest
+	(*ListDepotsResponse)(nil),       // 6: depotfs.v1.ListDepotsResponse
+	(*ExtentCursor)(nil),             // 7: depotfs.v1.ExtentCursor
+	(*CheckFilesRequest)(nil),        // 8: depotfs.v1.CheckFilesRequest
+	(*CheckFilesResponse)(nil),       // 9: depotfs.v1.CheckFilesResponse
+	(*DeficientExtent)(nil),          // 10: depotfs.v1.DeficientExtent
+	(*DepotDamage)(nil),              // 11: depotfs.v1.DepotDamage
+	(*LostExtent)(nil),               // 12: depotfs.v1.LostExtent
+	(*ReportReplicasRequest)(nil),    // 13: depotfs.v1.ReportReplicasRequest
+	(*SuspectReplica)(nil),           // 14: depotfs.v1.SuspectReplica
+	(*ReportReplicasResponse)(nil),   // 15: depotfs.v1.ReportReplicasResponse
+	(*PolicyChange)(nil),             // 16: depotfs.v1.PolicyChange
+	(*ChangePolicyRequest)(nil),      // 17: depotfs.v1.ChangePolicyRequest
+	(*ChangePolicyResponse)(nil),     // 18: depotfs.v1.ChangePolicyResponse
+	(*WaitForPolicyRequest)(nil),     // 19: depotfs.v1.WaitForPolicyRequest
+	(*WaitForPolicyResponse)(nil),    // 20: depotfs.v1.WaitForPolicyResponse
+	(*DepotSelection)(nil),           // 21: depotfs.v1.DepotSelection
+	(*SetDrainingRequest)(nil),       // 22: depotfs.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),      // 23: depotfs.v1.SetDrainingResponse
+	(*GetDrainProgressRequest)(nil),  // 24: depotfs.v1.GetDrainProgressRequest
+	(*GetDrainProgressResponse)(nil), // 25: depotfs.v1.GetDrainProgressResponse
+	(*Settings)(nil),                 // 26: depotfs.v1.Settings
+	(*RepairStatus)(nil),             // 27: depotfs.v1.RepairStatus
+	(*DepotInfo)(nil),                // 28: depotfs.v1.DepotInfo
+	(*Depot)(nil),                    // 29: depotfs.v1.Depot
+	(*PolicyCost)(nil),               // 30: depotfs.v1.PolicyCost
 }
 var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
-	24, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
+	26, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
-	25, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
-	26, // 3: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	24, // 4: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
-	5,  // 5: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 6: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	5,  // 7: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	8,  // 8: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
-	9,  // 9: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
-	27, // 10: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
-	12, // 11: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	14, // 12: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 13: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	28, // 14: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
-	28, // 15: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
-	5,  // 16: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	14, // 17: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	5,  // 18: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	5,  // 19: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 20: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	19, // 21: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	19, // 22: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 23: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 24: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	6,  // 25: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	6,  // 26: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	11, // 27: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	15, // 28: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	17, // 29: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	20, // 30: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	22, // 31: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 32: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 33: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	7,  // 34: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	7,  // 35: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	13, // 36: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	16, // 37: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	18, // 38: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	21, // 39: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	23, // 40: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
+	2,  // 3: depotfs.v1.ListDamagedFilesResponse.files:type_name -> depotfs.v1.DamagedFile
+	28, // 4: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	26, // 5: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	7,  // 6: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	12, // 7: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	7,  // 8: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	10, // 9: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
+	11, // 10: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
+	29, // 11: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	14, // 12: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	16, // 13: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	7,  // 14: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	30, // 15: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
+	30, // 16: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
+	7,  // 17: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	16, // 18: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	7,  // 19: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	7,  // 20: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	12, // 21: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	21, // 22: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	21, // 23: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 24: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 25: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
+	5,  // 26: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	8,  // 27: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	8,  // 28: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	13, // 29: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	17, // 30: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	19, // 31: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	22, // 32: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	24, // 33: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 34: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 35: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
+	6,  // 36: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	9,  // 37: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	9,  // 38: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	15, // 39: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	18, // 40: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	20, // 41: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	23, // 42: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	25, // 43: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
@@ -1851,15 +1979,15 @@ func file_depotfs_v1_maintenance_proto_init() {
 	file_depotfs_v1_space_proto_init()
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_maintenance_proto_msgTypes[1].OneofWrappers = []any{}
-	file_depotfs_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_maintenance_proto_msgTypes[14].OneofWrappers = []any{}
+	file_depotfs_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
+	file_depotfs_v1_maintenance_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_maintenance_proto_rawDesc), len(file_depotfs_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

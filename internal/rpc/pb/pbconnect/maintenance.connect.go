@@ -36,6 +36,9 @@ const (
 	// MaintenanceServiceGetStatusProcedure is the fully-qualified name of the MaintenanceService's
 	// GetStatus RPC.
 	MaintenanceServiceGetStatusProcedure = "/depotfs.v1.MaintenanceService/GetStatus"
+	// MaintenanceServiceListDamagedFilesProcedure is the fully-qualified name of the
+	// MaintenanceService's ListDamagedFiles RPC.
+	MaintenanceServiceListDamagedFilesProcedure = "/depotfs.v1.MaintenanceService/ListDamagedFiles"
 	// MaintenanceServiceListDepotsProcedure is the fully-qualified name of the MaintenanceService's
 	// ListDepots RPC.
 	MaintenanceServiceListDepotsProcedure = "/depotfs.v1.MaintenanceService/ListDepots"
@@ -65,6 +68,7 @@ const (
 // MaintenanceServiceClient is a client for the depotfs.v1.MaintenanceService service.
 type MaintenanceServiceClient interface {
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	ListDamagedFiles(context.Context, *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error)
 	ListDepots(context.Context, *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error)
 	// RefreshFiles renews the lease of every replica in one page of extents.
 	RefreshFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
@@ -98,6 +102,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+MaintenanceServiceGetStatusProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		listDamagedFiles: connect.NewClient[pb.ListDamagedFilesRequest, pb.ListDamagedFilesResponse](
+			httpClient,
+			baseURL+MaintenanceServiceListDamagedFilesProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ListDamagedFiles")),
 			connect.WithClientOptions(opts...),
 		),
 		listDepots: connect.NewClient[pb.ListDepotsRequest, pb.ListDepotsResponse](
@@ -154,6 +164,7 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 // maintenanceServiceClient implements MaintenanceServiceClient.
 type maintenanceServiceClient struct {
 	getStatus        *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
+	listDamagedFiles *connect.Client[pb.ListDamagedFilesRequest, pb.ListDamagedFilesResponse]
 	listDepots       *connect.Client[pb.ListDepotsRequest, pb.ListDepotsResponse]
 	refreshFiles     *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
 	verifyFiles      *connect.Client[pb.CheckFilesRequest, pb.CheckFilesResponse]
@@ -167,6 +178,15 @@ type maintenanceServiceClient struct {
 // GetStatus calls depotfs.v1.MaintenanceService.GetStatus.
 func (c *maintenanceServiceClient) GetStatus(ctx context.Context, req *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListDamagedFiles calls depotfs.v1.MaintenanceService.ListDamagedFiles.
+func (c *maintenanceServiceClient) ListDamagedFiles(ctx context.Context, req *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error) {
+	response, err := c.listDamagedFiles.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -248,6 +268,7 @@ func (c *maintenanceServiceClient) GetDrainProgress(ctx context.Context, req *pb
 // MaintenanceServiceHandler is an implementation of the depotfs.v1.MaintenanceService service.
 type MaintenanceServiceHandler interface {
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	ListDamagedFiles(context.Context, *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error)
 	ListDepots(context.Context, *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error)
 	// RefreshFiles renews the lease of every replica in one page of extents.
 	RefreshFiles(context.Context, *pb.CheckFilesRequest) (*pb.CheckFilesResponse, error)
@@ -277,6 +298,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(maintenanceServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceListDamagedFilesHandler := connect.NewUnaryHandlerSimple(
+		MaintenanceServiceListDamagedFilesProcedure,
+		svc.ListDamagedFiles,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ListDamagedFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceListDepotsHandler := connect.NewUnaryHandlerSimple(
@@ -331,6 +358,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		switch r.URL.Path {
 		case MaintenanceServiceGetStatusProcedure:
 			maintenanceServiceGetStatusHandler.ServeHTTP(w, r)
+		case MaintenanceServiceListDamagedFilesProcedure:
+			maintenanceServiceListDamagedFilesHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListDepotsProcedure:
 			maintenanceServiceListDepotsHandler.ServeHTTP(w, r)
 		case MaintenanceServiceRefreshFilesProcedure:
@@ -358,6 +387,10 @@ type UnimplementedMaintenanceServiceHandler struct{}
 
 func (UnimplementedMaintenanceServiceHandler) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.GetStatus is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ListDamagedFiles(context.Context, *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.MaintenanceService.ListDamagedFiles is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) ListDepots(context.Context, *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {

@@ -1,0 +1,53 @@
+package maintenanceservice
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/reconcile"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxDamagedFilePage keeps a page of the longest paths within the size of a message.
+const maxDamagedFilePage = 2000
+
+// ListDamagedFiles returns a page of the files that have extents below k, the worst first.
+func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedFilesRequest) (*pb.ListDamagedFilesResponse, error) {
+	view, err := s.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	survey, _, err := s.surveyDamage(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	remaining := survey.Ranking[min(request.GetOffset(), uint64(len(survey.Ranking))):]
+	files, err := describeDamagedFiles(ctx, view, remaining[:min(len(remaining), int(request.GetLimit()), maxDamagedFilePage)])
+	return &pb.ListDamagedFilesResponse{Files: files, TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+}
+
+// describeDamagedFiles gives a file its path only if the caller may see that path.
+func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []reconcile.DamagedContent) (files []*pb.DamagedFile, _ error) {
+	access := view.NewAccess(catalog.GetCaller(ctx))
+	for _, damaged := range ranking {
+		description := fmt.Sprintf("(content %d, which has been purged)", damaged.Content)
+		content, found, err := view.GetContent(damaged.Content)
+		if found {
+			description, err = view.DescribeContentPath(content)
+		}
+		if err == nil && description[0] == '/' {
+			if _, _, err = access.GetEntry(description); connect.CodeOf(err) == connect.CodePermissionDenied {
+				description, err = fmt.Sprintf("(a file of %s in a private directory)", content.Owner), nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, &pb.DamagedFile{Path: []byte(description), UnderReplicatedExtents: damaged.UnderReplicatedExtents, LostExtents: damaged.LostExtents})
+	}
+	return files, nil
+}
