@@ -40,6 +40,8 @@ type accessRule struct {
 var rpcRules = map[protoreflect.Name]accessRule{
 	"AccessService":       {identity.RoleManager, adminsOnly},
 	"RenewCertificate":    {identity.RoleManager, identity.AllRoles},
+	"GetCaller":           {identity.RoleManager, identity.AllRoles},
+	"ListUserGroups":      {identity.RoleManager, usersOnly},
 	"DirectoryService":    {identity.RoleManager, []identity.Role{identity.RoleDepot}},
 	"EnrollmentService":   {identity.RoleManager, anyCaller},
 	"FileService":         {identity.RoleManager, usersOnly},

@@ -11,6 +11,9 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+// maxStatusFiles is the number of files that a status names.
+const maxStatusFiles = 20
+
 // maxDamagedFilePage keeps a page of the longest paths within the size of a message.
 const maxDamagedFilePage = 2000
 

@@ -42,14 +42,14 @@ func (s *Service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		UnderReplicatedExtents: survey.UnderReplicatedExtents,
 		LostExtents:            survey.LostExtents,
 		RepairBacklogBytes:     survey.BacklogBytes,
-		DamagedFileCount:       int64(survey.FileCount),
+		DamagedFileCount:       int64(len(survey.Ranking)),
 		DamageAgeNanos:         int64(age),
 		DamageIsPartial:        survey.IsPartial,
 	}
 	if status.Repair, err = s.describeRepair(view, survey); err != nil {
 		return nil, err
 	}
-	if status.DamagedFiles, err = describeDamagedFiles(ctx, view, survey.Ranking[:len(survey.Files)]); err != nil {
+	if status.DamagedFiles, err = describeDamagedFiles(ctx, view, survey.Ranking[:min(len(survey.Ranking), maxStatusFiles)]); err != nil {
 		return nil, err
 	}
 	for _, depot := range s.config.Resolver.ListDepots(view) {

@@ -19,7 +19,7 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 	f.StopDepot(1)
 	f.StopDepot(2)
 	damage := Damage{UnderReplicatedExtents: 20, BacklogBytes: 40 * audittest.ExtentLength}
-	require.Equal(t, Survey{Damage: damage, FileCount: 1, Files: []DamagedFile{{"/file", damage}}}, f.surveyDamage())
+	require.Equal(t, Survey{Damage: damage, Ranking: []DamagedContent{{f.ListExtents("/file")[0].Content, damage}}}, f.surveyDamage())
 
 	f.startReconciler()
 
@@ -31,7 +31,7 @@ func TestRepairCopiesExactlyTheLostBytes(t *testing.T) {
 
 func TestSurveyNamesTheWorstFiles(t *testing.T) {
 	f := newFixture(t, 2)
-	for index := range 3 * maxDamagedFiles {
+	for index := range 60 {
 		f.SaveFile(fmt.Sprintf("/%d", index), 1, 1, 2)
 	}
 	f.SaveFile("/large", 3, 1, 2)
@@ -40,9 +40,9 @@ func TestSurveyNamesTheWorstFiles(t *testing.T) {
 
 	survey := f.surveyDamage()
 
-	require.Equal(t, 3*maxDamagedFiles+2, survey.FileCount)
-	require.Len(t, survey.Files, maxDamagedFiles)
-	require.Equal(t, []string{"/lost", "/large"}, []string{survey.Files[0].Path, survey.Files[1].Path})
+	require.Len(t, survey.Ranking, 62)
+	require.Equal(t, f.ListExtents("/lost")[0].Content, survey.Ranking[0].Content)
+	require.Equal(t, f.ListExtents("/large")[0].Content, survey.Ranking[1].Content)
 }
 
 func TestLastReplicasGetTheScarceSpace(t *testing.T) {

@@ -11,9 +11,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/renewal"
 )
 
-// maxDamagedFiles is the number of files that a Survey names.
-const maxDamagedFiles = 20
-
 // Damage counts the extents that fail the health rule.
 type Damage struct {
 	UnderReplicatedExtents int64 // below k sites, lost ones included
@@ -30,12 +27,6 @@ func (d *Damage) addExtent(length int64, health exnode.Health, minReplicas int) 
 	}
 }
 
-// DamagedFile is the damage to one file.
-type DamagedFile struct {
-	Path string
-	Damage
-}
-
 // DamagedContent is the damage to one file, whose path has not been looked up.
 type DamagedContent struct {
 	Content exnode.ContentID
@@ -45,10 +36,8 @@ type DamagedContent struct {
 // Survey is the damage to all saved files.
 type Survey struct {
 	Damage
-	FileCount int
-	Files     []DamagedFile    // the worst: by lost extents, then by under-replicated ones
-	Ranking   []DamagedContent // every damaged file, in that order
-	Delays    [DelayReasonCount]Delay
+	Ranking []DamagedContent // every damaged file: by lost extents, then by under-replicated ones
+	Delays  [DelayReasonCount]Delay
 	// IsPartial means that the survey stopped at its limit, so its counts are lower bounds.
 	IsPartial bool
 }
@@ -129,8 +118,7 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 		})
 	}
 	if survey.IsPartial = errors.Is(err, errSurveyLimit); err == nil || survey.IsPartial {
-		survey.FileCount, survey.Ranking = len(files), rankFiles(files)
-		survey.Files, err = listWorstFiles(view, survey.Ranking)
+		survey.Ranking, err = rankFiles(files), nil
 	}
 	return survey, err
 }
@@ -144,20 +132,4 @@ func rankFiles(files map[exnode.ContentID]Damage) []DamagedContent {
 		return cmp.Or(cmp.Compare(b.LostExtents, a.LostExtents), cmp.Compare(b.UnderReplicatedExtents, a.UnderReplicatedExtents), cmp.Compare(a.Content, b.Content))
 	})
 	return ranking
-}
-
-func listWorstFiles(view *catalog.View, ranking []DamagedContent) ([]DamagedFile, error) {
-	var worst []DamagedFile
-	for _, damaged := range ranking[:min(len(ranking), maxDamagedFiles)] {
-		content, err := view.RequireContent(damaged.Content)
-		if err != nil {
-			return nil, err
-		}
-		path, err := view.DescribeContentPath(content)
-		if err != nil {
-			return nil, err
-		}
-		worst = append(worst, DamagedFile{path, damaged.Damage})
-	}
-	return worst, nil
 }
