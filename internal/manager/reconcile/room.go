@@ -83,6 +83,9 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	shortages, hasEssentialWork, version := m.shortages.readResults()
 	view := m.config.Catalog.OpenLocalView()
 	defer view.Close()
+	if isHeld, err := view.IsHeld(); isHeld || err != nil {
+		return err // a held catalog frees nothing, so giving up replicas would make no room
+	}
 	current := m.newSnapshot(view)
 	defer current.Close()
 	tasks, err := m.updateEntries(current)
