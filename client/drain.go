@@ -14,7 +14,7 @@ import (
 const drainPollInterval = 250 * time.Millisecond
 
 // SetDraining starts or stops moving every replica off a depot, given by its
-// ID or address, or off all the depots of a site. It needs the admin role. Each replica is
+// name, ID or address, or off all the depots of a site. It needs the admin role. Each replica is
 // copied before it is removed, so no extent drops below k.
 func (c *Client) SetDraining(ctx context.Context, depotOrSite string, draining bool) error {
 	depots, err := c.selectDepots(ctx, depotOrSite)
@@ -63,9 +63,11 @@ func (c *Client) selectDepots(ctx context.Context, depotOrSite string) (*pb.Depo
 		switch depotOrSite {
 		case string(depot.Site):
 			return &pb.DepotSelection{Site: depotOrSite}, nil
+		case depot.Name:
+			return &pb.DepotSelection{NodeName: depotOrSite}, nil
 		case depot.ID.String(), depot.Address:
 			return &pb.DepotSelection{DepotId: depot.ID[:]}, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %q is not a site, or the ID or address of a listed depot", ErrNotFound, depotOrSite)
+	return nil, fmt.Errorf("%w: %q is not a site, or the name, ID or address of a listed depot", ErrNotFound, depotOrSite)
 }

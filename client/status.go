@@ -126,6 +126,11 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 // DepotStatus is a depot's entry in one manager's directory.
 type DepotStatus struct {
 	exnode.Depot
+	Name    string // of its node
+	Version string // empty unless it has reported one to this manager
+	// Problem says why a running depot cannot take uploads, and after any "; " what to do.
+	// If it is Online, its replicas can still be read.
+	Problem           string
 	Online, Draining  bool
 	CapacityBytes     int64 // lent by its owner
 	UsedBytes         int64
@@ -137,6 +142,28 @@ type DepotStatus struct {
 	// It returns to zero after a week without damage, and when the depot restarts.
 	DamagedAllocations int64
 	LastDamageAge      time.Duration // zero without DamagedAllocations
+}
+
+// DepotState summarizes a DepotStatus.
+type DepotState string
+
+// The states of a depot.
+const (
+	DepotOnline   DepotState = "online"
+	DepotUnusable DepotState = "unusable" // it is running, but has a Problem
+	DepotOffline  DepotState = "offline"
+)
+
+// GetState disregards whether the depot is draining.
+func (d DepotStatus) GetState() DepotState {
+	switch {
+	case d.Problem != "":
+		return DepotUnusable
+	case d.Online:
+		return DepotOnline
+	default:
+		return DepotOffline
+	}
 }
 
 // ListDepots returns every depot that has joined the cluster.
@@ -153,6 +180,9 @@ func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
 		}
 		depots[index] = DepotStatus{
 			Depot:              depot,
+			Name:               info.GetNodeName(),
+			Version:            info.GetVersion(),
+			Problem:            info.GetProblem(),
 			Online:             info.GetOnline(),
 			Draining:           info.GetDraining(),
 			CapacityBytes:      info.GetCapacityBytes(),

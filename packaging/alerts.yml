@@ -69,6 +69,55 @@ groups:
         annotations:
           summary: Manager {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left.
 
+      - alert: DepotfsManagerStorageFault
+        expr: depotfs_manager_storage_fault == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Manager {{ $labels.instance }} only renews leases, because its disk is full or its catalog is damaged.
+
+      - alert: DepotfsCatalogFull
+        expr: max(depotfs_manager_refusing_growth) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Uploads are refused, because managers are short of disk space. Run depotfs doctor.
+
+      - alert: DepotfsManagerBlocked
+        expr: depotfs_manager_blocked == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Manager {{ $labels.instance }} and a site's depots cannot connect in both directions. Run depotfs doctor.
+
+      - alert: DepotfsManagerVersionsDiffer
+        expr: count(count by (version) (depotfs_manager_info)) > 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: The managers run {{ $value }} different versions.
+
+      - alert: DepotfsDepotUnusable
+        expr: max by (site) (depotfs_site_unusable_depots and on (instance) depotfs_raft_is_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} running depots at {{ $labels.site }} cannot take uploads. Run depotfs depots."
+
+      - alert: DepotfsNoRoomForRepair
+        expr: max(depotfs_cluster_repair_room_shortage and depotfs_raft_is_leader == 1) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: The next loss of sites could not be repaired. Run depotfs status.
+
+      - alert: DepotfsUploadsRefused
+        expr: max(depotfs_cluster_uploads_refused and depotfs_raft_is_leader == 1) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Uploads are refused for lack of depot space or sites. Run depotfs status.
+
       - alert: DepotfsSiteDown
         expr: max by (site) (depotfs_site_online_depots and on (instance) depotfs_raft_is_leader == 1) == 0
         for: 10m

@@ -150,3 +150,66 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Manager a has 1GiB of disk space left."}
+
+  - name: the leader and one other manager report new faults, of which only the leader's view of the cluster counts
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_raft_is_leader{instance="a"}', values: 1x30}
+      - {series: 'depotfs_raft_is_leader{instance="b"}', values: 0x30}
+      - {series: 'depotfs_manager_storage_fault{instance="b"}', values: 0x9 1x20}
+      - {series: 'depotfs_manager_refusing_growth{instance="a"}', values: 0x9 1x20}
+      - {series: 'depotfs_manager_blocked{instance="b"}', values: 0x9 1x20}
+      - {series: 'depotfs_site_unusable_depots{instance="a", site="x"}', values: 0x9 2x20}
+      - {series: 'depotfs_site_unusable_depots{instance="b", site="y"}', values: 1x30}
+      - {series: 'depotfs_cluster_repair_room_shortage{instance="a"}', values: 0x9 1x20}
+      - {series: 'depotfs_cluster_uploads_refused{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: DepotfsManagerStorageFault, eval_time: 9m}
+      - alertname: DepotfsManagerStorageFault
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "Manager b only renews leases, because its disk is full or its catalog is damaged."}
+      - {alertname: DepotfsCatalogFull, eval_time: 9m}
+      - alertname: DepotfsCatalogFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Uploads are refused, because managers are short of disk space. Run depotfs doctor."}
+      - {alertname: DepotfsManagerBlocked, eval_time: 9m}
+      - alertname: DepotfsManagerBlocked
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "Manager b and a site's depots cannot connect in both directions. Run depotfs doctor."}
+      - {alertname: DepotfsDepotUnusable, eval_time: 9m}
+      - alertname: DepotfsDepotUnusable
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: x}
+            exp_annotations: {summary: "2 running depots at x cannot take uploads. Run depotfs depots."}
+      - {alertname: DepotfsNoRoomForRepair, eval_time: 9m}
+      - alertname: DepotfsNoRoomForRepair
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The next loss of sites could not be repaired. Run depotfs status."}
+      - {alertname: DepotfsUploadsRefused, eval_time: 9m}
+      - alertname: DepotfsUploadsRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Uploads are refused for lack of depot space or sites. Run depotfs status."}
+
+  - name: an upgrade of the managers is left unfinished
+    interval: 1m
+    input_series:
+      - {series: 'depotfs_manager_info{instance="a", version="v1.0.0"}', values: 1x1500}
+      - {series: 'depotfs_manager_info{instance="b", version="v1.1.0"}', values: 1x1500}
+    alert_rule_test:
+      - {alertname: DepotfsManagerVersionsDiffer, eval_time: 9m}
+      - alertname: DepotfsManagerVersionsDiffer
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The managers run 2 different versions."}

@@ -25,6 +25,7 @@ type inventoryCounts struct {
 }
 
 type depotInventoryReport struct {
+	Name    string `json:"name"`
 	Site    string `json:"site"`
 	Address string `json:"address"`
 	Listed  int64  `json:"listed_allocations"`
@@ -55,7 +56,7 @@ func newInventoryReport(response *pb.TakeInventoryResponse) inventoryReport {
 		report.Unlisted += counts.Unlisted
 		report.UnlistedBytes += counts.UnlistedBytes
 		report.Depots = append(report.Depots, depotInventoryReport{
-			depot.GetDepot().GetSite(), depot.GetDepot().GetAddress(), depot.GetListedCount(), counts, depot.GetError(),
+			depot.GetNodeName(), depot.GetDepot().GetSite(), depot.GetDepot().GetAddress(), depot.GetListedCount(), counts, depot.GetError(),
 		})
 	}
 	return report
@@ -87,9 +88,9 @@ reverse: it belongs to a transfer in progress, is garbage, or is newer than a re
 				return err
 			}
 			if !a.json && len(report.Depots) > 0 {
-				table := terminal.NewTable(a.stdout, "SITE", "ADDRESS", "LISTED", "MISSING", "UNLISTED", "UNLISTED SIZE", "ERROR")
+				table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "LISTED", "MISSING", "UNLISTED", "UNLISTED SIZE", "ERROR")
 				for _, depot := range report.Depots {
-					table.AddRow(depot.Site, depot.Address, depot.Listed, depot.Missing, depot.Unlisted, terminal.FormatSize(depot.UnlistedBytes), depot.Error)
+					table.AddRow(depot.Name, depot.Site, depot.Address, depot.Listed, depot.Missing, depot.Unlisted, terminal.FormatSize(depot.UnlistedBytes), depot.Error)
 				}
 				if err := table.Flush(); err != nil {
 					return err

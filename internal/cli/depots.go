@@ -36,24 +36,29 @@ func (a *app) newDepotsCommand() *cobra.Command {
 }
 
 type depotReport struct {
-	ID                       exnode.DepotID `json:"depot"`
-	Site                     exnode.Site    `json:"site"`
-	Address                  string         `json:"address"`
-	Online                   bool           `json:"online"`
-	Draining                 bool           `json:"draining"`
-	CapacityBytes            int64          `json:"capacity_bytes"`
-	UsedBytes                int64          `json:"used_bytes"`
-	FreeBytes                int64          `json:"free_bytes"`
-	Allocations              int64          `json:"allocations"`
-	MaxLeaseSeconds          float64        `json:"max_lease_seconds"`
-	MinLeaseRemainingSeconds float64        `json:"min_lease_remaining_seconds"`
-	DamagedAllocations       int64          `json:"damaged_allocations"`
-	LastDamageAgeSeconds     float64        `json:"last_damage_age_seconds,omitempty"`
+	ID                       exnode.DepotID    `json:"depot"`
+	Name                     string            `json:"name"`
+	State                    client.DepotState `json:"state"`
+	Problem                  string            `json:"problem,omitempty"`
+	Version                  string            `json:"version,omitempty"`
+	Site                     exnode.Site       `json:"site"`
+	Address                  string            `json:"address"`
+	Online                   bool              `json:"online"`
+	Draining                 bool              `json:"draining"`
+	CapacityBytes            int64             `json:"capacity_bytes"`
+	UsedBytes                int64             `json:"used_bytes"`
+	FreeBytes                int64             `json:"free_bytes"`
+	Allocations              int64             `json:"allocations"`
+	MaxLeaseSeconds          float64           `json:"max_lease_seconds"`
+	MinLeaseRemainingSeconds float64           `json:"min_lease_remaining_seconds"`
+	DamagedAllocations       int64             `json:"damaged_allocations"`
+	LastDamageAgeSeconds     float64           `json:"last_damage_age_seconds,omitempty"`
 }
 
 func (a *app) printDepotReports(depots []client.DepotStatus) error {
 	for _, depot := range depots {
 		err := a.printJSON(depotReport{
+			Name: depot.Name, State: depot.GetState(), Problem: depot.Problem, Version: depot.Version,
 			ID: depot.ID, Site: depot.Site, Address: depot.Address, Online: depot.Online, Draining: depot.Draining,
 			CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
 			MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
@@ -67,12 +72,9 @@ func (a *app) printDepotReports(depots []client.DepotStatus) error {
 }
 
 func (a *app) printDepotTable(depots []client.DepotStatus) error {
-	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED")
+	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED", "VERSION")
 	for _, depot := range depots {
-		state, leaseLeft, damage := "offline", "-", "-"
-		if depot.Online {
-			state = "online"
-		}
+		state, leaseLeft, damage := string(depot.GetState()), "-", "-"
 		if depot.Draining {
 			state += ",draining"
 		}
@@ -82,9 +84,30 @@ func (a *app) printDepotTable(depots []client.DepotStatus) error {
 		if depot.DamagedAllocations > 0 {
 			damage = fmt.Sprintf("%d, last %s ago", depot.DamagedAllocations, terminal.FormatDuration(depot.LastDamageAge))
 		}
-		table.AddRow(depot.ID, depot.Site, depot.Address, state,
+		table.AddRow(depot.Name, depot.Site, depot.Address, state,
 			terminal.FormatSize(depot.UsedBytes), terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
-			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage)
+			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, cmp.Or(depot.Version, "-"))
 	}
-	return table.Flush()
+	err := table.Flush()
+	for _, depot := range depots {
+		if depot.Problem != "" {
+			err = cmp.Or(err, a.printResult(nil, "%s is unusable: %s", depot.Name, depot.Problem))
+		}
+	}
+	return err
 }
+
+// depotNames lets every command call a depot by its node's name, which exNodes do not hold.
+type depotNames map[exnode.DepotID]string
+
+// loadDepotNames returns no names if the catalog fails to answer, since they are never a command's result.
+func loadDepotNames(ctx context.Context, c *client.Client) depotNames {
+	depots, _ := c.ListDepots(ctx)
+	names := depotNames{}
+	for _, depot := range depots {
+		names[depot.ID] = depot.Name
+	}
+	return names
+}
+
+func (n depotNames) getName(id exnode.DepotID) string { return cmp.Or(n[id], id.String()) }

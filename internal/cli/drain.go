@@ -19,7 +19,7 @@ func (a *app) newDrainCommand() *cobra.Command {
 		Use:   "drain DEPOT|SITE",
 		Short: "Move every replica off a depot or a site",
 		Long: `Move every replica off a depot or a site, and wait until it can be switched off.
-DEPOT is an ID or an address from "depotfs depots".
+DEPOT is a name, an ID or an address from "depotfs depots".
 
 Each replica is copied before it is removed. The depots take no new replicas until
 --cancel. Draining needs the admin role, and continues if the command is interrupted.`,

@@ -101,6 +101,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Replicas and health",
 		a.newStatusCommand(),
+		a.newDoctorCommand(),
 		a.newDepotsCommand(),
 		a.newDashboardCommand(),
 		a.newVerifyCommand(),

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -112,7 +113,7 @@ func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath str
 	if recursive {
 		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true, FailOnMove: true, ResolveSymlinks: true})
 	}
-	writeExNode := writeExNodeText
+	writeExNode := exNodeTextWriter{sync.OnceValue(func() depotNames { return loadDepotNames(ctx, c) })}.writeExNode
 	if a.json {
 		writeExNode = writeExNodeJSON
 	}
@@ -178,7 +179,9 @@ func writeExNodeJSON(output *bufio.Writer, file exnode.File, extents iter.Seq2[e
 	return err
 }
 
-func writeExNodeText(output *bufio.Writer, file exnode.File, extents iter.Seq2[exnode.Extent, error]) error {
+type exNodeTextWriter struct{ getDepotNames func() depotNames }
+
+func (w exNodeTextWriter) writeExNode(output *bufio.Writer, file exnode.File, extents iter.Seq2[exnode.Extent, error]) error {
 	fmt.Fprintln(output, formatEntry(file, "", true))
 	if file.Type != exnode.TypeFile {
 		return nil
@@ -190,8 +193,8 @@ func writeExNodeText(output *bufio.Writer, file exnode.File, extents iter.Seq2[e
 		}
 		fmt.Fprintf(output, "  extent at %d, %s, digest %.16s\n", extent.Offset, terminal.FormatSize(extent.Length), extent.Digest)
 		for _, replica := range extent.Replicas {
-			fmt.Fprintf(output, "    %-12s %-22s %-11s lease %s\n",
-				replica.Depot.Site, terminal.EscapeText(replica.Depot.Address), replica.State, terminal.FormatDuration(replica.LeaseRemaining))
+			fmt.Fprintf(output, "    %-12s %-16s %-22s %-11s lease %s\n", replica.Depot.Site, w.getDepotNames().getName(replica.Depot.ID),
+				terminal.EscapeText(replica.Depot.Address), replica.State, terminal.FormatDuration(replica.LeaseRemaining))
 		}
 	}
 	return nil

@@ -47,6 +47,7 @@ type checkReport struct {
 
 type damageReport struct {
 	ID           exnode.DepotID `json:"depot"`
+	Name         string         `json:"name"`
 	Site         exnode.Site    `json:"site"`
 	Address      string         `json:"address"`
 	ReplicaCount int64          `json:"damaged_replicas"`
@@ -60,14 +61,18 @@ func (a *app) newCheckCommand(checkFiles checkFunc, resultVerb string, command *
 			bar.Update(terminal.Progress{Files: totals.Files, Bytes: totals.Bytes})
 		})
 		bar.Stop()
-		return a.printCheckResult(resultVerb, result, err)
+		var names depotNames
+		if len(result.Damage) > 0 {
+			names = loadDepotNames(ctx, c)
+		}
+		return a.printCheckResult(resultVerb, result, names, err)
 	})
 	return command
 }
 
 // printCheckResult prints the totals and returns the command's error. With
 // --json, one last line holds both.
-func (a *app) printCheckResult(resultVerb string, result client.CheckResult, err error) error {
+func (a *app) printCheckResult(resultVerb string, result client.CheckResult, names depotNames, err error) error {
 	if _, isMissing := errors.AsType[*client.MissingExtentsError](err); err != nil && !isMissing && !a.json {
 		return err // the totals are incomplete
 	}
@@ -76,10 +81,10 @@ func (a *app) printCheckResult(resultVerb string, result client.CheckResult, err
 	}
 	report := checkReport{result.Files, result.Extents, result.UnderReplicatedExtents, result.LostExtents, result.MinLeaseRemaining.Seconds(), nil, nil}
 	for _, damage := range result.Damage {
-		report.Damage = append(report.Damage, damageReport{damage.ID, damage.Site, damage.Address, damage.ReplicaCount})
+		report.Damage = append(report.Damage, damageReport{damage.ID, names.getName(damage.ID), damage.Site, damage.Address, damage.ReplicaCount})
 		if !a.json {
 			fmt.Fprintf(a.stdout, "Depot %s at %s (%s): %s absent, corrupt or unreadable\n",
-				damage.ID, damage.Site, damage.Address, terminal.FormatCount(damage.ReplicaCount, "replica"))
+				names.getName(damage.ID), damage.Site, damage.Address, terminal.FormatCount(damage.ReplicaCount, "replica"))
 		}
 	}
 	if err != nil {

@@ -23,12 +23,15 @@ var (
 	repairBacklogBytes     = newDescription("cluster_repair_backlog_bytes", "Bytes to copy until every readable extent is at k.")
 	lapsedLeases           = newDescription("cluster_lapsed_leases_total", "Replicas ever lost to an expired lease.")
 	catalogHeld            = newDescription("cluster_catalog_held", "1 while a restored or recovered catalog frees no space.")
+	roomShortage           = newDescription("cluster_repair_room_shortage", "1 while the stored data could not be repaired after the loss of k - 1 sites.")
+	uploadsRefused         = newDescription("cluster_uploads_refused", "1 while an upload of 1 MiB would be refused for lack of depot space or sites.")
 	statusAge              = newDescription("cluster_status_age_seconds", "Age of the other depotfs_cluster metrics.")
 
-	siteDepots        = newDescription("site_depots", "Depots that have joined and are not draining.", "site")
-	siteOnlineDepots  = newDescription("site_online_depots", "Online depots that are not draining.", "site")
-	siteCapacityBytes = newDescription("site_capacity_bytes", "Capacity of the online depots that are not draining.", "site")
-	siteFreeBytes     = newDescription("site_free_bytes", "Free space on the online depots that are not draining.", "site")
+	siteDepots         = newDescription("site_depots", "Depots that have joined and are not draining.", "site")
+	siteOnlineDepots   = newDescription("site_online_depots", "Online depots that are not draining.", "site")
+	siteUnusableDepots = newDescription("site_unusable_depots", "Running depots that are not draining and cannot take uploads.", "site")
+	siteCapacityBytes  = newDescription("site_capacity_bytes", "Capacity of the usable depots that are not draining.", "site")
+	siteFreeBytes      = newDescription("site_free_bytes", "Free space on the usable depots that are not draining.", "site")
 )
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
@@ -89,6 +92,7 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 	for site, totals := range sumBySite(c.config.ListDepots()) {
 		sendGauge(siteDepots, totals.depotCount, site)
 		sendGauge(siteOnlineDepots, totals.onlineCount, site)
+		sendGauge(siteUnusableDepots, totals.unusableCount, site)
 		sendGauge(siteCapacityBytes, totals.capacityBytes, site)
 		sendGauge(siteFreeBytes, totals.freeBytes, site)
 	}
@@ -97,7 +101,10 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(underReplicatedExtents, status.GetUnderReplicatedExtents())
 		sendGauge(lostExtents, status.GetLostExtents())
 		sendGauge(repairBacklogBytes, status.GetRepairBacklogBytes())
-		sendGauge(catalogHeld, map[bool]int64{true: 1}[status.GetHeld()])
+		indicator := map[bool]int64{true: 1}
+		sendGauge(catalogHeld, indicator[status.GetHeld()])
+		sendGauge(roomShortage, indicator[status.GetRepair().GetRoomShortage() != ""])
+		sendGauge(uploadsRefused, indicator[status.GetRepair().GetUploadRefusal() != ""])
 		metrics <- prometheus.MustNewConstMetric(lapsedLeases, prometheus.CounterValue, float64(status.GetLapsedLeases()))
 		metrics <- prometheus.MustNewConstMetric(statusAge, prometheus.GaugeValue, time.Since(status.startedAt).Seconds())
 	}
@@ -116,7 +123,7 @@ func (c *Collector) waitForUpdate() {
 	}
 }
 
-type siteTotals struct{ depotCount, onlineCount, capacityBytes, freeBytes int64 }
+type siteTotals struct{ depotCount, onlineCount, capacityBytes, freeBytes, unusableCount int64 }
 
 // sumBySite omits draining depots, so that a retired site raises no alert.
 func sumBySite(depots []*pb.DepotInfo) map[string]siteTotals {
@@ -129,6 +136,10 @@ func sumBySite(depots []*pb.DepotInfo) map[string]siteTotals {
 		totals.depotCount++
 		if depot.GetOnline() {
 			totals.onlineCount++
+		}
+		if depot.GetProblem() != "" {
+			totals.unusableCount++
+		} else if depot.GetOnline() {
 			totals.capacityBytes += depot.GetCapacityBytes()
 			totals.freeBytes += depot.GetFreeBytes()
 		}

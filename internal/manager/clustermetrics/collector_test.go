@@ -70,7 +70,8 @@ func TestSiteTotalsOmitUnusableSpace(t *testing.T) {
 	}
 	totals := sumBySite([]*pb.DepotInfo{
 		newDepot("mixed", true, false), newDepot("mixed", false, false), newDepot("mixed", true, true),
+		{Depot: &pb.Depot{Site: "mixed"}, Online: true, Problem: "its maximum lease is short", CapacityBytes: 100, FreeBytes: 40},
 		newDepot("offline", false, false), newDepot("retired", false, true),
 	})
-	require.Equal(t, map[string]siteTotals{"mixed": {2, 1, 100, 40}, "offline": {depotCount: 1}}, totals)
+	require.Equal(t, map[string]siteTotals{"mixed": {3, 2, 100, 40, 1}, "offline": {depotCount: 1}}, totals)
 }

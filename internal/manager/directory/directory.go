@@ -305,7 +305,7 @@ func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) 
 func (d *Directory) markOnline(id exnode.DepotID) {
 	record := d.ensureRecord(id)
 	if record.IsOffline() {
-		d.logger.Info("depot is online", "depot", id, "address", record.Address)
+		d.logger.Info("depot is online", "depot", id, "name", record.NodeName, "address", record.Address)
 	}
 	record.Online, record.OfflineSince = record.heartbeatCount > 0, time.Time{}
 }
@@ -313,7 +313,7 @@ func (d *Directory) markOnline(id exnode.DepotID) {
 func (d *Directory) markOffline(id exnode.DepotID, reason string) {
 	if record := d.ensureRecord(id); !record.IsOffline() {
 		record.Online, record.OfflineSince = false, time.Now()
-		d.logger.Warn("depot is offline", "depot", id, "address", record.Address, "reason", reason)
+		d.logger.Warn("depot is offline", "depot", id, "name", record.NodeName, "address", record.Address, "reason", reason)
 	}
 }
 

@@ -147,7 +147,7 @@ func (k Keeper) scanAllocations(ctx context.Context, depot exnode.Depot, visit f
 func (s *depotSurvey) isConfirmed(key exnode.ManageKey) bool { return s.err == nil && !s.missing[key] }
 
 func (s *depotSurvey) encodeReport(view *catalog.View) *pb.TakeInventoryResponse_DepotInventory {
-	report := &pb.TakeInventoryResponse_DepotInventory{Depot: s.depot.Encode(), ListedCount: view.GetDepotUsage(s.depot.Number).Replicas}
+	report := &pb.TakeInventoryResponse_DepotInventory{Depot: s.depot.Encode(), NodeName: s.depot.NodeName, ListedCount: view.GetDepotUsage(s.depot.Number).Replicas}
 	if s.err != nil {
 		report.Error = s.err.Error()
 		return report

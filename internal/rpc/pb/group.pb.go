@@ -644,6 +644,7 @@ type TakeInventoryResponse_DepotInventory struct {
 	MissingCount  int64                  `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`    // listed, but not on the depot
 	UnlistedCount int64                  `protobuf:"varint,5,opt,name=unlisted_count,json=unlistedCount,proto3" json:"unlisted_count,omitempty"` // on the depot, but not listed
 	UnlistedBytes int64                  `protobuf:"varint,6,opt,name=unlisted_bytes,json=unlistedBytes,proto3" json:"unlisted_bytes,omitempty"`
+	NodeName      string                 `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +721,13 @@ func (x *TakeInventoryResponse_DepotInventory) GetUnlistedBytes() int64 {
 	return 0
 }
 
+func (x *TakeInventoryResponse_DepotInventory) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
 var File_depotfs_v1_group_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_group_proto_rawDesc = "" +
@@ -759,19 +767,20 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x15BackUpCatalogResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\x16\n" +
-	"\x14TakeInventoryRequest\"\xa2\x03\n" +
+	"\x14TakeInventoryRequest\"\xbf\x03\n" +
 	"\x15TakeInventoryResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12H\n" +
 	"\x06depots\x18\x03 \x03(\v20.depotfs.v1.TakeInventoryResponse.DepotInventoryR\x06depots\x12'\n" +
-	"\x0fadoptable_count\x18\x04 \x01(\x03R\x0eadoptableCount\x1a\xe5\x01\n" +
+	"\x0fadoptable_count\x18\x04 \x01(\x03R\x0eadoptableCount\x1a\x82\x02\n" +
 	"\x0eDepotInventory\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12!\n" +
 	"\flisted_count\x18\x03 \x01(\x03R\vlistedCount\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\x03R\fmissingCount\x12%\n" +
 	"\x0eunlisted_count\x18\x05 \x01(\x03R\runlistedCount\x12%\n" +
-	"\x0eunlisted_bytes\x18\x06 \x01(\x03R\runlistedBytes\"0\n" +
+	"\x0eunlisted_bytes\x18\x06 \x01(\x03R\runlistedBytes\x12\x1b\n" +
+	"\tnode_name\x18\a \x01(\tR\bnodeName\"0\n" +
 	"\x12ReleaseHoldRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x15\n" +
 	"\x13ReleaseHoldResponse2\xbb\x03\n" +
