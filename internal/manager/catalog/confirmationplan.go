@@ -111,6 +111,16 @@ func (r *reader) PlanSaveFiles(request *pb.SaveFilesRequest, user string) (*Conf
 	return plan, nil
 }
 
+// PlanRepeatedSaveFiles is the plan for a request whose upload has ended. The catalog rejects
+// it, unless it repeats one that took effect, which must then be as durable as its files require.
+func (r *reader) PlanRepeatedSaveFiles(request *pb.SaveFilesRequest) *ConfirmationPlan {
+	plan := r.NewConfirmationPlan()
+	if stated := (Upload{}).getStrictestPolicy(request.GetFiles()); stated.MinReplicas > 0 {
+		plan.Policy = stated
+	}
+	return plan
+}
+
 func (r *reader) planFileUpdate(plan *ConfirmationPlan, upload Upload, update *pb.FileUpdate) error {
 	extents, _ := decodeStoredExtents(update, upload.Epoch) // the state machine reports invalid extents
 	if commit := update.GetCommit(); commit.GetPrefixLength() > 0 {

@@ -77,7 +77,9 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := cmp.Or(t.propagateChanges(), t.consumeReservation(upload)); err != nil {
 		return nil, err
 	}
-	return &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}, nil
+	response := &pb.SaveFilesResponse{Results: results, MinLeaseRemainingNanos: int64(saver.leastLease)}
+	response.Completed, err = t.applyCompletion(command, response)
+	return response, err
 }
 
 func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error {

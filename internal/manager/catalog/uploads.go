@@ -152,6 +152,11 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if length := max(len(request.GetSource()), len(request.GetWriterSite())); length > maxSourceLength {
 		return nil, reject(connect.CodeInvalidArgument, "source or writer_site has %d bytes, the limit is %d", length, maxSourceLength)
 	}
+	if request.GetRequiresNewRoot() {
+		if err := t.checkNewRoot(string(request.GetRoot())); err != nil {
+			return nil, err
+		}
+	}
 	upload := Upload{
 		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
@@ -177,6 +182,14 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	}, nil
 }
 
+func (t *transaction) checkNewRoot(root string) error {
+	destination, err := t.findTarget(root)
+	if destination.existing != nil && err == nil {
+		return reject(connect.CodeAlreadyExists, "%q exists, but the upload requires a new root", root)
+	}
+	return err
+}
+
 func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 	if !upload.IsResumable() {
 		return Upload{}, false, nil
@@ -192,10 +205,7 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	upload, err := t.RequireUpload(request.GetToken(), t.caller.GetName())
 	if connect.CodeOf(err) == connect.CodeAborted {
-		if request.GetCompleted() {
-			return t.completeEndedUpload(UploadID(request.GetToken().GetId()))
-		}
-		return nil // this epoch has already ended
+		return t.closeEndedEpoch(request)
 	}
 	if err == nil && len(request.GetOrphanDepotNumbers()) > 0 {
 		t.enqueueOrphansOn(request.GetOrphanDepotNumbers(), upload.Epoch)

@@ -3,7 +3,6 @@ package uploadservice
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,12 +32,13 @@ func (s *Service) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (
 	if err != nil {
 		return nil, err
 	}
-	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message}
+	command := &pb.SaveFilesCommand{Token: request.GetToken(), Files: request.GetFiles(), Confirmation: confirmed.message, Completion: request.GetCompletion()}
 	result, err := s.proposeConfirmed(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: s.estimateSpace(), Operation: &pb.Command_SaveFiles{SaveFiles: command}}, confirmed)
 	if err != nil {
 		return nil, err
 	}
 	response := result.GetSaveFiles()
+	response.Revision = result.GetRevision()
 	response.MinLeaseRemainingNanos = max(0, response.GetMinLeaseRemainingNanos()-int64(time.Since(confirmed.encodedAt)))
 	if result.GetReplayed() {
 		response.MinLeaseRemainingNanos = 0
@@ -68,7 +68,7 @@ func (s *Service) Concatenate(ctx context.Context, request *pb.ConcatenateReques
 }
 
 func checkRequestSize(request *pb.SaveFilesRequest) error {
-	itemCount := len(request.GetFiles())
+	itemCount := len(request.GetFiles()) + len(request.GetCompletion().GetEarlierRequestIds())
 	for _, update := range request.GetFiles() {
 		itemCount += len(update.GetExtents())
 	}
@@ -82,13 +82,8 @@ func checkRequestSize(request *pb.SaveFilesRequest) error {
 // plan is safe, because the catalog counts only the replicas that a plan covers.
 func (s *Service) planSaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*catalog.ConfirmationPlan, error) {
 	user := transport.GetPeer(ctx).Name
-	if !slices.ContainsFunc(request.GetFiles(), commitsEarlierExtents) {
-		view := s.catalog.OpenLocalView()
-		plan, err := view.PlanSaveFiles(request, user)
-		view.Close()
-		if err == nil {
-			return plan, nil
-		}
+	if plan := s.planFromLocalView(request, user); plan != nil {
+		return plan, nil
 	}
 	view, err := s.catalog.OpenView(ctx)
 	if err != nil {
@@ -97,10 +92,24 @@ func (s *Service) planSaveFiles(ctx context.Context, request *pb.SaveFilesReques
 	defer view.Close()
 	plan, err := view.PlanSaveFiles(request, user)
 	if connect.CodeOf(err) == connect.CodeAborted {
-		// The catalog will reject the command too, unless an earlier attempt took effect.
-		return view.NewConfirmationPlan(), nil
+		return view.PlanRepeatedSaveFiles(request), nil
 	}
 	return plan, err
+}
+
+// planFromLocalView returns nil if this manager may not know all the extents that request commits.
+func (s *Service) planFromLocalView(request *pb.SaveFilesRequest, user string) *catalog.ConfirmationPlan {
+	view := s.catalog.OpenLocalView()
+	defer view.Close()
+	observedRevision := catalog.Revision(request.GetObservedRevision())
+	hasRegistrations := observedRevision != 0 && view.Revision() >= observedRevision
+	for _, update := range request.GetFiles() {
+		if update.GetCommit().GetPrefixLength() > 0 || !hasRegistrations && commitsEarlierExtents(update) {
+			return nil
+		}
+	}
+	plan, _ := view.PlanSaveFiles(request, user) // only a linearizable view can reject the request
+	return plan
 }
 
 // commitsEarlierExtents reports whether an update commits extents that it does not carry.

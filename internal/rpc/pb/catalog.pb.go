@@ -1789,6 +1789,7 @@ type SaveFilesCommand struct {
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Files         []*FileUpdate          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	Confirmation  *Confirmation          `protobuf:"bytes,3,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Completion    *UploadCompletion      `protobuf:"bytes,4,opt,name=completion,proto3" json:"completion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1840,6 +1841,13 @@ func (x *SaveFilesCommand) GetFiles() []*FileUpdate {
 func (x *SaveFilesCommand) GetConfirmation() *Confirmation {
 	if x != nil {
 		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *SaveFilesCommand) GetCompletion() *UploadCompletion {
+	if x != nil {
+		return x.Completion
 	}
 	return nil
 }
@@ -3474,11 +3482,14 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vlease_nanos\x18\x02 \x01(\x03R\n" +
 	"leaseNanos\x12\x1f\n" +
 	"\vfailed_keys\x18\x03 \x03(\fR\n" +
-	"failedKeys\"\xad\x01\n" +
+	"failedKeys\"\xeb\x01\n" +
 	"\x10SaveFilesCommand\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x02 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x12<\n" +
-	"\fconfirmation\x18\x03 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x8c\x01\n" +
+	"\fconfirmation\x18\x03 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\x12<\n" +
+	"\n" +
+	"completion\x18\x04 \x01(\v2\x1c.depotfs.v1.UploadCompletionR\n" +
+	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
 	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x90\x04\n" +
@@ -3687,13 +3698,14 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*UpdateUploadRequest)(nil),       // 73: depotfs.v1.UpdateUploadRequest
 	(*UploadToken)(nil),               // 74: depotfs.v1.UploadToken
 	(*FileUpdate)(nil),                // 75: depotfs.v1.FileUpdate
-	(*ConcatenateRequest)(nil),        // 76: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 77: depotfs.v1.Demand
-	(*Depot)(nil),                     // 78: depotfs.v1.Depot
-	(*Attributes)(nil),                // 79: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 80: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 81: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 82: depotfs.v1.UploadKind
+	(*UploadCompletion)(nil),          // 76: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 77: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 78: depotfs.v1.Demand
+	(*Depot)(nil),                     // 79: depotfs.v1.Depot
+	(*Attributes)(nil),                // 80: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 81: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 82: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 83: depotfs.v1.UploadKind
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -3761,29 +3773,30 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	74, // 62: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
 	75, // 63: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
 	17, // 64: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	76, // 65: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	17, // 66: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	37, // 67: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	21, // 68: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	77, // 69: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	77, // 70: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	78, // 71: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	79, // 72: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	26, // 73: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	35, // 74: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	77, // 75: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	36, // 76: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	80, // 77: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	81, // 78: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 79: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	74, // 80: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	80, // 81: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	82, // 82: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	76, // 65: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	77, // 66: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	17, // 67: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	37, // 68: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	21, // 69: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	78, // 70: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	78, // 71: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	79, // 72: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	80, // 73: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	26, // 74: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	35, // 75: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	78, // 76: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	36, // 77: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	81, // 78: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	82, // 79: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 80: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	74, // 81: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	81, // 82: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	83, // 83: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }

@@ -193,8 +193,11 @@ type OpenUploadRequest struct {
 	RemainingBytes int64                  `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"` // to reserve, before replication
 	WriterSite     string                 `protobuf:"bytes,6,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`              // where the client runs; only a hint for followers
 	Kind           UploadKind             `protobuf:"varint,7,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Fail with already_exists if root exists, and with failed_precondition if one of its ancestors is
+	// not a directory, as a symlink is not. A client then need not look root up first.
+	RequiresNewRoot bool `protobuf:"varint,8,opt,name=requires_new_root,json=requiresNewRoot,proto3" json:"requires_new_root,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OpenUploadRequest) Reset() {
@@ -274,6 +277,13 @@ func (x *OpenUploadRequest) GetKind() UploadKind {
 		return x.Kind
 	}
 	return UploadKind_UPLOAD_KIND_UNSPECIFIED
+}
+
+func (x *OpenUploadRequest) GetRequiresNewRoot() bool {
+	if x != nil {
+		return x.RequiresNewRoot
+	}
+	return false
 }
 
 type OpenUploadResponse struct {
@@ -465,8 +475,12 @@ type SaveFilesRequest struct {
 	ConfirmTimeoutNanos int64 `protobuf:"varint,4,opt,name=confirm_timeout_nanos,json=confirmTimeoutNanos,proto3" json:"confirm_timeout_nanos,omitempty"`
 	// Depots that the client has found silent. The manager does not wait for them, nor count their replicas.
 	SilentDepotNumbers []uint32 `protobuf:"varint,5,rep,packed,name=silent_depot_numbers,json=silentDepotNumbers,proto3" json:"silent_depot_numbers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest revision among the upload's epoch and its responses. A manager that has applied it
+	// knows the registered extents without a linearizable read. Zero always asks for that read.
+	ObservedRevision uint64            `protobuf:"varint,6,opt,name=observed_revision,json=observedRevision,proto3" json:"observed_revision,omitempty"`
+	Completion       *UploadCompletion `protobuf:"bytes,7,opt,name=completion,proto3" json:"completion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SaveFilesRequest) Reset() {
@@ -534,6 +548,74 @@ func (x *SaveFilesRequest) GetSilentDepotNumbers() []uint32 {
 	return nil
 }
 
+func (x *SaveFilesRequest) GetObservedRevision() uint64 {
+	if x != nil {
+		return x.ObservedRevision
+	}
+	return 0
+}
+
+func (x *SaveFilesRequest) GetCompletion() *UploadCompletion {
+	if x != nil {
+		return x.Completion
+	}
+	return nil
+}
+
+// UploadCompletion makes a SaveFiles request also close its upload as completed, provided that it and
+// the earlier requests, which were unanswered when it was sent, have committed commit_count entries in all.
+type UploadCompletion struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	EarlierRequestIds [][]byte               `protobuf:"bytes,1,rep,name=earlier_request_ids,json=earlierRequestIds,proto3" json:"earlier_request_ids,omitempty"`
+	CommitCount       uint32                 `protobuf:"varint,2,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UploadCompletion) Reset() {
+	*x = UploadCompletion{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadCompletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadCompletion) ProtoMessage() {}
+
+func (x *UploadCompletion) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadCompletion.ProtoReflect.Descriptor instead.
+func (*UploadCompletion) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UploadCompletion) GetEarlierRequestIds() [][]byte {
+	if x != nil {
+		return x.EarlierRequestIds
+	}
+	return nil
+}
+
+func (x *UploadCompletion) GetCommitCount() uint32 {
+	if x != nil {
+		return x.CommitCount
+	}
+	return 0
+}
+
 // FileUpdate adds to the upload's pending file at path, creating it if needed.
 type FileUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +636,7 @@ type FileUpdate struct {
 
 func (x *FileUpdate) Reset() {
 	*x = FileUpdate{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +648,7 @@ func (x *FileUpdate) String() string {
 func (*FileUpdate) ProtoMessage() {}
 
 func (x *FileUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[6]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +661,7 @@ func (x *FileUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileUpdate.ProtoReflect.Descriptor instead.
 func (*FileUpdate) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileUpdate) GetPath() []byte {
@@ -643,7 +725,7 @@ type StoredExtent struct {
 
 func (x *StoredExtent) Reset() {
 	*x = StoredExtent{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +737,7 @@ func (x *StoredExtent) String() string {
 func (*StoredExtent) ProtoMessage() {}
 
 func (x *StoredExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[7]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +750,7 @@ func (x *StoredExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtent.ProtoReflect.Descriptor instead.
 func (*StoredExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredExtent) GetOffset() int64 {
@@ -709,7 +791,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +803,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +816,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredReplica) GetDepotNumber() uint32 {
@@ -778,7 +860,7 @@ type FileCommit struct {
 
 func (x *FileCommit) Reset() {
 	*x = FileCommit{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +872,7 @@ func (x *FileCommit) String() string {
 func (*FileCommit) ProtoMessage() {}
 
 func (x *FileCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +885,7 @@ func (x *FileCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCommit.ProtoReflect.Descriptor instead.
 func (*FileCommit) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileCommit) GetAttributes() *Attributes {
@@ -882,14 +964,16 @@ type SaveFilesResponse struct {
 	Depots  []*Depot               `protobuf:"bytes,2,rep,name=depots,proto3" json:"depots,omitempty"`
 	// Over the counted replicas of the committed files. It is zero if this answers
 	// a retry, because the age of the confirmation is then unknown.
-	MinLeaseRemainingNanos int64 `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"`
+	MinLeaseRemainingNanos int64  `protobuf:"varint,3,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3" json:"min_lease_remaining_nanos,omitempty"`
+	Revision               uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`   // of the command
+	Completed              bool   `protobuf:"varint,5,opt,name=completed,proto3" json:"completed,omitempty"` // the request's completion has closed the upload
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SaveFilesResponse) Reset() {
 	*x = SaveFilesResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +985,7 @@ func (x *SaveFilesResponse) String() string {
 func (*SaveFilesResponse) ProtoMessage() {}
 
 func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +998,7 @@ func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesResponse.ProtoReflect.Descriptor instead.
 func (*SaveFilesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SaveFilesResponse) GetResults() []*FileResult {
@@ -938,6 +1022,20 @@ func (x *SaveFilesResponse) GetMinLeaseRemainingNanos() int64 {
 	return 0
 }
 
+func (x *SaveFilesResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SaveFilesResponse) GetCompleted() bool {
+	if x != nil {
+		return x.Completed
+	}
+	return false
+}
+
 type FileResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // set if the file was committed
@@ -956,7 +1054,7 @@ type FileResult struct {
 
 func (x *FileResult) Reset() {
 	*x = FileResult{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1066,7 @@ func (x *FileResult) String() string {
 func (*FileResult) ProtoMessage() {}
 
 func (x *FileResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1079,7 @@ func (x *FileResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileResult.ProtoReflect.Descriptor instead.
 func (*FileResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileResult) GetVersion() uint64 {
@@ -1032,6 +1130,7 @@ type CloseUploadRequest struct {
 	KeepResumable bool                   `protobuf:"varint,2,opt,name=keep_resumable,json=keepResumable,proto3" json:"keep_resumable,omitempty"` // mark it interrupted instead of dropping its pending files
 	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, which finishes every directory that the upload marked
 	// Depots on which the client may have left allocations that are neither listed nor freed.
+	// They are searched even if the upload has already ended.
 	OrphanDepotNumbers []uint32 `protobuf:"varint,4,rep,packed,name=orphan_depot_numbers,json=orphanDepotNumbers,proto3" json:"orphan_depot_numbers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1039,7 +1138,7 @@ type CloseUploadRequest struct {
 
 func (x *CloseUploadRequest) Reset() {
 	*x = CloseUploadRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1150,7 @@ func (x *CloseUploadRequest) String() string {
 func (*CloseUploadRequest) ProtoMessage() {}
 
 func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1163,7 @@ func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadRequest.ProtoReflect.Descriptor instead.
 func (*CloseUploadRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseUploadRequest) GetToken() *UploadToken {
@@ -1103,7 +1202,7 @@ type CloseUploadResponse struct {
 
 func (x *CloseUploadResponse) Reset() {
 	*x = CloseUploadResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1214,7 @@ func (x *CloseUploadResponse) String() string {
 func (*CloseUploadResponse) ProtoMessage() {}
 
 func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1227,7 @@ func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadResponse.ProtoReflect.Descriptor instead.
 func (*CloseUploadResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
 }
 
 // ListUploadsRequest lists the uploads whose root is at or below path, or which have a mark there.
@@ -1141,7 +1240,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1252,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1265,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListUploadsRequest) GetPath() []byte {
@@ -1185,7 +1284,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1296,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1309,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*UploadInfo {
@@ -1236,7 +1335,7 @@ type UploadInfo struct {
 
 func (x *UploadInfo) Reset() {
 	*x = UploadInfo{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1347,7 @@ func (x *UploadInfo) String() string {
 func (*UploadInfo) ProtoMessage() {}
 
 func (x *UploadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1360,7 @@ func (x *UploadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadInfo.ProtoReflect.Descriptor instead.
 func (*UploadInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UploadInfo) GetId() uint64 {
@@ -1334,7 +1433,7 @@ type AbortUploadsRequest struct {
 
 func (x *AbortUploadsRequest) Reset() {
 	*x = AbortUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1445,7 @@ func (x *AbortUploadsRequest) String() string {
 func (*AbortUploadsRequest) ProtoMessage() {}
 
 func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1458,7 @@ func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbortUploadsRequest) GetRequestId() []byte {
@@ -1385,7 +1484,7 @@ type AbortUploadsResponse struct {
 
 func (x *AbortUploadsResponse) Reset() {
 	*x = AbortUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1496,7 @@ func (x *AbortUploadsResponse) String() string {
 func (*AbortUploadsResponse) ProtoMessage() {}
 
 func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1509,7 @@ func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
@@ -1432,7 +1531,7 @@ type ConcatenateRequest struct {
 
 func (x *ConcatenateRequest) Reset() {
 	*x = ConcatenateRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1543,7 @@ func (x *ConcatenateRequest) String() string {
 func (*ConcatenateRequest) ProtoMessage() {}
 
 func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1556,7 @@ func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConcatenateRequest) GetRequestId() []byte {
@@ -1497,7 +1596,7 @@ type ConcatenateResponse struct {
 
 func (x *ConcatenateResponse) Reset() {
 	*x = ConcatenateResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1608,7 @@ func (x *ConcatenateResponse) String() string {
 func (*ConcatenateResponse) ProtoMessage() {}
 
 func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1621,7 @@ func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateResponse.ProtoReflect.Descriptor instead.
 func (*ConcatenateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConcatenateResponse) GetVersion() uint64 {
@@ -1542,7 +1641,7 @@ type ConcatenateRequest_Source struct {
 
 func (x *ConcatenateRequest_Source) Reset() {
 	*x = ConcatenateRequest_Source{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1653,7 @@ func (x *ConcatenateRequest_Source) String() string {
 func (*ConcatenateRequest_Source) ProtoMessage() {}
 
 func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1666,7 @@ func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest_Source.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19, 0}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ConcatenateRequest_Source) GetPath() []byte {
@@ -1592,7 +1691,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x80\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xac\x02\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1602,7 +1701,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x03R\x0eremainingBytes\x12\x1f\n" +
 	"\vwriter_site\x18\x06 \x01(\tR\n" +
 	"writerSite\x12*\n" +
-	"\x04kind\x18\a \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\"\xa4\x02\n" +
+	"\x04kind\x18\a \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12*\n" +
+	"\x11requires_new_root\x18\b \x01(\bR\x0frequiresNewRoot\"\xa4\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -1614,14 +1714,21 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x03R\x0eremainingBytes\"E\n" +
 	"\x14UpdateUploadResponse\x12-\n" +
-	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xf4\x01\n" +
+	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\"\xdf\x02\n" +
 	"\x10SaveFilesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12,\n" +
 	"\x05files\x18\x03 \x03(\v2\x16.depotfs.v1.FileUpdateR\x05files\x122\n" +
 	"\x15confirm_timeout_nanos\x18\x04 \x01(\x03R\x13confirmTimeoutNanos\x120\n" +
-	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\"\xb5\x02\n" +
+	"\x14silent_depot_numbers\x18\x05 \x03(\rR\x12silentDepotNumbers\x12+\n" +
+	"\x11observed_revision\x18\x06 \x01(\x04R\x10observedRevision\x12<\n" +
+	"\n" +
+	"completion\x18\a \x01(\v2\x1c.depotfs.v1.UploadCompletionR\n" +
+	"completion\"e\n" +
+	"\x10UploadCompletion\x12.\n" +
+	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xb5\x02\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -1657,11 +1764,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\rprefix_length\x18\t \x01(\x03R\fprefixLength\x123\n" +
 	"\tchecksums\x18\n" +
 	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksumsB\r\n" +
-	"\v_if_version\"\xab\x01\n" +
+	"\v_if_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +
-	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\"\x89\x02\n" +
+	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
+	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\x89\x02\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1744,7 +1853,7 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_depotfs_v1_upload_proto_goTypes = []any{
 	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
 	(DirectoryProgress)(0),            // 1: depotfs.v1.DirectoryProgress
@@ -1754,77 +1863,79 @@ var file_depotfs_v1_upload_proto_goTypes = []any{
 	(*UpdateUploadRequest)(nil),       // 5: depotfs.v1.UpdateUploadRequest
 	(*UpdateUploadResponse)(nil),      // 6: depotfs.v1.UpdateUploadResponse
 	(*SaveFilesRequest)(nil),          // 7: depotfs.v1.SaveFilesRequest
-	(*FileUpdate)(nil),                // 8: depotfs.v1.FileUpdate
-	(*StoredExtent)(nil),              // 9: depotfs.v1.StoredExtent
-	(*StoredReplica)(nil),             // 10: depotfs.v1.StoredReplica
-	(*FileCommit)(nil),                // 11: depotfs.v1.FileCommit
-	(*SaveFilesResponse)(nil),         // 12: depotfs.v1.SaveFilesResponse
-	(*FileResult)(nil),                // 13: depotfs.v1.FileResult
-	(*CloseUploadRequest)(nil),        // 14: depotfs.v1.CloseUploadRequest
-	(*CloseUploadResponse)(nil),       // 15: depotfs.v1.CloseUploadResponse
-	(*ListUploadsRequest)(nil),        // 16: depotfs.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 17: depotfs.v1.ListUploadsResponse
-	(*UploadInfo)(nil),                // 18: depotfs.v1.UploadInfo
-	(*AbortUploadsRequest)(nil),       // 19: depotfs.v1.AbortUploadsRequest
-	(*AbortUploadsResponse)(nil),      // 20: depotfs.v1.AbortUploadsResponse
-	(*ConcatenateRequest)(nil),        // 21: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 22: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 23: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 24: depotfs.v1.Policy
-	(*Settings)(nil),                  // 25: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 26: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 27: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 28: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 29: depotfs.v1.Depot
-	(*Extent)(nil),                    // 30: depotfs.v1.Extent
-	(UploadState)(0),                  // 31: depotfs.v1.UploadState
+	(*UploadCompletion)(nil),          // 8: depotfs.v1.UploadCompletion
+	(*FileUpdate)(nil),                // 9: depotfs.v1.FileUpdate
+	(*StoredExtent)(nil),              // 10: depotfs.v1.StoredExtent
+	(*StoredReplica)(nil),             // 11: depotfs.v1.StoredReplica
+	(*FileCommit)(nil),                // 12: depotfs.v1.FileCommit
+	(*SaveFilesResponse)(nil),         // 13: depotfs.v1.SaveFilesResponse
+	(*FileResult)(nil),                // 14: depotfs.v1.FileResult
+	(*CloseUploadRequest)(nil),        // 15: depotfs.v1.CloseUploadRequest
+	(*CloseUploadResponse)(nil),       // 16: depotfs.v1.CloseUploadResponse
+	(*ListUploadsRequest)(nil),        // 17: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 18: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 19: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 20: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 21: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 22: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 23: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 24: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 25: depotfs.v1.Policy
+	(*Settings)(nil),                  // 26: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 27: depotfs.v1.DepotInfo
+	(*Attributes)(nil),                // 28: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 29: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 30: depotfs.v1.Depot
+	(*Extent)(nil),                    // 31: depotfs.v1.Extent
+	(UploadState)(0),                  // 32: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	24, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	25, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
 	2,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	24, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	25, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	26, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	25, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	26, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	27, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
 	2,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	26, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	27, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
 	2,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	8,  // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	9,  // 10: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	11, // 11: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	1,  // 12: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	10, // 13: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	27, // 14: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	28, // 15: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	13, // 16: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	29, // 17: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	30, // 18: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	24, // 19: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	2,  // 20: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	18, // 21: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	31, // 22: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	18, // 23: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	23, // 24: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	11, // 25: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	3,  // 26: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	5,  // 27: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	7,  // 28: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	14, // 29: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	16, // 30: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	19, // 31: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	21, // 32: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	4,  // 33: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	6,  // 34: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	12, // 35: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	15, // 36: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	17, // 37: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	20, // 38: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	22, // 39: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	9,  // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	8,  // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	10, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	12, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	1,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	11, // 14: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	28, // 15: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	29, // 16: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	14, // 17: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	30, // 18: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	31, // 19: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	25, // 20: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	2,  // 21: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	19, // 22: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	32, // 23: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	19, // 24: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	24, // 25: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	12, // 26: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	3,  // 27: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	5,  // 28: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	7,  // 29: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	15, // 30: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	17, // 31: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	20, // 32: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	22, // 33: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	4,  // 34: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	6,  // 35: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	13, // 36: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	16, // 37: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	18, // 38: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	21, // 39: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	23, // 40: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -1833,15 +1944,15 @@ func file_depotfs_v1_upload_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_upload_proto_msgTypes[6].OneofWrappers = []any{}
-	file_depotfs_v1_upload_proto_msgTypes[9].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[7].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
