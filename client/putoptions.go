@@ -29,6 +29,11 @@ type PutOptions struct {
 	// Include and Exclude select what Put saves. They are patterns as in [GetOptions], relative to each local directory.
 	// Put fails with [ErrNotFound] if an include matches nothing.
 	Include, Exclude []string
+	// Watch, if set, makes Put follow its sources. It then waits out outages of any length.
+	Watch *WatchOptions
+	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. It keeps,
+	// with a notice, a file that has changed since or that a process of this host has open for writing.
+	RemoveSource bool
 	// DryRun makes Put change nothing. It reports the files that it would send to OnAction, and counts only those.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
@@ -38,11 +43,21 @@ type PutOptions struct {
 	OnNotice   func(message string)
 }
 
+// WatchOptions make [Client.Put] save the entries of its sources as they appear.
+type WatchOptions struct {
+	// MinAge is how long an entry must stay unchanged before it is saved. A file also waits
+	// while a process of this host has it open for writing.
+	MinAge time.Duration
+	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns.
+	UntilFile string
+}
+
 func (o PutOptions) toInternal() upload.Options {
 	options := upload.Options{
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, VerifyAll: o.VerifyAll, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
+		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource,
 	}
 	if o.OnAction != nil {
 		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }

@@ -19,8 +19,11 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
+// defaultMinAge exceeds the pauses of most writers within one output.
+const defaultMinAge = 30 * time.Second
+
 // localSourceFlags are the flags that need a file or directory as the source.
-var localSourceFlags = []string{"include", "exclude", "dry-run"}
+var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source"}
 
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
@@ -36,10 +39,14 @@ LOCAL "-" reads standard input.
 
 A file appears only when all of it is verified at enough sites. Running the
 command again sends only what is new or changed, and resumes incomplete files.
-A file keeps the replica count and sites of the one that it replaces.`,
+A file keeps the replica count and sites of the one that it replaces.
+
+--watch follows the sources for as long as a run writes them, through outages of
+any length. Its upload stays open, so "get --follow" ends when the run does.`,
 		Example: `  depotfs put ./run-42 /runs/42
   depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
+  depotfs put ./run-42 /runs/42 --watch --until-file ./run-42/DONE --remove-source
   tar -c logs | depotfs put - /runs/42/logs.tar`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -63,6 +70,11 @@ A file keeps the replica count and sites of the one that it replaces.`,
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out what matches `glob` (repeatable)")
 	command.Flags().BoolVar(&flags.options.DryRun, "dry-run", false, "list the files that would be sent, and change nothing")
 	command.Flags().BoolVar(&flags.options.Checksum, "checksum", false, "compare every file's content, and ignore its times")
+	flags.minAge = units.Duration(defaultMinAge)
+	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
+	command.Flags().Var(&flags.minAge, "min-age", "with --watch, how long a file must stay unchanged")
+	command.Flags().StringVar(&flags.untilFile, "until-file", "", "with --watch, save the rest and end once `path` exists")
+	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
 	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, even one that they verified recently")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
@@ -95,6 +107,9 @@ type uploadFlags struct {
 	options   client.PutOptions
 	sites     []string
 	ifVersion uint64
+	isWatch   bool
+	minAge    units.Duration
+	untilFile string
 }
 
 func (f *uploadFlags) register(command *cobra.Command) {
@@ -117,6 +132,14 @@ func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 	if flags.Changed("if-version") {
 		options.IfVersion = new(exnode.Version(f.ifVersion))
 	}
+	switch {
+	case !f.isWatch && (flags.Changed("min-age") || flags.Changed("until-file")):
+		return options, newUsageError("--min-age and --until-file need --watch")
+	case flags.Changed("until-file") && f.untilFile == "":
+		return options, newUsageError("--until-file is empty, expected a path")
+	case f.isWatch:
+		options.Watch = &client.WatchOptions{MinAge: time.Duration(f.minAge), UntilFile: f.untilFile}
+	}
 	options.Sites = pbconv.ConvertStrings[exnode.Site](f.sites)
 	return options, nil
 }
@@ -133,6 +156,11 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 	startedAt, bar := time.Now(), a.startProgressBar(flags.command.Name())
 	options.OnNotice = bar.PrintMessage
 	options.OnProgress = func(progress client.PutProgress) { bar.Update(terminal.Progress(progress)) }
+	if options.Watch != nil {
+		// A watch has no total, and is idle for most of the days that it runs, so it logs its files instead.
+		options.OnProgress = nil
+		options.OnAction = func(action client.PutAction) { a.printProgress("%s", formatAction(action, "saved", "removed")) }
+	}
 	result, err := upload(options)
 	bar.Stop()
 	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
@@ -162,15 +190,18 @@ func formatExpiry(result client.PutResult, retention time.Duration) string {
 func (a *app) reportDryRun(options client.PutOptions, upload func(client.PutOptions) (client.PutResult, error)) error {
 	var printErr error
 	options.OnAction = func(action client.PutAction) {
-		if action.Kind == "remove" {
-			printErr = cmp.Or(printErr, a.printResult(action, "would remove %s", action.LocalPath))
-		} else {
-			printErr = cmp.Or(printErr, a.printResult(action, "would save %s as %s", action.LocalPath, action.RemotePath))
-		}
+		printErr = cmp.Or(printErr, a.printResult(action, "%s", formatAction(action, "would save", "would remove")))
 	}
 	result, err := upload(options)
 	if err := cmp.Or(err, printErr); err != nil {
 		return err
 	}
 	return a.printResult(result, "Would save %s (%s)", terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes))
+}
+
+func formatAction(action client.PutAction, saveVerb, removeVerb string) string {
+	if action.Kind == "remove" {
+		return removeVerb + " " + action.LocalPath
+	}
+	return fmt.Sprintf("%s %s as %s", saveVerb, action.LocalPath, action.RemotePath)
 }

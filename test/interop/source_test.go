@@ -42,6 +42,7 @@ func TestSources(t *testing.T) {
 		"squashfs images":         f.testSquashfsImages,
 		"edit that keeps times":   f.testEditThatKeepsTimes,
 		"edit during the upload":  f.testEditDuringUpload,
+		"watch and removal":       f.testWatchAndRemoval,
 		"writer of a shared file": f.testWriterOfSharedFile,
 	} {
 		t.Run(name, test)
@@ -140,4 +141,23 @@ func (f sourceFixture) testWriterOfSharedFile(t *testing.T) {
 	require.Contains(t, put.Run().RequireExitCode(0).Stderr, "still open for writing")
 	require.NoError(t, file.Close())
 	require.NotContains(t, f.newUpload(t, path, "/shared").Run().RequireExitCode(0).Stderr, "still open for writing")
+}
+
+// The edit changes no time, so only the pass that ends the watch can find it.
+func (f sourceFixture) testWatchAndRemoval(t *testing.T) {
+	for name, directory := range mountUntrustedFileSystems(t) {
+		remotePath, untilFile := "/watched/"+name, makeDirectory(t, 0o755)+"/DONE"
+		watch := f.newUpload(t, directory, remotePath, "--watch", "--min-age", "100ms", "--until-file", untilFile).Start()
+		expected := overwriteKeepingTimes(t, directory+"/file", 'a', 100)
+		harness.WaitUntil(t, "the file is saved", func() bool { return f.cluster.Run("cat", remotePath+"/file").Stdout == expected })
+		expected = overwriteKeepingTimes(t, directory+"/file", 'b', 100)
+		require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+		watch.Wait().RequireExitCode(0)
+		require.Equal(t, expected, f.readRemoteFile(t, remotePath+"/file"), name)
+
+		removal := f.newUpload(t, directory, remotePath, "--remove-source").Run().RequireExitCode(0)
+		remaining, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Empty(t, remaining, "%s: %s", name, removal.Stderr)
+	}
 }

@@ -70,6 +70,13 @@ func (t *directoryTracker) advanceWalk(remotePath string, isDirectory bool) {
 	}
 }
 
+// reset forgets all open directories, without finishing them. No entry may be in progress.
+func (t *directoryTracker) reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.open, t.walked = map[string]*openDirectory{}, nil
+}
+
 // recordWalkError keeps the directories that the walk is in from being finished.
 func (t *directoryTracker) recordWalkError() {
 	t.mutex.Lock()

@@ -46,6 +46,10 @@ type Options struct {
 	Checksum bool
 	// Include and Exclude select what Put saves; see package pattern.
 	Include, Exclude []string
+	// Watch, if set, makes Put follow its sources, through outages of any length.
+	Watch *WatchOptions
+	// RemoveSource makes Put remove each local file once exactly that version is saved.
+	RemoveSource bool
 	// DryRun makes Put only report its actions.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
@@ -110,6 +114,8 @@ func (e *Engine) Close() {
 
 func (o Options) validate() error {
 	switch {
+	case o.Watch != nil && (o.DryRun || o.IfVersion != nil || o.Watch.MinAge < 0):
+		return newInvalidArgumentError("a watch takes no dry run, version condition or negative minimum age")
 	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxChainLength:
 		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxChainLength)
 	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):

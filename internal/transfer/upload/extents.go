@@ -68,7 +68,7 @@ func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) it
 	}
 }
 
-// concatenateExtents yields first and then, if it is set, rest.
+// concatenateExtents yields first and then rest.
 func concatenateExtents(first []*replicate.Extent, rest iter.Seq[*replicate.Extent]) iter.Seq[*replicate.Extent] {
 	return func(yield func(*replicate.Extent) bool) {
 		for _, extent := range first {
@@ -76,9 +76,7 @@ func concatenateExtents(first []*replicate.Extent, rest iter.Seq[*replicate.Exte
 				return
 			}
 		}
-		if rest != nil {
-			rest(yield)
-		}
+		rest(yield)
 	}
 }
 

@@ -3,7 +3,9 @@ package upload
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 
@@ -13,12 +15,32 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
+// savedVersion is the version of a local entry that an attempt has saved, or tried to.
+type savedVersion struct {
+	session.Saved
+	// entry was current when the attempt began. A file that grows may have been saved with more bytes.
+	entry  *localsource.Entry
+	source *sourceFile
+}
+
+// saveRequest is one entry to save.
+type saveRequest struct {
+	entry *localsource.Entry
+	// isRepeated means that this upload has saved the path before, or tried to.
+	isRepeated bool
+	// needsQuiet makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
+	needsQuiet bool
+}
+
 // readAttributes returns attributes with no Type for an entry that cannot be saved, such as a socket.
-func readAttributes(entry *localsource.Entry) (attributes exnode.Attributes, err error) {
+func (u *treeUpload) readAttributes(entry *localsource.Entry) (attributes exnode.Attributes, err error) {
 	attributes = exnode.Attributes{Mode: entry.Mode().Perm(), ModTime: entry.ModTime()}
 	switch entry.Mode().Type() {
 	case 0:
 		attributes.Type, attributes.SourceFingerprint = exnode.TypeFile, entry.Fingerprint()
+		if u.isRemovable(entry) && !entry.HasWriter() {
+			attributes.SourceFingerprint = localsource.MarkForRemoval(attributes.SourceFingerprint)
+		}
 	case fs.ModeDir:
 		attributes.Type = exnode.TypeDirectory
 	case fs.ModeSymlink:
@@ -28,21 +50,79 @@ func readAttributes(entry *localsource.Entry) (attributes exnode.Attributes, err
 	return attributes, err
 }
 
+func hasSameAttributes(local, remote exnode.Attributes) bool {
+	return local.Mode == remote.Mode && local.ModTime.Equal(remote.ModTime) && local.LinkTarget == remote.LinkTarget &&
+		(local.Type != exnode.TypeFile || localsource.IsSameFingerprint(local.SourceFingerprint, remote.SourceFingerprint) &&
+			localsource.IsMarkedForRemoval(local.SourceFingerprint) == localsource.IsMarkedForRemoval(remote.SourceFingerprint))
+}
+
 func (u *treeUpload) getRemotePath(entry *localsource.Entry) string {
 	return path.Join(u.root, entry.RelativePath)
 }
 
-// newSourceFile returns what must be done to save this version of an entry.
-func (u *treeUpload) newSourceFile(entry *localsource.Entry) (*sourceFile, error) {
-	attributes, err := readAttributes(entry)
+// saveEntry queues the extents of an entry, and commits it in the background. It then calls onDone, with the version
+// that is saved or an error. The caller has reserved the entry's bytes, and calls from one goroutine.
+func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, error)) {
+	entry := request.entry
+	resumed, isResumed := u.resumed[entry.RelativePath]
+	if delete(u.resumed, entry.RelativePath); isResumed {
+		entry = resumed.entry // no other version may supply the rest
+	} else {
+		resumed.missing = []byteRange{{0, entry.Size()}}
+	}
+	attributes, err := u.readAttributes(entry)
 	source := &sourceFile{path: u.getRemotePath(entry), attributes: attributes}
+	if err != nil || attributes.Type == "" {
+		if err == nil {
+			u.sendNotice(fmt.Sprintf("skipped %s: not a regular file, directory or symbolic link", entry.Path))
+		}
+		onDone(savedVersion{entry: entry, source: source}, err)
+		return
+	}
+	if !request.isRepeated {
+		u.applyDestination(source, newEntryKey(entry))
+	}
+	finish := func(saved session.Saved, err error) {
+		onDone(u.retryEntry(request, savedVersion{entry: entry, source: source, Saved: saved}, err))
+	}
 	if attributes.Type == exnode.TypeFile {
 		source.size = entry.Size()
 	}
-	if u.applyDestination(source, newEntryKey(entry)); err != nil || attributes.Type != exnode.TypeFile || source.saved != nil {
-		return source, err
+	replaced := u.destination.replaced[source.path]
+	switch {
+	case attributes.Type != exnode.TypeFile || source.saved != nil:
+		u.startFile(source, finish)
+	case request.isRepeated || u.destination.files.contains(source.path) || replaced.size > 0 && replaced.size < source.size:
+		u.commits.Go(func() error {
+			finish(u.saveOverRemoteFile(source, entry, resumed, request.needsQuiet))
+			return nil
+		})
+	default:
+		u.setExtents(source, entry, resumed, request.needsQuiet)
+		u.startFile(source, finish)
 	}
-	resumed := u.getResumedFile(entry)
+}
+
+// saveOverRemoteFile saves a file that may equal or extend the one at its remote path.
+func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) (session.Saved, error) {
+	prefix, err := u.compareRemoteFile(source, entry, entry.Size())
+	if err != nil {
+		return session.Saved{}, err
+	}
+	if resumed.content != 0 {
+		prefix = nil // the pending extents may overlap it
+	} else {
+		resumed.missing = []byteRange{{prefix.getLength(), entry.Size()}}
+	}
+	u.setExtents(source, entry, resumed, needsQuiet)
+	u.applyPrefix(source, prefix)
+	u.addBytes(prefix.getLength())
+	u.session.ReleaseReservation(prefix.getLength())
+	return u.queueFile(source)()
+}
+
+// setExtents makes source send the parts of entry that resumed lacks.
+func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) {
 	extentSize := u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes())
 	var sent []*replicate.Extent // only if the file's times do not show a change
 	source.data, source.skippedBytes = entry, entry.Size()-resumed.getUnsentBytes()
@@ -58,68 +138,61 @@ func (u *treeUpload) newSourceFile(entry *localsource.Entry) (*sourceFile, error
 	}
 	source.checkSource = func() error {
 		if !entry.HasReliableTimes() {
-			if err := u.rereadFile(entry, sent, resumed.content); err != nil {
+			lists := []iter.Seq2[exnode.Extent, error]{listDigests(sent)}
+			if source.prefix != nil {
+				lists = append(lists, u.reader.Extents(u.ctx, source.prefix.remote))
+			}
+			if resumed.content != 0 {
+				lists = append(lists, u.listPendingExtents(resumed.content))
+			}
+			if err := u.rereadFile(entry.Path, entry, lists...); err != nil {
 				return err
 			}
 		}
-		return entry.CheckUnchanged()
+		return checkEntry(entry, needsQuiet)
 	}
-	return source, nil
 }
 
-// getResumedFile returns which parts of a regular file the cluster does not have.
-func (u *treeUpload) getResumedFile(entry *localsource.Entry) resumedFile {
-	if file, isResumed := u.resumed[entry.RelativePath]; isResumed && file.entry == entry {
-		return file
+func checkEntry(entry *localsource.Entry, needsQuiet bool) error {
+	if needsQuiet && entry.HasWriter() {
+		return localsource.ErrHasWriter
 	}
-	return resumedFile{missing: []byteRange{{0, entry.Size()}}}
+	return entry.CheckUnchanged()
 }
 
-// rereadFile returns ErrChanged unless entry still has the bytes of sent, and of the pending content resumed if
-// that is set. Every byte has then been read twice with the same result, so the file held them all between the reads.
-func (u *treeUpload) rereadFile(entry *localsource.Entry, sent []*replicate.Extent, resumed exnode.ContentID) error {
-	err := checkDigests(u.ctx, entry, listDigests(sent))
-	if err == nil && resumed != 0 {
-		err = checkDigests(u.ctx, entry, u.listPendingExtents(resumed))
-	}
-	if errors.Is(err, errMismatch) {
-		return fmt.Errorf("%s: %w", entry.Path, localsource.ErrChanged)
-	}
-	return err
-}
-
-// saveEntry queues the extents of an entry, and commits it in the background. It then calls onDone, with the version
-// that is saved or an error. A file that has changed since its status was read is saved as it is now.
-func (u *treeUpload) saveEntry(entry *localsource.Entry, onDone func(savedVersion, error)) {
-	if file, isResumed := u.resumed[entry.RelativePath]; isResumed {
-		entry = file.entry // no other version may supply the rest
-	}
-	source, err := u.newSourceFile(entry)
-	if err != nil || source.attributes.Type == "" {
-		if err == nil {
-			u.sendNotice(fmt.Sprintf("skipped %s: not a regular file, directory or symbolic link", entry.Path))
+// rereadFile returns ErrChanged unless data still has the bytes of all extents in lists. Every byte
+// has then been read twice with the same result, so the file held them all between the reads.
+func (u *treeUpload) rereadFile(localPath string, data io.ReaderAt, lists ...iter.Seq2[exnode.Extent, error]) error {
+	for _, extents := range lists {
+		if err := checkDigests(u.ctx, data, extents); errors.Is(err, errMismatch) {
+			return fmt.Errorf("%s: %w", localPath, localsource.ErrChanged)
+		} else if err != nil {
+			return err
 		}
-		onDone(savedVersion{entry: entry, source: source}, err)
-		return
 	}
-	u.startFile(source, func(saved session.Saved, err error) {
-		version := savedVersion{entry: entry, source: source, Saved: saved}
-		for attempt := 0; attempt < maxSnapshotAttempts && isSourceConflict(err); attempt++ {
-			version, err = u.saveSnapshot(version)
-		}
-		onDone(version, err)
-	})
+	return nil
 }
 
-// savedVersion is the version of a local entry that an attempt has saved, or tried to.
-type savedVersion struct {
-	session.Saved
-	// entry was current when the attempt began. A file that grows may have been saved with more bytes.
-	entry  *localsource.Entry
-	source *sourceFile
+// retryEntry takes the result of the first attempt at request, and makes others if they can do better.
+func (u *treeUpload) retryEntry(request saveRequest, version savedVersion, err error) (savedVersion, error) {
+	reusesPrefix := true
+	for range maxSnapshotAttempts {
+		if isPrefixRejected(version.source, err) {
+			reusesPrefix = false
+		} else if request.needsQuiet || !isSourceConflict(err) {
+			break
+		}
+		version, err = u.saveSnapshot(request, version, reusesPrefix)
+	}
+	return version, err
 }
 
 // isSourceConflict reports whether err is due to another process's use of the source file.
 func isSourceConflict(err error) bool {
-	return errors.Is(err, localsource.ErrChanged) || errors.Is(err, replicate.ErrDataChanged) || errors.Is(err, localsource.ErrLeased)
+	return errors.Is(err, localsource.ErrChanged) || errors.Is(err, replicate.ErrDataChanged) ||
+		errors.Is(err, localsource.ErrLeased) || errors.Is(err, localsource.ErrHasWriter)
+}
+
+func newAction(kind string, entry *localsource.Entry, remotePath string) Action {
+	return Action{Kind: kind, LocalPath: entry.Path, RemotePath: remotePath, Size: entry.Size()}
 }

@@ -35,6 +35,8 @@ type sourceFile struct {
 	// replacedPolicy, if set, is that of the file at path, and isSameContent says whether that has the same bytes.
 	replacedPolicy *exnode.Policy
 	isSameContent  bool
+	// prefix, if set, is the file at path, which has the first bytes of this one.
+	prefix *savedPrefix
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
 	extents      iter.Seq2[*replicate.Extent, error]
 	skippedBytes int64
@@ -136,7 +138,7 @@ func (o *operation) saveFile(source *sourceFile) {
 // from one goroutine, so files are sent one after another and each is saved as early as possible.
 func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, error)) {
 	commit := o.queueFile(source)
-	if source.saved != nil && !source.saved.needsCommit {
+	if source.saved != nil && !source.saved.needsCommit && !o.options.RemoveSource { // a removal takes time
 		onDone(commit())
 		return
 	}
@@ -173,6 +175,9 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		message := o.options.newCommit(source.attributes, source.size)
 		if message.IsSameContent = source.isSameContent; source.saved != nil {
 			message.KeepContentId = uint64(source.saved.Content)
+		}
+		if source.prefix != nil {
+			message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length
 		}
 		return file.Commit(message, source.checkSource)
 	}
@@ -211,22 +216,32 @@ func (o *operation) recordFile(source *sourceFile, saved session.Saved, err erro
 	}
 	if source.attributes.Type == exnode.TypeFile {
 		o.addProgress(Progress{Files: 1})
-		o.resultMutex.Lock()
-		defer o.resultMutex.Unlock()
-		o.result.Files++
-		o.result.Bytes += source.size
-		if o.options.Retention > 0 && !source.isPermanent() {
-			o.result.ExpiringFiles++
-		}
-		if source.path == o.root {
-			o.result.Version, o.result.Content = saved.Version, saved.Content
-		}
+		o.countFile(source, saved)
 	}
 	if source.saved != nil && !source.saved.needsCommit {
 		return outcomeUnchanged
 	}
 	return outcomeSaved
 }
+
+func (o *operation) countFile(source *sourceFile, saved session.Saved) {
+	o.resultMutex.Lock()
+	defer o.resultMutex.Unlock()
+	if o.result.addFile(source, o.options); source.path == o.root {
+		o.result.Version, o.result.Content = saved.Version, saved.Content
+	}
+}
+
+func (r *Result) addFile(source *sourceFile, options Options) {
+	r.Files++
+	r.Bytes += source.size
+	if options.Retention > 0 && !source.isPermanent() {
+		r.ExpiringFiles++
+	}
+}
+
+// getUnqueuedBytes returns the part of the file's reservation that no batch has taken.
+func (s *sourceFile) getUnqueuedBytes() int64 { return s.size - s.skippedBytes - s.queuedBytes }
 
 // isPrivate reports whether an entry's mode keeps other users from reading it.
 func isPrivate(attributes exnode.Attributes) bool {

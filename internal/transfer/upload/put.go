@@ -4,22 +4,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
-	"hash/maphash"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"time"
 
-	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
-
-// maxWalkCount bounds the walks of a tree in which entries keep vanishing.
-const maxWalkCount = 3
 
 // treeUpload is the state of one session of a Put.
 type treeUpload struct {
@@ -27,9 +21,13 @@ type treeUpload struct {
 	tree    *localsource.Tree
 	resumed map[string]resumedFile // by relative path
 
-	// visited has a hash of the relative path of each entry that a walk has handled.
-	visited      map[uint64]struct{}
-	seed         maphash.Seed
+	// removalErrs are the first reasons why saved files could not be removed. They leave the upload complete.
+	removalErrs []error
+	// removed counts the files that a watch has saved and removed before its last pass.
+	removed Result
+
+	// visited has the relative path of each entry that a walk has handled.
+	visited      pathSet
 	hasLostEntry atomic.Bool // during the current walk
 }
 
@@ -47,15 +45,34 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 	if len(localPaths) == 0 {
 		return Result{}, newInvalidArgumentError("there is no local path to save")
 	}
-	for {
-		result, err := e.putOnce(ctx, localPaths, destination, options)
-		if !errors.Is(err, session.ErrExpired) {
+	if options.RemoveSource && !options.DryRun {
+		if err := localsource.RestoreInterruptedRemovals(localPaths); err != nil {
+			return Result{}, err
+		}
+	}
+	var earlier Result // what the sessions that failed have removed and sent
+	for isWaiting := false; ; {
+		u := &treeUpload{removed: earlier, visited: pathSet{}}
+		result, err := e.putOnce(ctx, u, localPaths, destination, options)
+		err = errors.Join(append([]error{err}, u.removalErrs...)...)
+		result.TransferredBytes += earlier.TransferredBytes
+		result.RepeatedBytes += earlier.RepeatedBytes
+		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err)) {
 			return result, err
+		}
+		earlier = u.removed
+		earlier.TransferredBytes, earlier.RepeatedBytes = result.TransferredBytes, result.RepeatedBytes
+		if hadSession := u.operation != nil && u.session != nil; hadSession || !isWaiting {
+			(&reporter{options: options}).reportWait(err)
+		}
+		if isWaiting = true; wait.Sleep(ctx, reopenDelay) != nil {
+			return result, context.Cause(ctx)
 		}
 	}
 }
 
-func (e *Engine) putOnce(ctx context.Context, localPaths []string, destination Destination, options Options) (Result, error) {
+// putOnce runs u, in one session.
+func (e *Engine) putOnce(ctx context.Context, u *treeUpload, localPaths []string, destination Destination, options Options) (Result, error) {
 	tree, err := localsource.OpenTree(localPaths, options.Include, options.Exclude)
 	if err != nil {
 		return Result{}, err
@@ -68,12 +85,17 @@ func (e *Engine) putOnce(ctx context.Context, localPaths []string, destination D
 	if err != nil {
 		return Result{}, err
 	}
-	u := &treeUpload{operation: e.newOperation(ctx, root, options), tree: tree, visited: map[uint64]struct{}{}, seed: maphash.MakeSeed()}
+	u.operation, u.tree = e.newOperation(ctx, root, options), tree
 	defer u.cancel(nil)
 	if options.DryRun {
 		return u.planTree(exists)
 	}
 	upload := session.Options{Source: identifySources(localPaths), Kind: getUploadKind(tree.IsDirectory())}
+	if options.Watch != nil {
+		cluster := e.cluster
+		cluster.Timeout = watchTimeout
+		return u.run(cluster, upload, func() error { return u.watchTree(exists) })
+	}
 	var size treeSize
 	if !exists || len(options.Include) > 0 {
 		if size, err = u.measureTree(); err != nil {
@@ -128,10 +150,7 @@ func (u *treeUpload) measureTree() (treeSize, error) {
 		}
 		remotePath := u.getRemotePath(entry)
 		if u.destination.addAncestors(size.unfinished, remotePath); isFile {
-			unsentBytes := entry.Size()
-			if file, isResumed := u.resumed[entry.RelativePath]; isResumed {
-				unsentBytes = file.getUnsentBytes()
-			}
+			unsentBytes := u.getUnsentBytes(entry)
 			size.totals.Bytes += entry.Size() - unsentBytes
 			size.reservedBytes += u.scaleReservation(remotePath, unsentBytes)
 		}
@@ -147,12 +166,17 @@ func (u *treeUpload) isSaved(entry *localsource.Entry) bool {
 	return isSaved
 }
 
+// prepareUpload finds what the cluster already has.
+func (u *treeUpload) prepareUpload(destinationExists bool) error {
+	if err := u.resumePendingFiles(); err != nil || !destinationExists {
+		return err
+	}
+	return u.compareDestination(u.prepareComparison)
+}
+
 // saveTree takes the size of the tree if the destination does not exist.
 func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
-	err := u.resumePendingFiles()
-	if err == nil && destinationExists {
-		err = u.compareDestination(u.prepareComparison)
-	}
+	err := u.prepareUpload(destinationExists)
 	if err == nil && (destinationExists || len(u.resumed) > 0) {
 		size, err = u.measureTree()
 	}
@@ -166,101 +190,5 @@ func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
 	}
 	u.createRoot(destinationExists)
 	u.markUnfinished(size.unfinished)
-	// An entry that has vanished may have been renamed, as a checkpoint is once it is complete.
-	for walkCount := 1; ; walkCount++ {
-		if err := u.saveUnvisitedEntries(walkCount > 1); err != nil {
-			return err
-		}
-		if _ = u.commits.Wait(); !u.hasLostEntry.Swap(false) {
-			return nil
-		} else if err := u.tree.CheckSources(); err != nil || walkCount == maxWalkCount {
-			return err
-		}
-		u.tree.ForgetEntries()
-	}
-}
-
-// createRoot queues the commit of a new directory for several sources, which no local directory stands for.
-func (u *treeUpload) createRoot(destinationExists bool) {
-	if !destinationExists && !u.tree.HasRootEntry() {
-		root := &sourceFile{path: u.root, attributes: exnode.Attributes{Type: exnode.TypeDirectory, Mode: 0o755, ModTime: time.Now()}}
-		u.startFile(root, func(saved session.Saved, err error) { u.recordFile(root, saved, err) })
-	}
-}
-
-func (u *treeUpload) saveUnvisitedEntries(isRepeated bool) error {
-	for entry, err := range u.tree.Entries() {
-		if err := u.session.Err(); err != nil {
-			return err
-		}
-		if err != nil {
-			if u.directories.recordWalkError(); !isRepeated || u.getOutcome() == session.Completed {
-				u.recordSourceError(err)
-			}
-			continue
-		}
-		remotePath, pathHash := u.getRemotePath(entry), maphash.String(u.seed, entry.RelativePath)
-		if u.directories.advanceWalk(remotePath, entry.IsDir()); u.tree.HasMergedDirectories() {
-			u.directories.recordWalkError() // the walk may enter the directory again
-		}
-		if _, isVisited := u.visited[pathHash]; isVisited && isRepeated {
-			continue
-		}
-		if u.visited[pathHash] = struct{}{}; isRepeated && entry.Mode().IsRegular() {
-			u.addProgress(Progress{TotalFiles: 1, TotalBytes: entry.Size()})
-			if err := u.session.Reserve(u.ctx, entry.Size()); err != nil {
-				return err
-			}
-		}
-		finish := u.directories.beginEntry(remotePath, entry.IsDir())
-		u.saveEntry(entry, func(version savedVersion, err error) { finish(u.recordEntry(version, err)) })
-	}
-	u.directories.advanceWalk("", false)
-	return nil
-}
-
-// recordEntry records how the saving of an entry ended.
-func (u *treeUpload) recordEntry(version savedVersion, err error) outcome {
-	if localsource.IsAbsent(err) {
-		u.addProgress(Progress{TotalFiles: -1, TotalBytes: -version.source.size, Bytes: -version.source.countedBytes.Load()})
-		u.recordSourceError(err)
-		return outcomeIncomplete
-	}
-	if err == nil && version.source.attributes.Type == exnode.TypeFile && (version.source.saved == nil || version.entry.MayHaveWriter()) && version.entry.HasWriter() {
-		u.sendNotice(fmt.Sprintf("%s is still open for writing, so the saved version may be incomplete", version.entry.Path))
-	}
-	return u.recordFile(version.source, version.Saved, err)
-}
-
-// recordSourceError records that a local entry could not be read. One that no longer exists is no failure.
-func (u *treeUpload) recordSourceError(err error) {
-	if pathErr, hasPath := errors.AsType[*os.PathError](err); hasPath && localsource.IsAbsent(err) {
-		u.sendNotice(fmt.Sprintf("skipped %s: it was removed or renamed during the upload", pathErr.Path))
-		u.hasLostEntry.Store(true)
-	} else {
-		u.recordError(err)
-	}
-}
-
-// planTree reports what saveTree would send, and changes nothing.
-func (u *treeUpload) planTree(destinationExists bool) (Result, error) {
-	if destinationExists {
-		if err := u.compareDestination(u.prepareComparison); err != nil {
-			return Result{}, err
-		}
-	}
-	var result Result
-	var errs []error
-	for entry, err := range u.tree.Entries() {
-		switch {
-		case u.ctx.Err() != nil:
-			return result, context.Cause(u.ctx)
-		case err != nil:
-			errs = append(errs, err)
-		case entry.Mode().IsRegular() && !u.isSaved(entry):
-			result.Files, result.Bytes = result.Files+1, result.Bytes+entry.Size()
-			u.reportAction(Action{Kind: ActionSave, LocalPath: entry.Path, RemotePath: u.getRemotePath(entry), Size: entry.Size()})
-		}
-	}
-	return result, errors.Join(append(errs, u.tree.CheckMatches())...)
+	return u.saveEntries(nil)
 }

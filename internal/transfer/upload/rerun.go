@@ -45,25 +45,25 @@ func (u *treeUpload) prepareComparison(page []listing.Entry) compareFunc {
 		if local == nil {
 			return match{}, errNoSource
 		}
-		hasSameAttributes, err := u.compareEntry(ctx, local, remote)
-		return match{newEntryKey(local), hasSameAttributes}, err
+		isUpToDate, err := u.compareEntry(ctx, local, remote)
+		return match{newEntryKey(local), isUpToDate}, err
 	}
 }
 
 // compareEntry returns errMismatch if local must be sent.
-func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry, remote listing.Entry) (hasSameAttributes bool, err error) {
-	attributes, err := readAttributes(local)
+func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry, remote listing.Entry) (isUpToDate bool, err error) {
+	attributes, err := u.readAttributes(local)
 	isFile := remote.Type == exnode.TypeFile
 	if err != nil || attributes.Type != remote.Type || isFile && local.Size() != remote.Size {
 		return false, errMismatch
 	}
-	hasSameFingerprint := !isFile || local.HasFingerprint(remote.SourceFingerprint)
+	hasSameFingerprint := !isFile || localsource.IsSameFingerprint(attributes.SourceFingerprint, remote.SourceFingerprint)
 	if isFile && (u.options.Checksum || !hasSameFingerprint || !local.HasReliableTimes() || !local.IsCurrent()) {
 		if err = checkDigests(ctx, local, u.reader.Extents(ctx, remote)); err == nil && local.CheckUnchanged() != nil {
 			err = errMismatch
 		}
 	}
-	return hasSameFingerprint && attributes.Mode == remote.Mode && attributes.ModTime.Equal(remote.ModTime) && attributes.LinkTarget == remote.LinkTarget, err
+	return hasSameAttributes(attributes, remote.Attributes), err
 }
 
 // resumePendingFiles sets u.resumed to the files of an interrupted upload whose registered extents all

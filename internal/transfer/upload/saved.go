@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"path"
 	"slices"
@@ -30,6 +31,18 @@ const (
 // applies once it changes. A hash keeps the memory per entry small.
 type entryKey [16]byte
 
+// pathSet keeps a 64-bit hash of each path, so it needs little memory for millions of them.
+type pathSet map[uint64]struct{}
+
+var pathSeed = maphash.MakeSeed()
+
+func (s pathSet) add(path string) { s[maphash.String(pathSeed, path)] = struct{}{} }
+
+func (s pathSet) contains(path string) bool {
+	_, isFound := s[maphash.String(pathSeed, path)]
+	return isFound
+}
+
 // savedEntry is a remote entry with the same content as its source.
 type savedEntry struct {
 	session.Saved
@@ -49,12 +62,14 @@ type replacedFile struct {
 type destinationState struct {
 	saved    map[entryKey]savedEntry
 	replaced map[string]replacedFile // by remote path
+	// files has the path of every regular file, but only for a watch or a removal: their sources may appear after the comparison.
+	files pathSet
 	// hasMark has every remote directory, and says whether an earlier upload has left it unfinished.
 	hasMark map[string]bool
 }
 
 func newDestinationState() destinationState {
-	return destinationState{saved: map[entryKey]savedEntry{}, replaced: map[string]replacedFile{}, hasMark: map[string]bool{}}
+	return destinationState{saved: map[entryKey]savedEntry{}, replaced: map[string]replacedFile{}, files: pathSet{}, hasMark: map[string]bool{}}
 }
 
 // addAncestors adds the existing directories above remotePath to directories.
@@ -97,6 +112,7 @@ func (o *operation) compareDestination(preparePage preparePageFunc) error {
 			defer mutex.Unlock()
 			maps.Copy(o.destination.saved, found.saved)
 			maps.Copy(o.destination.replaced, found.replaced)
+			maps.Copy(o.destination.files, found.files)
 			maps.Copy(o.destination.hasMark, found.hasMark)
 			return err
 		})
@@ -127,6 +143,8 @@ func (o *operation) comparePage(ctx context.Context, page []listing.Entry, compa
 	for _, remote := range page {
 		if remote.Type == exnode.TypeDirectory {
 			found.hasMark[remote.Path] = slices.ContainsFunc(remote.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.IsDirect })
+		} else if remote.Type == exnode.TypeFile && (o.options.Watch != nil || o.options.RemoveSource) {
+			found.files.add(remote.Path)
 		}
 		matched, err := compare(ctx, remote)
 		switch isFile := remote.Type == exnode.TypeFile; {
@@ -183,7 +201,7 @@ func (o *operation) findUnsavedFiles(ctx context.Context, files []exnode.File) (
 
 // takeRereadBytes returns how many of byteCount bytes, which are about to be skipped, their depots must re-read.
 func (o *operation) takeRereadBytes(byteCount int64) int64 {
-	if o.options.VerifyAll {
+	if o.options.VerifyAll || o.options.RemoveSource {
 		return byteCount
 	}
 	return min(max(o.rereadBytes.Add(-byteCount)+byteCount, 0), byteCount)

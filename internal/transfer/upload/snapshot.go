@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -66,7 +67,7 @@ func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extent
 			taken.extents = append(taken.extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
 		}
 	}
-	if taken.size <= maxBufferedSnapshotBytes {
+	if offset == 0 && taken.size <= maxBufferedSnapshotBytes {
 		content := make([]byte, taken.size)
 		if _, err := taken.data.ReadAt(content, 0); err != nil {
 			return snapshot{}, err
@@ -80,7 +81,7 @@ func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extent
 }
 
 // saveSnapshot saves the current version of the regular file that an earlier attempt failed to save.
-func (u *treeUpload) saveSnapshot(earlier savedVersion) (savedVersion, error) {
+func (u *treeUpload) saveSnapshot(request saveRequest, earlier savedVersion, reusesPrefix bool) (savedVersion, error) {
 	if getSnapshotSlots().Acquire(u.ctx, 1) != nil {
 		return earlier, context.Cause(u.ctx)
 	}
@@ -99,31 +100,51 @@ func (u *treeUpload) saveSnapshot(earlier savedVersion) (savedVersion, error) {
 		return earlier, err
 	}
 	defer file.Close()
-	taken, err := takeSnapshot(u.ctx, file, 0, entry.Size(), u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
+	source, err := u.newSnapshotSource(entry, file, reusesPrefix)
 	if err != nil {
 		return earlier, err
 	}
-	source := &sourceFile{
-		path: earlier.source.path, replacedPolicy: earlier.source.replacedPolicy, size: taken.size, data: taken.data,
-		extents: withoutErrors(concatenateExtents(taken.extents, nil)),
+	if request.needsQuiet {
+		source.checkSource = func() error { return checkEntry(request.entry, true) }
 	}
-	if source.attributes, err = readSnapshotAttributes(entry, file, taken.size); err != nil {
-		return earlier, err
-	}
-	unusedBytes := earlier.source.size - earlier.source.skippedBytes - earlier.source.queuedBytes // of the reservation
-	u.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: -earlier.source.countedBytes.Load()})
+	u.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: source.skippedBytes - earlier.source.countedBytes.Load()})
+	u.session.ReleaseReservation(earlier.source.getUnqueuedBytes())
 	version := savedVersion{entry: entry, source: source}
-	if err = u.session.Reserve(u.ctx, max(0, source.size-unusedBytes)); err == nil {
+	if err = u.session.Reserve(u.ctx, source.getUnqueuedBytes()); err == nil {
 		version.Saved, err = u.queueFile(source)()
 	}
 	return version, err
 }
 
+// newSnapshotSource makes the first pass over file, which entry has opened.
+func (u *treeUpload) newSnapshotSource(entry *localsource.Entry, file *os.File, reusesPrefix bool) (*sourceFile, error) {
+	source := &sourceFile{path: u.getRemotePath(entry)}
+	prefix, err := u.compareRemoteFile(source, file, entry.Size())
+	if err != nil {
+		return nil, err
+	} else if !reusesPrefix {
+		prefix = nil
+	}
+	taken, err := takeSnapshot(u.ctx, file, prefix.getLength(), entry.Size(), u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
+	if err != nil {
+		return nil, err
+	}
+	source.size, source.data, source.extents = taken.size, taken.data, withoutErrors(slices.Values(taken.extents))
+	if prefix != nil { // nothing sends these bytes, so they get their second pass here
+		if err := u.rereadFile(entry.Path, file, u.reader.Extents(u.ctx, prefix.remote)); err != nil {
+			return nil, err
+		}
+	}
+	source.attributes, err = u.readSnapshotAttributes(entry, file, taken.size)
+	u.applyPrefix(source, prefix)
+	return source, err
+}
+
 // readSnapshotAttributes returns the attributes of file after a snapshot of size bytes. They have a
 // fingerprint only if the snapshot is of entry's version.
-func readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64) (exnode.Attributes, error) {
+func (u *treeUpload) readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64) (exnode.Attributes, error) {
 	if size == entry.Size() && entry.CheckUnchanged() == nil {
-		return readAttributes(entry)
+		return u.readAttributes(entry)
 	}
 	info, err := file.Stat()
 	if err != nil {

@@ -37,14 +37,12 @@ const (
 	leasePollInterval = 20 * time.Millisecond
 )
 
-// getCallSlots bounds the goroutines that look at files at once. Each takes a thread, and may take a descriptor.
-var getCallSlots = sync.OnceValue(func() chan struct{} {
-	return make(chan struct{}, max(1, min(64, budget.Get().BlockingCalls/2, budget.Get().LocalFiles/4)))
-})
+// callSlots bounds the goroutines that look at files at once. Each takes a thread, and may take a descriptor.
+var callSlots = make(chan struct{}, max(1, min(64, budget.Get().BlockingCalls/2, budget.Get().LocalFiles/4)))
 
 func acquireCallSlot() (release func()) {
-	getCallSlots() <- struct{}{}
-	return func() { <-getCallSlots() }
+	callSlots <- struct{}{}
+	return func() { <-callSlots }
 }
 
 // Entry is one version of a local file, directory or symbolic link.

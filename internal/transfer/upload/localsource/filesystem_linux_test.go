@@ -29,7 +29,7 @@ func TestWriteToADirtyMappedPageChangesAReliableFingerprint(t *testing.T) {
 			require.NoError(t, unix.Munmap(mapping))
 
 			if after := openRoot(t, file.Name()); after.HasReliableTimes() {
-				require.False(t, after.HasFingerprint(before.Fingerprint()))
+				require.False(t, IsSameFingerprint(after.Fingerprint(), before.Fingerprint()))
 			}
 		})
 	}

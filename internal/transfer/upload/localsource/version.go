@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const fingerprintVersion = 1
+const (
+	fingerprintVersion = 1
+	removalFlag        = 1
+)
 
 // fileVersion changes whenever a file's content does, on a filesystem that keeps a real ctime: no
 // system call can set that back.
@@ -26,27 +29,48 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 	return version
 }
 
-// Fingerprint identifies this version of the file. See [Entry.HasFingerprint].
+// Fingerprint identifies this version of the file. See [IsSameFingerprint].
 func (e *Entry) Fingerprint() []byte {
 	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
 	fingerprint = binary.AppendUvarint(fingerprint, e.version.Device)
-	return e.appendPortableFields(fingerprint)
-}
-
-func (e *Entry) appendPortableFields(fingerprint []byte) []byte {
 	fingerprint = binary.AppendUvarint(fingerprint, e.version.Inode)
 	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime)
 	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime-e.version.ModificationTime)
 	return binary.AppendVarint(fingerprint, e.version.Size)
 }
 
-// HasFingerprint reports whether fingerprint was taken from this version, which implies equal content
-// if [Entry.HasReliableTimes]. It ignores the device number, which differs between the hosts and
-// mounts of one network filesystem.
-func (e *Entry) HasFingerprint(fingerprint []byte) bool {
-	fields, hasVersion := bytes.CutPrefix(fingerprint, []byte{fingerprintVersion})
-	_, deviceLength := binary.Uvarint(fields)
-	return hasVersion && deviceLength > 0 && bytes.HasPrefix(fields[deviceLength:], e.appendPortableFields(nil))
+// splitFingerprint returns the fields after the device number, and the flags after those. Both are nil if it is malformed.
+func splitFingerprint(fingerprint []byte) (fields, flags []byte) {
+	const fieldCount = 5
+	flags, isValid := bytes.CutPrefix(fingerprint, []byte{fingerprintVersion})
+	for index := range fieldCount {
+		_, length := binary.Uvarint(flags)
+		if !isValid || length <= 0 {
+			return nil, nil
+		}
+		if flags = flags[length:]; index == 0 {
+			fields = flags
+		}
+	}
+	return fields[:len(fields)-len(flags)], flags
+}
+
+// IsSameFingerprint reports whether two fingerprints were taken from one version, which implies equal content
+// if [Entry.HasReliableTimes]. It ignores the device number, which differs between the hosts and mounts of one
+// network filesystem.
+func IsSameFingerprint(a, b []byte) bool {
+	aFields, _ := splitFingerprint(a)
+	bFields, _ := splitFingerprint(b)
+	return aFields != nil && bytes.Equal(aFields, bFields)
+}
+
+// MarkForRemoval records in a fingerprint that the source is removed once it is saved.
+func MarkForRemoval(fingerprint []byte) []byte { return append(fingerprint, removalFlag) }
+
+// IsMarkedForRemoval reports whether fingerprint comes from [MarkForRemoval].
+func IsMarkedForRemoval(fingerprint []byte) bool {
+	_, flags := splitFingerprint(fingerprint)
+	return bytes.Equal(flags, []byte{removalFlag})
 }
 
 // HasReliableTimes reports whether every write to the file after a read changes its status. If not,

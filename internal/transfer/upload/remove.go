@@ -1,0 +1,83 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+// errSourceKept reports that a saved file was rightly not removed.
+var errSourceKept = errors.New("kept")
+
+// isRemovable reports whether the options ask for the removal of entry. The file that ends a
+// watch stays, since a watch that is killed at its end would otherwise wait for ever when it is run again.
+func (u *treeUpload) isRemovable(entry *localsource.Entry) bool {
+	if !u.options.RemoveSource || !entry.Mode().IsRegular() && entry.Mode().Type() != os.ModeSymlink {
+		return false
+	}
+	if u.options.Watch == nil || filepath.Base(u.options.Watch.UntilFile) != entry.Name() {
+		return true
+	}
+	info, err := os.Lstat(u.options.Watch.UntilFile)
+	return err != nil || !os.SameFile(info, entry.FileInfo)
+}
+
+// removeSource removes the local entry of a version that is saved. The error wraps errSourceKept if that would be wrong.
+func (u *treeUpload) removeSource(version savedVersion) error {
+	entry, attributes := version.entry, version.source.attributes
+	err := localsource.ErrChanged
+	if attributes.Type == exnode.TypeSymlink || localsource.IsMarkedForRemoval(attributes.SourceFingerprint) {
+		err = entry.Remove(func(data io.ReaderAt) error {
+			saved := exnode.File{Attributes: attributes, Content: version.Content, Size: version.source.size}
+			return checkDigests(u.ctx, data, u.reader.Extents(u.ctx, listing.Entry{File: saved}))
+		})
+	} else if attributes.SourceFingerprint != nil {
+		err = localsource.ErrHasWriter
+	}
+	switch {
+	case err == nil:
+		u.reportAction(newAction(ActionRemove, entry, version.source.path))
+		return nil
+	case errors.Is(err, localsource.ErrHasWriter), errors.Is(err, localsource.ErrLeased):
+		return fmt.Errorf("%w %s: it is still open for writing", errSourceKept, entry.Path)
+	case errors.Is(err, localsource.ErrChanged), errors.Is(err, errMismatch), localsource.IsAbsent(err), connect.CodeOf(err) == connect.CodeNotFound:
+		return fmt.Errorf("%w %s: it is not the version that was saved", errSourceKept, entry.Path)
+	default:
+		return fmt.Errorf("%s is saved, but cannot be removed: %w", entry.Path, err)
+	}
+}
+
+// recordRemovalError takes the result of removeSource.
+func (u *treeUpload) recordRemovalError(err error) {
+	if errors.Is(err, errSourceKept) {
+		u.sendNotice(err.Error())
+	} else if err != nil {
+		u.resultMutex.Lock()
+		defer u.resultMutex.Unlock()
+		u.removalErrs = append(u.removalErrs, err)[:min(len(u.removalErrs)+1, maxReportedErrors)]
+	}
+}
+
+// preserveOnlyCopy renames a remote file that is about to be replaced, if its source was removed. A
+// log that its writer reopens for each line starts anew after its removal, and would replace its own beginning.
+func (u *treeUpload) preserveOnlyCopy(remote exnode.File) error {
+	if !u.options.RemoveSource || !localsource.IsMarkedForRemoval(remote.SourceFingerprint) {
+		return nil
+	}
+	newPath := localsource.FormatNumberedName(remote.Path, uint64(remote.Version))
+	_, err := u.reader.Files.Move(u.ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(remote.Path), Destination: []byte(newPath)})
+	if err == nil {
+		u.sendNotice(fmt.Sprintf("renamed %s to %s: its source was removed, and a new file has the same name", remote.Path, newPath))
+	}
+	return err
+}

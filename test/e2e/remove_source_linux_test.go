@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestRemoveSource(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	for name, test := range map[string]func(*testing.T, harness.User){
+		"only closed files":        testRemoveClosedFiles,
+		"watch waits for a writer": testWatchWaitsForWriter,
+		"name is used again":       testRemovedNameIsUsedAgain,
+		"racing writers and kills": testRemoveUnderRacesAndKills,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, cluster.ForTest(t))
+		})
+	}
+}
+
+func downloadFiles(t *testing.T, user harness.User, remotePath string) map[string]string {
+	destination := t.TempDir()
+	user.MustRun("get", "--partial", remotePath, destination)
+	return readFiles(t, destination)
+}
+
+func testRemoveClosedFiles(t *testing.T, user harness.User) {
+	source := t.TempDir()
+	for name, size := range map[string]int{"skipped": 10, "empty": 0, "open": 10, "excluded": 10, "plots/new": 5 << 20} {
+		harness.WriteRandomFile(t, source+"/"+name, size)
+	}
+	require.NoError(t, os.Symlink("plots/new", source+"/link"))
+	runPut(user, source+"/skipped", "/moved/")
+	writer, err := os.OpenFile(source+"/open", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	expected, arguments := readFiles(t, source), []string{"put", source, "/moved", "--remove-source", "--exclude", "excluded"}
+
+	require.Contains(t, user.MustRun(append(arguments, "--dry-run")...).Stdout, "would remove "+source+"/skipped\n")
+	require.Equal(t, expected, readFiles(t, source))
+	user.Run(append(arguments, "--replicas", "5", "--timeout", "1s")...).RequireExitCode(4)
+	require.Equal(t, expected, readFiles(t, source))
+
+	require.Contains(t, user.MustRun(arguments...).Stderr, "kept "+source+"/open: it is still open for writing")
+	names, err := os.ReadDir(source)
+	require.NoError(t, err)
+	require.Equal(t, "[- excluded - open d plots/]", fmt.Sprint(names))
+	require.NoFileExists(t, source+"/plots/new")
+	delete(expected, "excluded")
+	require.Equal(t, expected, downloadFiles(t, user, "/moved"))
+}
+
+func testWatchWaitsForWriter(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/paused")
+	run.untilFile = run.source + "/DONE"
+	writer, err := os.Create(run.source + "/checkpoint")
+	require.NoError(t, err)
+	_, err = writer.WriteString("first half, ")
+	require.NoError(t, err)
+	watch := run.startWatch("--remove-source")
+	for _, name := range []string{"earlier", "later"} {
+		run.waitUntilSaved(name, harness.WriteRandomFile(t, run.source+"/"+name, 10))
+	}
+	user.Run("stat", "/paused/checkpoint").RequireExitCode(3)
+
+	_, err = writer.WriteString("second half")
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	run.waitUntilSaved("checkpoint", []byte("first half, second half"))
+	require.EqualValues(t, 4, run.endWatch(watch).Files)
+	require.Equal(t, map[string]string{"DONE": ""}, readFiles(t, run.source))
+}
+
+func testRemovedNameIsUsedAgain(t *testing.T, user harness.User) {
+	path := t.TempDir() + "/log"
+	require.NoError(t, os.WriteFile(path, []byte("draft"), 0o644))
+	runPut(user, path, "/reused/")
+	for _, line := range []string{"first", "second"} {
+		require.NoError(t, os.WriteFile(path, []byte(line), 0o644))
+		runPut(user, path, "/reused/", "--remove-source")
+		require.NoFileExists(t, path)
+	}
+	saved := downloadFiles(t, user, "/reused")
+	require.Equal(t, "second", saved["log"])
+	require.ElementsMatch(t, []string{"first", "second"}, slices.Collect(maps.Values(saved)))
+}
+
+// Writers append numbered lines to files that a watch keeps removing, and the watch is killed at random moments.
+func testRemoveUnderRacesAndKills(t *testing.T, user harness.User) {
+	const fileCount, killCount = 400, 5
+	run, lineCount := newWatchedRun(t, user, "/raced"), 0
+	writerRandom, killRandom := rand.New(rand.NewPCG(1, 1)), rand.New(rand.NewPCG(2, 2))
+	stopWriter := repeatInBackground(t, func(index int) error {
+		lineCount = index + 1
+		return appendToFile(fmt.Sprint(run.source, "/", writerRandom.IntN(fileCount)), fmt.Appendln(nil, index))
+	})
+	for range killCount {
+		watch := run.startWatch("--remove-source", "--min-age", "0")
+		harness.WaitUntil(t, "a removal is in progress", func() bool {
+			quarantines, _ := filepath.Glob(fmt.Sprintf("%s/.depotfs-removing-%d-*", run.source, watch.Process.Pid))
+			return len(quarantines) > 0
+		})
+		time.Sleep(time.Duration(killRandom.IntN(800)) * time.Millisecond)
+		require.NoError(t, watch.Process.Kill())
+		watch.Wait()
+	}
+	stopWriter()
+	run.endWatch(run.startWatch("--remove-source"))
+
+	require.Empty(t, readFiles(t, run.source))
+	isSaved := map[string]bool{}
+	for name, content := range downloadFiles(t, user, run.remotePath) {
+		require.NotContains(t, name, "depotfs-removing")
+		for line := range strings.FieldsSeq(content) {
+			isSaved[line] = true
+		}
+	}
+	require.Equal(t, lineCount, len(isSaved))
+}

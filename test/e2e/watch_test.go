@@ -1,0 +1,167 @@
+package e2e
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// watchedRun is a local directory that "put --watch" saves at remotePath.
+type watchedRun struct {
+	t                             *testing.T
+	user                          harness.User
+	source, untilFile, remotePath string
+}
+
+func newWatchedRun(t *testing.T, user harness.User, remotePath string) watchedRun {
+	return watchedRun{t: t, user: user, source: t.TempDir(), untilFile: t.TempDir() + "/DONE", remotePath: remotePath}
+}
+
+func (r watchedRun) startWatch(flags ...string) *harness.Command {
+	arguments := []string{"put", r.source, r.remotePath, "--json", "--watch", "--min-age", "200ms", "--until-file", r.untilFile}
+	return r.user.Command(append(arguments, flags...)...).Start()
+}
+
+func (r watchedRun) endWatch(watch *harness.Command) client.PutResult {
+	r.t.Helper()
+	require.NoError(r.t, os.WriteFile(r.untilFile, nil, 0o644))
+	return harness.DecodeLastLine[client.PutResult](watch.Wait().RequireExitCode(0))
+}
+
+func (r watchedRun) waitUntilSaved(name string, expected []byte) {
+	r.t.Helper()
+	harness.WaitUntil(r.t, name+" is saved", func() bool { return r.user.Run("cat", r.remotePath+"/"+name).Stdout == string(expected) })
+}
+
+// readFiles returns the content of each regular file below directory, by relative path.
+func readFiles(t *testing.T, directory string) map[string]string {
+	contents := map[string]string{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var content []byte
+			content, err = os.ReadFile(path)
+			contents[strings.TrimPrefix(path, directory+"/")] = string(content)
+		}
+		return err
+	}))
+	return contents
+}
+
+func TestWatch(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	for name, test := range map[string]func(*testing.T, harness.User){
+		"follower ends with the run": testWatchWithFollower,
+		"growing log":                testWatchGrowingLog,
+		"patterns":                   testWatchPatterns,
+		"resumes after a kill":       testWatchAfterKill,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, cluster.ForTest(t))
+		})
+	}
+}
+
+func testWatchWithFollower(t *testing.T, user harness.User) {
+	run, destination := newWatchedRun(t, user, "/followed"), t.TempDir()
+	watch := run.startWatch()
+	run.waitUntilSaved("plt0/Header", harness.WriteRandomFile(t, run.source+"/plt0/Header", 10))
+	follower := user.Command("get", "--follow", run.remotePath, destination).Start()
+	for index := 1; index <= 2; index++ {
+		name := fmt.Sprintf("/plt%d/level/data", index)
+		harness.WriteRandomFile(t, run.source+name, 100<<10)
+		harness.WaitUntil(t, "the follower has "+name, func() bool {
+			_, err := os.Stat(destination + name)
+			return err == nil
+		})
+	}
+	harness.WaitUntil(t, "a finished output can be read", func() bool { return user.Run("get", run.remotePath+"/plt2", t.TempDir()).ExitCode == 0 })
+	user.Run("get", run.remotePath, t.TempDir()).RequireExitCode(6)
+
+	harness.WriteRandomFile(t, run.source+"/summary", 20)
+	result := run.endWatch(watch)
+	require.Equal(t, []int64{4, 200<<10 + 30}, []int64{result.Files, result.Bytes})
+	follower.Wait().RequireExitCode(0)
+	require.NoError(t, sampledata.Compare(run.source, destination))
+	requireRemoteTree(t, user, run.remotePath, run.source)
+}
+
+func testWatchGrowingLog(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/logged")
+	watch, data := run.startWatch(), sampledata.GenerateBytes("log", 3<<20)
+	for start, end := 0, 1<<20+1; start < len(data); start, end = end, min(end+1<<20, len(data)) {
+		require.NoError(t, appendToFile(run.source+"/log", data[start:end]))
+		run.waitUntilSaved("log", data[:end])
+	}
+	result := run.endWatch(watch)
+	require.EqualValues(t, len(data), result.TransferredBytes-result.RepeatedBytes)
+
+	require.NoError(t, appendToFile(run.source+"/log", []byte("more")))
+	require.EqualValues(t, 4, runPut(user, run.source, run.remotePath).TransferredBytes)
+	user.MustRun("verify", run.remotePath)
+	requireRemoteTree(t, user, run.remotePath, run.source)
+
+	// A file that is longer but does not begin with the saved bytes is sent whole.
+	data[2<<20]++
+	require.NoError(t, os.WriteFile(run.source+"/log", append(data, "more bytes"...), 0))
+	require.EqualValues(t, len(data)+10, runPut(user, run.source, run.remotePath).TransferredBytes)
+	requireRemoteTree(t, user, run.remotePath, run.source)
+}
+
+func testWatchPatterns(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/filtered")
+	watch := run.startWatch("--include", "*.h5", "--exclude", "tmp/")
+	harness.WriteRandomFile(t, run.source+"/tmp/1.h5", 10)
+	harness.WriteRandomFile(t, run.source+"/logs/out", 10)
+	run.waitUntilSaved("a/b/1.h5", harness.WriteRandomFile(t, run.source+"/a/b/1.h5", 10))
+	run.endWatch(watch)
+	require.Equal(t, []string{"a/", "a/b/", "a/b/1.h5"}, listRemoteNames(user, run.remotePath))
+	user.Run("put", run.source, "/refused", "--min-age", "1s").RequireExitCode(2)
+	user.Run("put", run.source, "/refused", "--watch", "--dry-run").RequireExitCode(2)
+}
+
+func testWatchAfterKill(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/killed")
+	watch := run.startWatch()
+	run.waitUntilSaved("first", harness.WriteRandomFile(t, run.source+"/first", 1000))
+	require.NoError(t, watch.Process.Kill())
+	watch.Wait()
+	user.Run("get", run.remotePath, t.TempDir()).RequireExitCode(6)
+
+	second := harness.WriteRandomFile(t, run.source+"/second", 10)
+	watch = run.startWatch()
+	run.waitUntilSaved("second", second)
+	result := run.endWatch(watch)
+	require.Equal(t, []int64{2, 10}, []int64{result.Files, result.TransferredBytes - result.RepeatedBytes})
+	requireRemoteTree(t, user, run.remotePath, run.source)
+}
+
+func TestWatchOutlastsOutagesLongerThanItsTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
+	run := newWatchedRun(t, cluster.User, "/run")
+	const timeout = time.Second
+	watch := run.startWatch("--timeout", timeout.String())
+	run.waitUntilSaved("first", harness.WriteRandomFile(t, run.source+"/first", 10))
+	for name, nodes := range map[string][]localcluster.Node{"depot": cluster.Depots()[:1], "managers": cluster.Managers()} {
+		cluster.Kill(nodes...)
+		data := harness.WriteRandomFile(t, run.source+"/"+name, 5<<20)
+		time.Sleep(4 * timeout)
+		cluster.Start(nodes...)
+		run.waitUntilSaved(name, data)
+	}
+	require.EqualValues(t, 3, run.endWatch(watch).Files)
+	requireRemoteTree(t, cluster.User, run.remotePath, run.source)
+}
