@@ -79,13 +79,15 @@ type PutStreamOptions struct {
 	// FailsFollowers makes readers that follow the destination fail if this upload does, for the
 	// next T or until the file is saved. By default a failed stream leaves no trace.
 	FailsFollowers bool
+	// SkipMD5 spares the computation of the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
+	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.
 	GetAttributes func() (exnode.Attributes, error)
 }
 
 func (o PutStreamOptions) toInternal() upload.StreamOptions {
-	return upload.StreamOptions{Options: o.Options.toInternal(), SizeHint: o.SizeHint, FailsFollowers: o.FailsFollowers, GetAttributes: o.GetAttributes}
+	return upload.StreamOptions{Options: o.Options.toInternal(), SizeHint: o.SizeHint, FailsFollowers: o.FailsFollowers, SkipMD5: o.SkipMD5, GetAttributes: o.GetAttributes}
 }
 
 // PutAction is something that Put has done to a regular file, or would do in a dry run.

@@ -75,6 +75,13 @@ type File struct {
 	Unreadable bool
 	// Tree is set for a directory that the caller may list.
 	Tree Tree
+	// Checksums are those that are stored for a regular file. A brief listing and a portable exNode omit them.
+	Checksums Checksums
+}
+
+// Checksums are digests of a whole file, in lower-case hexadecimal. Each is empty if it is unknown.
+type Checksums struct {
+	MD5, SHA256 string
 }
 
 // Extent is a byte range of a file and the replicas that hold it.

@@ -92,6 +92,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newListCommand(),
 		a.newStatCommand(),
 		a.newUsageCommand(),
+		a.newChecksumCommand(),
 		a.newMoveCommand(),
 		a.newRemoveCommand(),
 		a.newTrashCommand(),

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"os"
@@ -54,7 +55,9 @@ func (f s3Fixture) runClient(commandLine string, arguments ...string) string {
 	f.t.Helper()
 	words := strings.Fields(strings.NewReplacer("$BUCKET", f.bucket, "$SOURCE", f.source).Replace(commandLine))
 	globalFlags := []string{"--endpoint-url", f.gateway.URL}
-	if words[0] == "rclone" {
+	if strings.Contains(words[0], "python") {
+		globalFlags = nil
+	} else if words[0] == "rclone" {
 		globalFlags = []string{"--s3-endpoint", f.gateway.URL, "--s3-provider", "Other", "--s3-env-auth", "--retries", "1", "--low-level-retries", "1"}
 	}
 	command := exec.CommandContext(f.t.Context(), words[0], slices.Concat(globalFlags, words[1:], arguments)...)
@@ -108,6 +111,7 @@ func testAWSCLI(f s3Fixture) {
 		content, err := io.ReadAll(response.Body)
 		require.NoError(f.t, err)
 		harness.RequireFileContent(f.t, f.source+"/"+unusualName, content)
+		f.runClient(cmp.Or(os.Getenv("DEPOTFS_TEST_PYTHON"), "/usr/bin/python3")+" testdata/presign.py", f.gateway.URL, f.bucket)
 	}
 	f.runClient("aws s3api put-object --bucket $BUCKET --key moved/")
 	f.runClient("aws s3 rb --force s3://$BUCKET")
@@ -153,5 +157,11 @@ func testCommandLineTree(f s3Fixture) {
 	etags := f.runClient("s5cmd ls --etag s3://$BUCKET/run/*")
 	f.runClient("rclone sync $SOURCE :s3:$BUCKET/run")
 	require.Equal(f.t, etags, f.runClient("s5cmd ls --etag s3://$BUCKET/run/*"), "rclone must find every file up to date")
+
+	// The file is regenerated with its old size, so only an MD5 tells rclone that it is not saved yet.
+	regenerated, directory := sampledata.GenerateBytes("regenerated", 17<<20+1), f.t.TempDir()
+	require.NoError(f.t, os.WriteFile(directory+"/checkpoint", regenerated, 0o644))
+	f.runClient("rclone move --checksum", directory, ":s3:"+f.bucket+"/run")
+	require.True(f.t, string(regenerated) == f.user.MustRun("cat", "/"+f.bucket+"/run/checkpoint").Stdout)
 	f.runClient("rclone purge :s3:$BUCKET")
 }

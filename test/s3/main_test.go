@@ -37,6 +37,8 @@ func TestAPI(t *testing.T) {
 		"deleted-in-race":    testWritesRacingWithDeleteBucket,
 		"directories":        testDirectories,
 		"keys":               testKeys,
+		"legacy-presigned":   testLegacyPresignedURLs,
+		"md5":                testMD5OfOtherFiles,
 		"listing":            testListing,
 		"multipart":          testMultipart,
 		"multipart-abort":    testMultipartAbort,

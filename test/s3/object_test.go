@@ -72,7 +72,7 @@ func testCommandLineFiles(t *testing.T, f fixture) {
 	f.plain.send("GET", "plots/latest", "").requireError(404, "NoSuchKey")
 
 	etag := f.plain.listPage("").Contents[0].ETag
-	require.Regexp(t, `^"[0-9a-f]{32}-1"$`, etag, "clients must not take the ETag for an MD5")
+	require.Equal(t, computeETag(string(content)), etag)
 	f.cli.MustRun("augment", "/command-line-files")
 	require.Equal(t, etag, f.secure.mustSend("HEAD", "plots/1", "").header.Get("ETag"))
 	require.NoError(t, os.WriteFile(source+"/plots/1", make([]byte, 1000), 0o644))

@@ -96,3 +96,9 @@ func getColumnCount(output io.Writer) int {
 	}
 	return defaultColumnCount
 }
+
+// IsTerminal reports whether output is a terminal.
+func IsTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}

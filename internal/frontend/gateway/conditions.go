@@ -31,11 +31,11 @@ func parseConditions(header http.Header, prefix string) conditions {
 func (c conditions) checkObject(object objectstore.Object, unchangedCode s3error.Code) error {
 	modTime := object.ModTime.Truncate(time.Second)
 	switch {
-	case c.ifMatch != "" && !matchesETag(c.ifMatch, object.ETag):
+	case c.ifMatch != "" && !matchesETag(c.ifMatch, object):
 		return s3error.PreconditionFailed.Errorf("key %q has ETag %q, but If-Match is %s", object.Key, object.ETag, c.ifMatch)
 	case c.ifMatch == "" && !c.ifUnmodifiedSince.IsZero() && modTime.After(c.ifUnmodifiedSince):
 		return s3error.PreconditionFailed.Errorf("key %q was modified at %s, after If-Unmodified-Since", object.Key, formatTime(modTime))
-	case c.ifNoneMatch != "" && matchesETag(strings.ReplaceAll(c.ifNoneMatch, "W/", ""), object.ETag):
+	case c.ifNoneMatch != "" && matchesETag(strings.ReplaceAll(c.ifNoneMatch, "W/", ""), object):
 		return unchangedCode.Errorf("key %q has ETag %q, and If-None-Match is %s", object.Key, object.ETag, c.ifNoneMatch)
 	case c.ifNoneMatch == "" && !modTime.After(c.ifModifiedSince):
 		return unchangedCode.Errorf("key %q was modified at %s, not after If-Modified-Since", object.Key, formatTime(modTime))
@@ -43,9 +43,9 @@ func (c conditions) checkObject(object objectstore.Object, unchangedCode s3error
 	return nil
 }
 
-func matchesETag(list, etag string) bool {
+func matchesETag(list string, object objectstore.Object) bool {
 	for candidate := range strings.SplitSeq(list, ",") {
-		if candidate = unquoteETag(candidate); candidate == "*" || candidate == etag {
+		if candidate = unquoteETag(candidate); candidate == "*" || object.HasETag(candidate) {
 			return true
 		}
 	}

@@ -52,7 +52,7 @@ func (c *call) describeObject(object objectstore.Object) (objectstore.Range, err
 	header := c.response.header
 	header.Set("ETag", quoteETag(object.ETag))
 	header.Set("Last-Modified", object.ModTime.Format(http.TimeFormat))
-	c.setStoredHeaders(object.Headers)
+	c.setStoredHeaders(object.GetHeadersWithMD5())
 	if err := parseConditions(c.request.Header, "").checkObject(object, s3error.NotModified); err != nil {
 		return objectstore.Range{}, err
 	}
@@ -84,7 +84,7 @@ func (c *call) selectRange(object objectstore.Object) (byteRange objectstore.Ran
 		return objectstore.Range{Length: object.Size}, object.Size > 0, nil
 	}
 	// A date never matches: two contents can have the same modification time.
-	if validator := c.request.Header.Get("If-Range"); validator != "" && unquoteETag(validator) != object.ETag {
+	if validator := c.request.Header.Get("If-Range"); validator != "" && !object.HasETag(unquoteETag(validator)) {
 		text = ""
 	}
 	return parseRange(text, object.Size)

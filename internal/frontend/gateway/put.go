@@ -48,7 +48,7 @@ func (c *call) copyObject(headers objectstore.Headers) error {
 	}
 	switch directive := c.request.Header.Get("X-Amz-Metadata-Directive"); directive {
 	case "", "COPY":
-		headers = source.Headers
+		headers = source.GetHeadersWithMD5()
 	case "REPLACE":
 	default:
 		return s3error.InvalidArgument.Errorf("x-amz-metadata-directive is %q, expected COPY or REPLACE", directive)

@@ -136,6 +136,7 @@ func DecodeFile(message *pb.File) exnode.File {
 		Group:       message.GetGroup(),
 		Unreadable:  message.GetUnreadable(),
 		Tree:        decodeTree(message.GetTree()),
+		Checksums:   DecodeChecksums(message.GetChecksums()),
 	}
 }
 

@@ -136,8 +136,13 @@ func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, re
 			}
 		}
 	}
-	source.checkSource = func() error {
+	source.detectsChanges = entry.HasReliableTimes()
+	source.checkSource = func() (err error) {
 		if !entry.HasReliableTimes() {
+			// The MD5 is read between two reads that must agree.
+			if source.checksums, err = computeMD5(u.ctx, entry, entry.Size()); err != nil {
+				return err
+			}
 			lists := []iter.Seq2[exnode.Extent, error]{listDigests(sent)}
 			if source.prefix != nil {
 				lists = append(lists, u.reader.Extents(u.ctx, source.prefix.remote))

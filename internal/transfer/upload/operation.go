@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -41,7 +42,11 @@ type sourceFile struct {
 	extents      iter.Seq2[*replicate.Extent, error]
 	skippedBytes int64
 	data         io.ReaderAt
-	checkSource  func() error
+	// checkSource is called when the extents are stored, and may set checksums.
+	checkSource func() error
+	checksums   *pb.Checksums
+	// detectsChanges means that a read of data fails once the file has changed, so its MD5 can be computed beside the upload.
+	detectsChanges bool
 
 	queuedBytes  int64
 	countedBytes atomic.Int64 // in the progress
@@ -150,8 +155,10 @@ func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, err
 
 // queueFile queues a file's extents. The caller must call commit, which waits for them and saves the file.
 func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved, error)) {
+	var hasher *trailingMD5
 	countBytes := func(byteCount int64) {
 		source.countedBytes.Add(byteCount)
+		hasher.notifyProgress()
 		o.addBytes(byteCount)
 	}
 	if source.saved != nil {
@@ -164,6 +171,9 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	file := o.session.NewFile(o.ctx, source.path, source.data)
 	if file.SetPendingMode(source.attributes.Mode); source.replacedPolicy != nil {
 		file.SetPolicy(o.session.GetInheritedPolicy(*source.replacedPolicy))
+	}
+	if source.detectsChanges && source.saved == nil {
+		hasher = startTrailingMD5(file.Context(), source.data, source.size, &source.countedBytes)
 	}
 	if source.extents != nil {
 		if err := source.addExtents(file, countBytes); err != nil {
@@ -179,7 +189,16 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		if source.prefix != nil {
 			message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length
 		}
-		return file.Commit(message, source.checkSource)
+		return file.Commit(message, func() (err error) {
+			if hasher != nil {
+				source.checksums, err = hasher.waitForResult()
+			}
+			if err == nil && source.checkSource != nil {
+				err = source.checkSource()
+			}
+			message.Checksums = source.checksums
+			return err
+		})
 	}
 }
 

@@ -130,6 +130,9 @@ func (u *treeUpload) newSnapshotSource(entry *localsource.Entry, file *os.File, 
 		return nil, err
 	}
 	source.size, source.data, source.extents = taken.size, taken.data, withoutErrors(slices.Values(taken.extents))
+	if source.checksums, err = computeMD5(u.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree
+		return nil, err
+	}
 	if prefix != nil { // nothing sends these bytes, so they get their second pass here
 		if err := u.rereadFile(entry.Path, file, u.reader.Extents(u.ctx, prefix.remote)); err != nil {
 			return nil, err

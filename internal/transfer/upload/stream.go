@@ -3,8 +3,8 @@ package upload
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"io"
-	"path"
 	"slices"
 	"time"
 
@@ -34,6 +34,8 @@ type StreamOptions struct {
 	// FailsFollowers makes readers that follow the destination fail if this upload does, for the
 	// next T or until the file is saved. By default a failed stream leaves no trace.
 	FailsFollowers bool
+	// SkipMD5 spares the computation of the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
+	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.
 	GetAttributes func() (exnode.Attributes, error)
@@ -101,7 +103,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 }
 
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
-	options := session.Options{Root: path.Dir(u.path), Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
+	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
 		result, err = u.saveStream(ctx, s)
 		return err
@@ -118,6 +120,10 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Resu
 	if u.GetAttributes == nil {
 		file.SetPendingMode(defaultStreamMode)
 	}
+	hasher := &streamMD5{input: u.input}
+	if u.input = hasher; !u.SkipMD5 && u.SizeHint <= maxMD5LagBytes {
+		hasher.sum = md5.New()
+	}
 	var err error
 	for isLast := false; !isLast && err == nil; {
 		isLast, err = u.sendBuffer(s, file)
@@ -131,7 +137,9 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Resu
 		return Result{}, err
 	}
 	attributes.Type = exnode.TypeFile
-	saved, err := file.Commit(u.newCommit(attributes, u.size), nil)
+	commit := u.newCommit(attributes, u.size)
+	commit.Checksums = encodeMD5(hasher.sum)
+	saved, err := file.Commit(commit, nil)
 	if err != nil {
 		return Result{}, err
 	}

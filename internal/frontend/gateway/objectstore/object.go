@@ -1,10 +1,14 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"time"
 
@@ -70,8 +74,15 @@ func getETag(file exnode.File) string {
 	if etag, found := file.Metadata[etagKey]; found {
 		return etag
 	}
-	// The file was not saved by a gateway. The part count tells clients that its ETag is not an MD5.
-	return fmt.Sprintf("%032x-1", uint64(file.Content))
+	return cmp.Or(file.Checksums.MD5, getContentETag(file))
+}
+
+// getContentETag stands in for an MD5 that is unknown. The part count tells clients that it is none.
+func getContentETag(file exnode.File) string { return fmt.Sprintf("%032x-1", uint64(file.Content)) }
+
+// HasETag also accepts the ETag that the object had before its MD5 was computed, since a download may have begun then.
+func (o Object) HasETag(etag string) bool {
+	return etag == o.ETag || o.entry.Content != 0 && etag == getContentETag(o.entry.File)
 }
 
 func decodeObject(entry client.Entry) Object {
@@ -90,6 +101,17 @@ func decodeObject(entry client.Entry) Object {
 		object.Headers["x-amz-meta-mtime"] = fmt.Sprintf("%d.%09d", object.ModTime.Unix(), object.ModTime.Nanosecond())
 	}
 	return object
+}
+
+// GetHeadersWithMD5 adds to the stored headers an MD5 that is known but is not the ETag, under the name that rclone uses.
+func (o Object) GetHeadersWithMD5() Headers {
+	sum, _ := hex.DecodeString(o.entry.Checksums.MD5)
+	if len(sum) == 0 || o.ETag == o.entry.Checksums.MD5 {
+		return o.Headers
+	}
+	headers := maps.Clone(o.Headers)
+	headers["x-amz-meta-md5chksum"] = base64.StdEncoding.EncodeToString(sum)
+	return headers
 }
 
 func newProperties(etag string, sum checksum.Checksum, headers Headers) Properties {

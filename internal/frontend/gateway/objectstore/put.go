@@ -87,7 +87,7 @@ func describeContent(content *payload.Reader, headers Headers) Properties {
 
 func (s Store) saveFile(ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions) (saved Properties, err error) {
 	_, err = s.Client.PutStream(ctx, content, remotePath, client.PutStreamOptions{
-		Options: options, SizeHint: content.Size(),
+		Options: options, SizeHint: content.Size(), SkipMD5: true,
 		GetAttributes: func() (exnode.Attributes, error) {
 			saved = describeContent(content, headers)
 			attributes := saved.encodeAttributes()

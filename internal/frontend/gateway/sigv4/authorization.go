@@ -40,7 +40,7 @@ func parseAuthorization(header http.Header, query url.Values) (authorization, er
 		return parseHeaderAuthorization(header, parameters)
 	case query.Get("X-Amz-Algorithm") == algorithm:
 		return parseQueryAuthorization(query)
-	case scheme != "" || query.Has(signatureParameter) || query.Has("Signature"):
+	case scheme != "" || query.Has(signatureParameter):
 		return authorization{}, s3error.InvalidRequest.Errorf("the authorization mechanism is not supported; use %s (signature version 4)", algorithm)
 	default:
 		return authorization{}, s3error.AccessDenied.Errorf("the request is not signed")

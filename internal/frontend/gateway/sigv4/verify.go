@@ -1,5 +1,6 @@
 // Package sigv4 verifies AWS Signature Version 4 as S3 uses it: in the
-// Authorization header, in presigned URLs, and on the chunks of a body.
+// Authorization header, in presigned URLs, and on the chunks of a body. For
+// presigned URLs it also accepts version 2.
 package sigv4
 
 import (
@@ -24,6 +25,12 @@ const (
 	UnsignedPayload = "UNSIGNED-PAYLOAD"
 )
 
+var errWrongAccessKey = s3error.InvalidAccessKeyID.Errorf("the access key is not that of this gateway")
+
+func newExpiryError(expiry time.Time) error {
+	return s3error.AccessDenied.Errorf("the presigned URL expired at %s", expiry.UTC().Format(time.RFC3339))
+}
+
 // Credentials are the key pair that requests must be signed with.
 type Credentials struct {
 	AccessKey, SecretKey string
@@ -44,14 +51,17 @@ type signingKey struct {
 
 // VerifyRequest checks the signature of request, in any region, at wall-clock
 // time now. It does not read the body: the caller checks that against
-// PayloadHashHeader, or with the returned Chain.
+// PayloadHashHeader, or with the returned Chain, which is nil for version 2.
 func (v *Verifier) VerifyRequest(request *http.Request, query url.Values, now time.Time) (*Chain, error) {
+	if isLegacyPresigned(request.Header, query) {
+		return nil, v.verifyLegacyURL(request, query, now)
+	}
 	claimed, err := parseAuthorization(request.Header, query)
 	if err != nil {
 		return nil, err
 	}
 	if claimed.accessKey != v.Credentials.AccessKey {
-		return nil, s3error.InvalidAccessKeyID.Errorf("the access key is not that of this gateway")
+		return nil, errWrongAccessKey
 	}
 	if err := claimed.checkTime(now); err != nil {
 		return nil, err
@@ -82,7 +92,7 @@ func (a authorization) checkTime(now time.Time) error {
 	age := now.Sub(a.signedAt)
 	switch {
 	case a.isPresigned() && age > a.lifetime:
-		return s3error.AccessDenied.Errorf("the presigned URL expired at %s", a.signedAt.Add(a.lifetime).Format(time.RFC3339))
+		return newExpiryError(a.signedAt.Add(a.lifetime))
 	case age < -maxClockSkew || !a.isPresigned() && age > maxClockSkew:
 		return s3error.RequestTimeTooSkewed.Errorf("the request time %s differs from the gateway's time %s by more than %s",
 			a.signedAt.Format(time.RFC3339), now.UTC().Format(time.RFC3339), maxClockSkew)

@@ -1,0 +1,124 @@
+package upload
+
+import (
+	"context"
+	"crypto/md5"
+	"hash"
+	"io"
+	"sync/atomic"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// S3 clients compare files by MD5, and rclone takes two files of one size for equal if it has none. An upload therefore records
+// it. MD5 cannot be computed in parallel, so for a large file it must not set the pace (journal/whole-file-checksums.md).
+
+// maxMD5LagBytes is how far the MD5 of a file may trail its upload, or lead it. A file of up to this size thus always gets
+// an MD5, as it does in S3 from every common client; rclone has the highest threshold for a multipart upload.
+const maxMD5LagBytes = 200 << 20
+
+// encodeMD5 returns nil if sum is.
+func encodeMD5(sum hash.Hash) *pb.Checksums {
+	if sum == nil {
+		return nil
+	}
+	return &pb.Checksums{Md5: sum.Sum(nil)}
+}
+
+// hashChunk adds to sum the next bytes of data, which has size bytes, and returns the offset after them.
+func hashChunk(ctx context.Context, sum hash.Hash, data io.ReaderAt, offset, size int64) (int64, error) {
+	if getHashSlots().Acquire(ctx, 1) != nil {
+		return 0, context.Cause(ctx)
+	}
+	defer getHashSlots().Release(1)
+	buffer, _ := hashBuffers.Get().(*hashBuffer)
+	defer hashBuffers.Put(buffer)
+	chunk := buffer[:min(size-offset, int64(len(buffer)))]
+	if byteCount, err := data.ReadAt(chunk, offset); byteCount < len(chunk) {
+		return 0, err
+	}
+	sum.Write(chunk)
+	return offset + int64(len(chunk)), nil
+}
+
+// computeMD5 reads data at once. It returns nil for a file so large that the wait would matter.
+func computeMD5(ctx context.Context, data io.ReaderAt, size int64) (checksums *pb.Checksums, err error) {
+	if size > maxMD5LagBytes {
+		return nil, nil
+	}
+	sum := md5.New()
+	for offset := int64(0); offset < size && err == nil; {
+		offset, err = hashChunk(ctx, sum, data, offset, size)
+	}
+	return encodeMD5(sum), err
+}
+
+// trailingMD5 hashes a file beside its upload, and stays near it so that the page cache serves one of the two reads.
+type trailingMD5 struct {
+	uploadedBytes *atomic.Int64
+	advanced      chan struct{}
+
+	done      chan struct{} // closed once the fields below are final
+	checksums *pb.Checksums // nil if the upload was too fast
+	err       error
+}
+
+// startTrailingMD5 requires data to fail once it has changed. The caller calls notifyProgress when uploadedBytes grows.
+func startTrailingMD5(ctx context.Context, data io.ReaderAt, size int64, uploadedBytes *atomic.Int64) *trailingMD5 {
+	m := &trailingMD5{uploadedBytes: uploadedBytes, advanced: make(chan struct{}, 1), done: make(chan struct{})}
+	go func() {
+		defer close(m.done)
+		m.checksums, m.err = m.hashFile(ctx, data, size)
+	}()
+	return m
+}
+
+func (m *trailingMD5) hashFile(ctx context.Context, data io.ReaderAt, size int64) (checksums *pb.Checksums, err error) {
+	sum := md5.New()
+	for offset := int64(0); offset < size && err == nil; {
+		switch lag := m.uploadedBytes.Load() - offset; {
+		case lag > maxMD5LagBytes:
+			return nil, nil
+		case lag >= -maxMD5LagBytes:
+			offset, err = hashChunk(ctx, sum, data, offset, size)
+		default:
+			select {
+			case <-m.advanced:
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+		}
+	}
+	return encodeMD5(sum), err
+}
+
+// notifyProgress does nothing if m is nil.
+func (m *trailingMD5) notifyProgress() {
+	if m != nil {
+		wait.Notify(m.advanced)
+	}
+}
+
+// waitForResult is called once every batch but the last is counted in uploadedBytes.
+func (m *trailingMD5) waitForResult() (*pb.Checksums, error) {
+	<-m.done
+	return m.checksums, m.err
+}
+
+// streamMD5 hashes what is read through it, and gives up beyond maxMD5LagBytes.
+type streamMD5 struct {
+	input     io.Reader
+	sum       hash.Hash // nil once it has given up
+	readBytes int64
+}
+
+func (s *streamMD5) Read(buffer []byte) (int, error) {
+	byteCount, err := s.input.Read(buffer)
+	if s.readBytes += int64(byteCount); s.readBytes > maxMD5LagBytes {
+		s.sum = nil
+	} else if s.sum != nil {
+		s.sum.Write(buffer[:byteCount])
+	}
+	return byteCount, err
+}

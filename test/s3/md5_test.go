@@ -1,0 +1,36 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/client"
+)
+
+func testMD5OfOtherFiles(t *testing.T, f fixture) {
+	const content = "part"
+	c, directory := f.plain, "/"+f.plain.bucket
+	f.cli.Command("put", "-", directory+"/stream").WithStdin(strings.NewReader(content)).Run().RequireExitCode(0)
+	require.Equal(t, computeETag(content), c.mustSend("HEAD", "stream", "").header.Get("ETag"))
+
+	_, err := f.client.PutStream(t.Context(), strings.NewReader(content), directory+"/earlier", client.PutStreamOptions{SkipMD5: true})
+	require.NoError(t, err)
+	earlierETag := c.listPage("").Contents[0].ETag
+	require.Regexp(t, `^"[0-9a-f]{32}-1"$`, earlierETag, "clients must not take the ETag for an MD5")
+	_, target := c.createUpload("multipart")
+	c.mustSend("PUT", target+"&partNumber=1", content)
+	c.completeUpload(target, "<Part><PartNumber>1</PartNumber><ETag>"+computeETag(content)+"</ETag></Part>").requireSuccess()
+	multipartETag := c.mustSend("HEAD", "multipart", "").header.Get("ETag")
+	require.Empty(t, c.mustSend("HEAD", "multipart", "").header.Get("X-Amz-Meta-Md5chksum"))
+
+	f.cli.MustRun("checksum", directory)
+	require.Equal(t, computeETag(content), c.listPage("").Contents[0].ETag)
+	require.Equal(t, computeETag(content), c.mustSend("GET", "earlier", "", "If-Match", earlierETag).header.Get("ETag"))
+	header, sum := c.mustSend("HEAD", "multipart", "").header, md5.Sum([]byte(content))
+	require.Equal(t, multipartETag, header.Get("ETag"))
+	require.Equal(t, base64.StdEncoding.EncodeToString(sum[:]), header.Get("X-Amz-Meta-Md5chksum"))
+}
