@@ -150,7 +150,7 @@ func listDepotProblems(depots []DepotStatus) (problems problemList) {
 			offlineNames = append(offlineNames, depot.Name)
 		}
 	}
-	if len(offlineNames) > 0 {
+	if slices.Sort(offlineNames); len(offlineNames) > 0 {
 		problems.addProblem(CheckDepots, `Start each one, and let it connect to the managers. For one that is gone for good, run "depotfs node revoke NAME".`,
 			"offline: %s", formatNames(offlineNames))
 	}

@@ -23,7 +23,8 @@ type ClusterStatus struct {
 
 	Files, Allocations       int64
 	Depots, OnlineDepots     int64
-	CapacityBytes, FreeBytes int64 // of the online depots
+	CapacityBytes, FreeBytes int64 // of the online depots that are usable
+	UnusableDepots           int64 // see [DepotStatus.Problem]
 
 	UnderReplicatedExtents int64 // with verified replicas at fewer than k sites, lost ones included
 	LostExtents            int64 // with no verified replica on a reachable depot
@@ -102,6 +103,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		Files:                  response.GetFiles(),
 		Allocations:            response.GetAllocations(),
 		Depots:                 response.GetDepots(),
+		UnusableDepots:         response.GetUnusableDepots(),
 		OnlineDepots:           response.GetOnlineDepots(),
 		CapacityBytes:          response.GetCapacityBytes(),
 		FreeBytes:              response.GetFreeBytes(),

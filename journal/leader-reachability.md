@@ -29,3 +29,6 @@ Handing over leaves the old leader answering `status` and `put` from an empty di
 would fix that, but would also bring online a depot that can connect nowhere, and so cannot forward. Instead a manager fetches late heartbeats from
 its peers. Taking those at face value was the first design: a manager cut off from a site in both directions would then have offered that site
 to uploads that it could not confirm. So it records one only after the depot has answered it.
+
+The fault run then showed the mirror case: a manager that could not connect to depots handed over, but kept its clients, whose `verify` and `put` hung.
+It now refers them to the others if one misses fewer sites. A client that comes back, having found no other manager, is served after all.

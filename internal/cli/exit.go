@@ -69,7 +69,7 @@ func getExitCode(err error) int {
 	switch kind := errorkind.GetKind(err); {
 	case errors.Is(kind, client.ErrUnavailable):
 		return exitUnavailable
-	case errors.As(err, new(*client.MissingExtentsError)):
+	case errors.As(err, new(*client.MissingExtentsError)), errors.Is(err, errExtentsLost):
 		return exitMissingExtents
 	case errors.As(err, &usageError{}):
 		return exitUsage

@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -12,27 +12,59 @@ import (
 )
 
 func (a *app) newStatusCommand() *cobra.Command {
-	var listsFiles bool
+	var listsFiles, checksFiles bool
 	command := &cobra.Command{
 		Use:     "status",
-		Short:   "Show space, lease margin, damaged files and repair progress",
-		Example: "  depotfs status",
+		Short:   "Show space, managers, lease margin, files at risk and repair progress",
+		Long:    "Show space, managers, lease margin, files at risk and repair progress.\n\nWithout a quorum it still shows what one manager knows, and exits with code 7.",
+		Example: "  depotfs status\n  depotfs status --check >/dev/null || echo 'files are at risk'",
 		Args:    cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
 			if listsFiles {
 				return a.printDamagedFiles(ctx, c)
 			}
+			groups := make(chan client.ManagerGroup, 1)
+			go func() {
+				group, err := c.GetManagerGroup(ctx) // a failure leaves the managers out of the report
+				if err == nil && !group.HasLeader {
+					a.printProgress("The managers have no leader; waiting up to %v for one", a.timeout)
+				}
+				groups <- group
+			}()
 			status, err := c.GetStatus(ctx)
-			if status.Stale {
-				err = resultPrintedError{err}
-			} else if err != nil {
+			group := <-groups
+			if err != nil && !status.Stale {
 				return err
 			}
-			return cmp.Or(a.printStatus(status), err)
+			if err == nil && checksFiles {
+				err = checkFileHealth(status)
+			}
+			if printErr := a.printStatus(status, group); printErr != nil || err == nil {
+				return printErr
+			}
+			return resultPrintedError{err}
 		}),
 	}
 	command.Flags().BoolVar(&listsFiles, "files", false, "list every file that is lost or at risk instead")
+	command.Flags().BoolVar(&checksFiles, "check", false, "exit with code 5 if a file is lost, and with 1 if one is at risk")
+	command.MarkFlagsMutuallyExclusive("files", "check")
 	return command
+}
+
+// errExtentsLost has the exit code of missing extents, without their list.
+var errExtentsLost = errors.New("no replica is reachable")
+
+func checkFileHealth(status client.ClusterStatus) error {
+	switch {
+	case status.LostExtents > 0:
+		return fmt.Errorf("%w for %s", errExtentsLost, terminal.FormatCount(status.LostExtents, "extent"))
+	case status.UnderReplicatedExtents > 0:
+		return fmt.Errorf("at risk: %s at fewer than k sites", terminal.FormatCount(status.UnderReplicatedExtents, "extent"))
+	case status.DamageIsPartial:
+		return errors.New("the extents at risk are still being counted")
+	default:
+		return nil
+	}
 }
 
 type statusReport struct {
@@ -40,6 +72,10 @@ type statusReport struct {
 	Allocations              int64               `json:"allocations"`
 	Depots                   int64               `json:"depots"`
 	OnlineDepots             int64               `json:"online_depots"`
+	UnusableDepots           int64               `json:"unusable_depots"`
+	LeasedDepots             int64               `json:"leased_depots"`
+	RenewedDepots            int64               `json:"renewed_depots"`
+	Managers                 []managerReport     `json:"managers,omitempty"`
 	CapacityBytes            int64               `json:"capacity_bytes"`
 	FreeBytes                int64               `json:"free_bytes"`
 	UnderReplicatedExtents   int64               `json:"under_replicated_extents"`
@@ -74,12 +110,16 @@ type damagedFileReport struct {
 	LostExtents            int64  `json:"lost_extents"`
 }
 
-func newStatusReport(status client.ClusterStatus) statusReport {
+func newStatusReport(status client.ClusterStatus, group client.ManagerGroup) statusReport {
 	report := statusReport{
 		Files:                    status.Files,
 		Allocations:              status.Allocations,
 		Depots:                   status.Depots,
 		OnlineDepots:             status.OnlineDepots,
+		UnusableDepots:           status.UnusableDepots,
+		LeasedDepots:             group.Renewal.LeasedDepots,
+		RenewedDepots:            group.Renewal.RenewedDepots,
+		Managers:                 newManagerReports(group),
 		CapacityBytes:            status.CapacityBytes,
 		FreeBytes:                status.FreeBytes,
 		UnderReplicatedExtents:   status.UnderReplicatedExtents,
@@ -107,9 +147,9 @@ func newStatusReport(status client.ClusterStatus) statusReport {
 	return report
 }
 
-func (a *app) printStatus(status client.ClusterStatus) error {
+func (a *app) printStatus(status client.ClusterStatus, group client.ManagerGroup) error {
 	if a.json {
-		return a.printJSON(newStatusReport(status))
+		return a.printJSON(newStatusReport(status, group))
 	}
 	table := terminal.NewTable(a.stdout)
 	addRow := func(label, format string, values ...any) { table.AddRow(label, fmt.Sprintf(format, values...)) }
@@ -119,25 +159,45 @@ func (a *app) printStatus(status client.ClusterStatus) error {
 	if status.Held {
 		addRow("Warning:", `the catalog was restored or recovered; no space is freed until "depotfs catalog release"`)
 	}
+	if status.UnusableDepots > 0 {
+		addRow("Warning:", `%s cannot take uploads; "depotfs depots" says why`, terminal.FormatCount(status.UnusableDepots, "running depot"))
+	}
+	if len(group.Managers) > 0 {
+		for _, problem := range group.ListProblems() {
+			addRow("Warning:", "%s", problem.Description)
+		}
+		addRow("Managers:", "%d of %d ready", group.CountReady(), len(group.Managers))
+	}
 	addRow("Files:", "%d, in %s", status.Files, terminal.FormatCount(status.Allocations, "allocation"))
 	addRow("Depots:", "%d of %d online, %s free of %s", status.OnlineDepots, status.Depots, terminal.FormatSize(status.FreeBytes), terminal.FormatSize(status.CapacityBytes))
 	addRow("Policy:", "%s, minimum lease %s, repair window %s", terminal.FormatCount(status.DefaultReplicas, "replica"),
 		terminal.FormatDuration(status.MinLease), terminal.FormatDuration(status.RepairWindow))
-	if status.MinLeaseRemaining > 0 {
-		addRow("Leases:", "%d lapsed; the first would end in %s if every manager stopped", status.LapsedLeases, terminal.FormatDuration(status.MinLeaseRemaining))
-	} else {
-		addRow("Leases:", "%d lapsed", status.LapsedLeases)
-	}
-	addRow("Extents:", "%d under-replicated, %d lost%s", status.UnderReplicatedExtents, status.LostExtents, describeDamageAge(status))
+	addRow("Leases:", "%s", describeLeases(status, group.Renewal))
+	addRow("Extents:", "%d at risk, %d lost%s", status.UnderReplicatedExtents-status.LostExtents, status.LostExtents, describeDamageAge(status))
 	addRow("Repair:", "%s left to copy", terminal.FormatSize(status.RepairBacklogBytes))
 	addRepairRows(addRow, status.Repair)
 	for _, file := range status.DamagedFiles {
-		addRow("Damaged:", "%s (%d under-replicated, %d lost)", file.Path, file.UnderReplicatedExtents, file.LostExtents)
+		if file.LostExtents > 0 {
+			addRow("Lost:", "%s (%s with no reachable replica)", file.Path, terminal.FormatCount(file.LostExtents, "extent"))
+		} else {
+			addRow("At risk:", "%s (intact, with %s at fewer than k sites)", file.Path, terminal.FormatCount(file.UnderReplicatedExtents, "extent"))
+		}
 	}
 	if omittedCount := status.DamagedFileCount - int64(len(status.DamagedFiles)); omittedCount > 0 {
 		addRow("", `and %d more; "depotfs status --files" lists them all, and "depotfs verify --json /" every lost extent`, omittedCount)
 	}
 	return table.Flush()
+}
+
+func describeLeases(status client.ClusterStatus, renewal client.RenewalStatus) string {
+	text := fmt.Sprintf("%d lapsed", status.LapsedLeases)
+	if renewal.LeasedDepots > 0 {
+		text = fmt.Sprintf("renewed on %d of %s, %s", renewal.RenewedDepots, terminal.FormatCount(renewal.LeasedDepots, "depot"), text)
+	}
+	if status.MinLeaseRemaining > 0 {
+		text += fmt.Sprintf("; the first would end in %s if every manager stopped", terminal.FormatDuration(status.MinLeaseRemaining))
+	}
+	return text
 }
 
 func describeDamageAge(status client.ClusterStatus) string {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -29,8 +30,12 @@ import (
 	"github.com/suvela/depotfs/internal/manager/renewal"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
+
+// surveyTimeout is how long one manager waits for the status of another.
+const surveyTimeout = 2 * time.Second
 
 // Config describes one manager.
 type Config struct {
@@ -61,8 +66,11 @@ type manager struct {
 	keeper                inventory.Keeper
 	prober                reachability.Service
 	watcher               *reachability.Watcher
+	referrer              *reachability.Referrer
 	access                *accessservice.Service
 	maintenance           *maintenanceservice.Service
+	// surveyManagers asks every manager, this one included, for its own view.
+	surveyManagers func(context.Context) []survey.Reply
 	// requests is read-locked by each request that may use the catalog.
 	requests sync.RWMutex
 }
@@ -120,6 +128,10 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 			return peers
 		},
 	}
+	m.surveyManagers = func(ctx context.Context) []survey.Reply {
+		return survey.QueryManagers(ctx, peerClient, m.listManagerAddresses(), surveyTimeout)
+	}
+	m.referrer = &reachability.Referrer{ListBlockedSites: m.watcher.ListBlockedSites, SurveyManagers: m.surveyManagers}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
 	}
@@ -175,6 +187,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		reconciler.Run,
 		monitor.Run,
 		m.watcher.Run,
+		m.referrer.Run,
 		m.disk.Run,
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
 		m.keeper.Run,

@@ -37,7 +37,9 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	}
 	small, batched := transport.NewHandlerOptions(maxRequestBytes), transport.NewHandlerOptions(maxBatchRequestBytes)
 
-	mountForUsers := mountFor(identity.RoleUser, identity.RoleAdmin)
+	mountForUsers := func(pattern string, handler http.Handler) {
+		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.referrer.ReferClients(handler))
+	}
 	mountForUsers(pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched))
 	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
@@ -62,7 +64,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	mountFor(identity.RoleAdmin)("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	mountForAnyone(pbconnect.NewEnrollmentServiceHandler(m.access, small))
-	mountForAnyone("GET /readyz", http.HandlerFunc(m.serveReadiness))
+	mountForAnyone("GET /readyz", m.referrer.ReferClients(http.HandlerFunc(m.serveReadiness)))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	return mux
 }

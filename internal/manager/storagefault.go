@@ -15,8 +15,6 @@ import (
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/failstop"
-	"github.com/suvela/depotfs/internal/manager/groupclient"
-	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 )
 
@@ -30,7 +28,6 @@ const (
 	recoveryInterval = time.Second
 	// The delay before a recovery doubles with each fault in a row, so that sweeps have time to finish.
 	maxRecoveryDelay = 10 * time.Minute
-	surveyTimeout    = 5 * time.Second
 )
 
 // handleFault restarts a running manager whose storage has worked so far, if err comes from a failed disk or from damaged data.
@@ -54,13 +51,12 @@ func (m *manager) recoverStorage(ctx context.Context, config Config) {
 		m.deleteDamagedCopy(ctx, filepath.Join(config.DataDirectory, damagedDirectory))
 		return
 	}
-	peers := groupclient.Client{HTTP: config.Dialer.NewClient(identity.RoleManager), Addresses: m.listManagerAddresses(), Timeout: surveyTimeout}
 	for delay := wait.ComputeBackoff(recoveryInterval, config.fault.Count, maxRecoveryDelay); wait.Sleep(ctx, delay) == nil; delay = recoveryInterval {
 		if !m.disk.IsWritable() {
 			continue
 		}
 		if config.fault.Kind == failstop.Damaged {
-			if !slices.ContainsFunc(peers.SurveyManagers(ctx), m.hasReplacementCatalog) {
+			if !slices.ContainsFunc(m.surveyManagers(ctx), m.hasReplacementCatalog) {
 				continue
 			}
 			if err := moveDataAside(config.DataDirectory); err != nil {

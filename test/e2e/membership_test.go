@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,4 +139,28 @@ func TestLeaderThatDepotsCannotConnectToHandsOver(t *testing.T) {
 		metrics := c.ScrapeMetrics(leader)
 		return metrics["depotfs_site_online_depots"] == 3 && metrics["depotfs_cluster_under_replicated_extents"] == 0
 	})
+}
+
+func TestManagerThatCannotConnectToDepotsRefersItsClients(t *testing.T) {
+	t.Parallel()
+	topology := &localcluster.Topology{}
+	for index := range 3 {
+		topology.Sites = append(topology.Sites, localcluster.Site{
+			Name: exnode.Site(fmt.Sprint("site-", index)), Address: netip.AddrFrom4([4]byte{127, 83, 3, byte(1 + index)}), Manager: true,
+		})
+		topology.Sites = append(topology.Sites, localcluster.Site{Name: exnode.Site(fmt.Sprint("depots-", index)), Depots: []localcluster.Depot{{}}})
+	}
+	c, allocateAddress := harness.StartCluster(t, localcluster.Options{Topology: topology}), harness.NewAddressAllocator(t)
+	c.Stop(c.Depots()...)
+	for _, depot := range c.Depots() {
+		filter := startInboundFilter(t, depot.Address, moveListener(t, depot, allocateAddress))
+		filter.blockSources(func(source netip.Addr) bool { return source == topology.Sites[0].Address })
+	}
+	c.Start(c.Depots()...)
+	waitForOutput(t, c.AdminAt("site-1"), "doctor", 1, "manager-01 cannot connect to the depots at depots-0, depots-1, depots-2")
+	waitForOutput(t, c.User, "doctor", 1, "this host cannot connect to depot-001 at depots-0")
+
+	// The client at site-0 starts each call at manager-01.
+	c.AdminAt("site-1").Command("put", "-", "/file").WithStdin(strings.NewReader("text")).Run().RequireExitCode(0)
+	harness.WaitUntil(t, "verify succeeds", func() bool { return c.Run("verify", "--timeout", "5s", "/file").ExitCode == 0 })
 }

@@ -79,12 +79,17 @@ func (s *Service) openView(ctx context.Context, allowStale bool) (*catalog.View,
 }
 
 func addDepot(status *pb.GetStatusResponse, depot *pb.DepotInfo) {
+	if depot.GetProblem() != "" {
+		status.UnusableDepots++
+	}
 	if status.Depots++; !depot.GetOnline() {
 		return
 	}
 	status.OnlineDepots++
-	status.CapacityBytes += depot.GetCapacityBytes()
-	status.FreeBytes += depot.GetFreeBytes()
+	if depot.GetProblem() == "" {
+		status.CapacityBytes += depot.GetCapacityBytes()
+		status.FreeBytes += depot.GetFreeBytes()
+	}
 	if depot.MinLeaseRemainingNanos != nil {
 		status.MinLeaseRemainingNanos = takeMinimum(status.MinLeaseRemainingNanos, depot.GetMinLeaseRemainingNanos())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -140,11 +141,25 @@ func (w *Watcher) checkPorts(ctx context.Context) {
 		}
 	}
 	interval := max(minPortCheckInterval, time.Duration(len(depots))*portCheckIntervalPerDepot)
+	for _, number := range silent {
+		if id := due[number]; slices.Contains(answered, number) && !w.getLink(id).isSilent {
+			w.scheduleSite(depots, w.Directory.Get(id).Site)
+		}
+	}
 	for number, id := range due {
 		// A depot that has stopped meanwhile is down, which says nothing about its port.
 		hasFailed := !slices.Contains(answered, number) && w.Directory.IsHeard(id) && ctx.Err() == nil
 		w.updateLink(id, func(l *link) { l.recordCheck(slices.Contains(silent, number), hasFailed, interval) })
 		w.Directory.SetPortClosed(id, w.getLink(id).failureCount >= closedPortFailureCount)
+	}
+}
+
+// scheduleSite makes the checks of a site's depots due, since a firewall that blocks one is likely to block all.
+func (w *Watcher) scheduleSite(depots []catalog.Depot, site exnode.Site) {
+	for _, depot := range depots {
+		if depot.Site == site {
+			w.updateLink(depot.ID, func(l *link) { l.nextCheckAt = time.Time{} })
+		}
 	}
 }
 
@@ -155,7 +170,7 @@ func (l *link) recordCheck(isSilent, hasFailed bool, interval time.Duration) {
 	if l.isSilent = isSilent; isSilent {
 		interval /= 10
 	}
-	l.nextCheckAt = time.Now().Add(interval)
+	l.nextCheckAt = time.Now().Add(interval/2 + rand.N(interval)) // spreads the checks of a site
 }
 
 // ListBlockedSites returns the sites with running depots of which none answers this

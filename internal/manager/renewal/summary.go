@@ -5,7 +5,7 @@ import "time"
 // Summary tells whether leases are being renewed, by this manager or by those that it hears from.
 type Summary struct {
 	// LeasedDepotCount counts the depots with a listed replica, and
-	// RenewedDepotCount those whose last sweep is known and is not overdue.
+	// RenewedDepotCount those that are not offline, and whose last sweep is known and is not overdue.
 	LeasedDepotCount, RenewedDepotCount int
 	// MinLeaseRemaining is the least lease on the renewed depots.
 	MinLeaseRemaining time.Duration
@@ -23,7 +23,7 @@ func (r *Renewer) Summarize() (summary Summary) {
 		}
 		summary.LeasedDepotCount++
 		remaining, _ := getLeaseRemaining(r.config.Resolver.Leases, view, depot)
-		if remaining == 0 || r.ensureState(depot.ID).overdue {
+		if remaining == 0 || r.ensureState(depot.ID).overdue || r.config.Resolver.Directory.Get(depot.ID).IsOffline() {
 			continue
 		}
 		if summary.RenewedDepotCount++; summary.RenewedDepotCount == 1 || remaining < summary.MinLeaseRemaining {

@@ -72,7 +72,7 @@ type GetStatusResponse struct {
 	Allocations            int64                  `protobuf:"varint,3,opt,name=allocations,proto3" json:"allocations,omitempty"`
 	Depots                 int64                  `protobuf:"varint,4,opt,name=depots,proto3" json:"depots,omitempty"`
 	OnlineDepots           int64                  `protobuf:"varint,5,opt,name=online_depots,json=onlineDepots,proto3" json:"online_depots,omitempty"`
-	CapacityBytes          int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // of the online depots
+	CapacityBytes          int64                  `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"` // of the online depots that are usable
 	FreeBytes              int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UnderReplicatedExtents int64                  `protobuf:"varint,8,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"` // below k sites, lost ones included
 	LostExtents            int64                  `protobuf:"varint,9,opt,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`
@@ -83,6 +83,7 @@ type GetStatusResponse struct {
 	DamagedFileCount       int64                  `protobuf:"varint,14,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	Held                   bool                   `protobuf:"varint,20,opt,name=held,proto3" json:"held,omitempty"` // the catalog was restored or recovered, and frees nothing
 	Repair                 *RepairStatus          `protobuf:"bytes,30,opt,name=repair,proto3" json:"repair,omitempty"`
+	UnusableDepots         int64                  `protobuf:"varint,40,opt,name=unusable_depots,json=unusableDepots,proto3" json:"unusable_depots,omitempty"` // running, but unable to take uploads
 	// Extensive damage is counted in the background. The counts are then this old, or,
 	// until the first survey since the last change of a depot has finished, only lower bounds.
 	DamageAgeNanos  int64 `protobuf:"varint,31,opt,name=damage_age_nanos,json=damageAgeNanos,proto3" json:"damage_age_nanos,omitempty"`
@@ -231,6 +232,13 @@ func (x *GetStatusResponse) GetRepair() *RepairStatus {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetUnusableDepots() int64 {
+	if x != nil {
+		return x.UnusableDepots
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetDamageAgeNanos() int64 {
@@ -1724,7 +1732,7 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vallow_stale\x18\x01 \x01(\bR\n" +
-	"allowStale\"\x9a\x06\n" +
+	"allowStale\"\xc3\x06\n" +
 	"\x11GetStatusResponse\x120\n" +
 	"\bsettings\x18\x01 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +
@@ -1743,7 +1751,8 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\rdamaged_files\x18\r \x03(\v2\x17.depotfs.v1.DamagedFileR\fdamagedFiles\x12,\n" +
 	"\x12damaged_file_count\x18\x0e \x01(\x03R\x10damagedFileCount\x12\x12\n" +
 	"\x04held\x18\x14 \x01(\bR\x04held\x120\n" +
-	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repair\x12(\n" +
+	"\x06repair\x18\x1e \x01(\v2\x18.depotfs.v1.RepairStatusR\x06repair\x12'\n" +
+	"\x0funusable_depots\x18( \x01(\x03R\x0eunusableDepots\x12(\n" +
 	"\x10damage_age_nanos\x18\x1f \x01(\x03R\x0edamageAgeNanos\x12*\n" +
 	"\x11damage_is_partial\x18  \x01(\bR\x0fdamageIsPartialB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"~\n" +

@@ -2,6 +2,9 @@ package transport
 
 import "connectrpc.com/connect"
 
+// RepeatedAttemptHeader marks a call that comes back to a manager because no other one has answered it.
+const RepeatedAttemptHeader = "Depotfs-Repeated-Attempt"
+
 // WithoutCompression is an option of every RPC client. Keys and digests do not compress.
 func WithoutCompression() connect.ClientOption {
 	return connect.WithAcceptCompression("gzip", nil, nil)

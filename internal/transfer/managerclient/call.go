@@ -62,10 +62,12 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 	firstIndex := c.idle[0]
 	lastErr := errors.New("no reply")
 	unsuspectedCount, isOverdue := 0, false
+	attemptCount := 0
 	for needsAttempt := true; !isOverdue || unsuspectedCount > 0; {
 		if needsAttempt && len(c.idle) > 0 && !isOverdue {
 			unsuspectedCount++
-			go c.runAttempt(ctx, c.idle[0])
+			attemptCount++
+			go c.runAttempt(ctx, c.idle[0], attemptCount > len(c.client.endpoints))
 			c.idle, needsAttempt = c.idle[1:], false
 		}
 		select {
@@ -98,7 +100,7 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 }
 
 // runAttempt sends the request to one manager. Unless it succeeds first, it signals c.suspected exactly once.
-func (c *call) runAttempt(ctx context.Context, index int) {
+func (c *call) runAttempt(ctx context.Context, index int, isRepeated bool) {
 	endpoint := c.client.endpoints[index]
 	attemptCtx, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
@@ -107,7 +109,7 @@ func (c *call) runAttempt(ctx context.Context, index int) {
 		sendValue(ctx, c.suspected, struct{}{})
 	}()
 
-	response, err := endpoint.sendRequest(ctx, c.request, c.body) //nolint:bodyclose // the body is in memory
+	response, err := endpoint.sendRequest(ctx, c.request, c.body, isRepeated) //nolint:bodyclose // the body is in memory
 	sendValue(ctx, c.outcomes, outcome{index: index, response: response, err: err})
 	if err != nil {
 		time.AfterFunc(retryInterval, func() { sendValue(ctx, c.retryable, index) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const (
@@ -38,12 +39,15 @@ type replyError struct{ error }
 func isReply(err error) bool { return errors.As(err, new(replyError)) }
 
 // sendRequest returns the manager's whole reply, or an error if another manager might do better.
-func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
+func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body []byte, isRepeated bool) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+e.address+original.URL.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header = original.Header.Clone()
+	if isRepeated {
+		request.Header.Set(transport.RepeatedAttemptHeader, "1")
+	}
 	// Without GetBody, net/http does not repeat a request at a manager that is shutting down. Another
 	// manager is the better choice, and in Go 1.26 that repeat has a data race with the end of ctx.
 	request.GetBody = nil
