@@ -83,8 +83,9 @@ func (s *scenario) prepare(ctx context.Context, o options, l layout.Layout, rand
 	}
 	options := newWorkloadOptions(o, s.record, configs, observerConfig)
 	options.DataBytes, options.TreeFileCount, options.HasSurplus = l.ComputeDataBytes(), l.TreeFileCount, l.HasSurplus
+	options.AdmissibleBytes = layout.ComputeAdmissibleBytes(l.ListCapacities())
 	s.planner = nemesis.NewPlanner(random, l, nodesBySite, options.ComputeMaxDataBytes())
-	if l.HasSurplus || layout.ComputeAdmissibleBytes(l.ListCapacities()) < options.ComputeMaxDataBytes() {
+	if l.HasSurplus || options.AdmissibleBytes < options.ComputeMaxDataBytes() {
 		s.record.Shortages = []history.Interval{{To: math.MaxInt64}}
 	}
 	if s.load, err = workload.New(ctx, s.record, options); err != nil {

@@ -39,6 +39,7 @@ func (h *History) Check() []Result {
 		{"versions never go back", h.checkVersions},
 		{"conflicts have a concurrent change", h.checkConflicts},
 		{"uploads without k sites fail", h.checkRefusals},
+		{string(AdmissionIsExact), h.checkAssertions},
 		{"most requests succeed", h.checkAvailability},
 		{string(ArchiveIsIntact), h.checkAssertions},
 		{string(QuotasHold), h.checkAssertions},

@@ -68,7 +68,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},
 	}
-	for _, claim := range []Claim{ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable} {
+	for _, claim := range []Claim{ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
 	}
 	require.Len(t, violations, len(newValidHistory().Check()))

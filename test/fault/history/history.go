@@ -162,6 +162,7 @@ type Claim string
 
 // The claims.
 const (
+	AdmissionIsExact   Claim = "what is admitted can be repaired"
 	ArchiveIsIntact    Claim = "the archive is intact at the end"
 	QuotasHold         Claim = "quotas hold"
 	PermissionsHold    Claim = "permissions hold"

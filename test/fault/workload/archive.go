@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/test/fault/history"
 )
 
 const (
@@ -69,11 +70,23 @@ func (a *archive) save(ctx context.Context) error {
 		group.Go(func() error { return a.saveLargeFiles(ctx, index) })
 	}
 	err := group.Wait()
+	if a.options.AdmissibleBytes > 0 {
+		a.history.Assert(history.AdmissionIsExact, a.checkAdmittedBytes(ctx, errors.Is(err, client.ErrRefused)))
+	}
 	if errors.Is(err, client.ErrRefused) {
 		fmt.Printf("%6.1fs the pool is full: %v\n", a.history.Now().Seconds(), err)
 		err = a.removeLargeFiles(ctx, 2*maxLargeFileSize)
 	}
 	fmt.Printf("%6.1fs about %v are saved\n", a.history.Now().Seconds(), units.Size(a.savedBytes))
+	return err
+}
+
+// checkAdmittedBytes fails if the pool has accepted more than it could repair, or has refused an upload while a fifth of it was unused.
+func (a *archive) checkAdmittedBytes(ctx context.Context, wasRefused bool) error {
+	usage, err := a.Client.Usage(ctx, a.options.Root)
+	if limit := a.options.AdmissibleBytes; err == nil && (usage.Bytes > limit || wasRefused && usage.Bytes < limit*4/5) {
+		return fmt.Errorf("%v are saved, and the limit is %v", units.Size(usage.Bytes), units.Size(limit))
+	}
 	return err
 }
 

@@ -52,6 +52,8 @@ type Options struct {
 	// DataBytes is how much to save in all, unless the pool refuses it first. TreeFileCount small files are part of it.
 	DataBytes     int64
 	TreeFileCount int
+	// AdmissibleBytes is how much the pool can keep at k after the losses that it must tolerate, or zero if that is unknown.
+	AdmissibleBytes int64
 	// HasSurplus makes other users keep adding replicas to the archive.
 	HasSurplus bool
 }
