@@ -111,6 +111,9 @@ func recordAndCheck(o options, runScenario func(context.Context, options, *histo
 		latency := record.SummarizeLatency(kind)
 		fmt.Printf("%-8s p50 %5d ms, p99 %5d ms, max %5d ms %v\n", kind, latency.P50.Milliseconds(), latency.P99.Milliseconds(), latency.Max.Milliseconds(), counts)
 	}
+	for kind, counts := range record.CountTreeOutcomes() {
+		fmt.Printf("%-8s %v\n", kind, counts)
+	}
 	for _, result := range record.Check() {
 		fmt.Printf("%-36s %8d cases, %d violations\n", result.Name, result.CaseCount, len(result.Violations))
 		for _, violation := range result.Violations[:min(len(result.Violations), shownViolationCount)] {

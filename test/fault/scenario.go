@@ -43,6 +43,7 @@ func runLocalScenario(ctx context.Context, o options, record *history.History) e
 	if !o.isUniform && o.deadDepotCount == 0 {
 		l = layout.Draw(random)
 	}
+	record.HasAmpleSpace = l.FillRatio == 0
 	fmt.Printf("seed %d: %v\n", o.seed, l)
 	cluster, err := startCluster(ctx, o, l)
 	if err != nil {

@@ -41,6 +41,9 @@ func (h *History) Check() []Result {
 		{"uploads without k sites fail", h.checkRefusals},
 		{string(AdmissionIsExact), h.checkAssertions},
 		{"most requests succeed", h.checkAvailability},
+		{"changes of trees are linearizable", h.checkTrees},
+		{"requests on trees succeed", h.checkTreeAvailability},
+		{string(TreesAreWhole), h.checkAssertions},
 		{string(ArchiveIsIntact), h.checkAssertions},
 		{string(QuotasHold), h.checkAssertions},
 		{string(PermissionsHold), h.checkAssertions},
@@ -116,6 +119,7 @@ func (h *History) checkAvailability(result *Result) {
 	for kind, counts := range h.CountOutcomes() {
 		answered := counts[Succeeded] + counts[NotFound] + counts[Conflict]
 		failed := counts[Refused] - dueRefusalCounts[kind] + counts[Missing] + counts[Unknown]
+		result.require(counts[Denied]+counts[Occupied] == 0, "the owner's %s requests were rejected: %v", kind, counts)
 		result.require(answered >= 9*failed && counts[Succeeded] > failed, "fewer than 90%% of %s requests were served: %v", kind, counts)
 	}
 }

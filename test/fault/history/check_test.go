@@ -64,11 +64,17 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 		"conflicts have a concurrent change": func(h *History, _ *ObservedReplica) {
 			h.Operations = append(h.Operations, Operation{Interval: Interval{7, 8}, Kind: Put, Path: "/a", Outcome: Conflict})
 		},
+		"changes of trees are linearizable": func(h *History, _ *ObservedReplica) {
+			h.TreeOperations = []TreeOperation{{Kind: RemoveTree, Outcome: Succeeded}}
+		},
+		"requests on trees succeed": func(h *History, _ *ObservedReplica) {
+			h.TreeOperations = []TreeOperation{{Kind: RemoveTree, Outcome: NotFound}}
+		},
 		"missing extents are named exactly": func(h *History, _ *ObservedReplica) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},
 	}
-	for _, claim := range []Claim{ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact} {
+	for _, claim := range []Claim{TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
 	}
 	require.Len(t, violations, len(newValidHistory().Check()))

@@ -18,12 +18,15 @@ type History struct {
 	RepairWindow time.Duration // W
 	// HasUnrecordedFaults means that another program injected the faults, so any depot may have been stopped.
 	HasUnrecordedFaults bool
+	// HasAmpleSpace means that no tree has to leave the trash early.
+	HasAmpleSpace bool
 
-	mutex        sync.Mutex
-	Operations   []Operation
-	Observations []Observation
-	Faults       []Fault
-	Expiries     []Expiry
+	mutex          sync.Mutex
+	Operations     []Operation
+	TreeOperations []TreeOperation
+	Observations   []Observation
+	Faults         []Fault
+	Expiries       []Expiry
 	// Shortages are the times at which the pool may have had too little space or too few sites for a request.
 	Shortages []Interval
 	// Assertions are the results that a client could judge by itself.
@@ -57,6 +60,8 @@ const (
 	NotFound  Outcome = "not found"
 	Refused   Outcome = "refused"
 	Conflict  Outcome = "conflict"
+	Denied    Outcome = "denied"
+	Occupied  Outcome = "occupied" // the destination exists
 	Missing   Outcome = "missing extents"
 	Unknown   Outcome = "unknown" // a change may take effect at any later time
 )
@@ -164,6 +169,7 @@ type Claim string
 const (
 	AdmissionIsExact   Claim = "what is admitted can be repaired"
 	ArchiveIsIntact    Claim = "the archive is intact at the end"
+	TreesAreWhole      Claim = "a finished tree is whole"
 	QuotasHold         Claim = "quotas hold"
 	PermissionsHold    Claim = "permissions hold"
 	CatalogIsAvailable Claim = "the catalog recovers by itself"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
 	"sync"
 
@@ -24,12 +25,16 @@ const (
 	maxLargeFileSize = 4 << 20
 	// fillerCount concurrent uploads fill the pool, so that they compete for its last bytes.
 	fillerCount = 6
+
+	// The archive has one file for each class of reader.
+	privateFileName, groupFileName, publicFileName = "private", "group", "public"
 )
 
 // archive is one user's large tree. It is saved before the first fault, and must be unchanged after the last.
 type archive struct {
 	*Workload
 	owner     *client.Client
+	ownerName string
 	root      string
 	localRoot string
 
@@ -43,6 +48,7 @@ func newArchive(ctx context.Context, w *Workload) (*archive, error) {
 	a := &archive{Workload: w, root: w.options.Root + "/archive", localRoot: filepath.Join(w.options.ScratchDirectory, "archive"), random: w.newRandom("archive")}
 	owner, err := w.enrollUser(ctx, "archivist", 0)
 	if err == nil {
+		a.ownerName = owner.name
 		a.owner, err = owner.connect(a.random.IntN(len(w.options.SiteConfigs)))
 	}
 	return a, err
@@ -56,8 +62,9 @@ func (a *archive) save(ctx context.Context) error {
 	for index := range files {
 		files[index] = sampledata.File{Path: fmt.Sprintf("%s/step-%d/%d", formatPartName(index), index/1000, index), Size: 1 + a.random.Int64N(maxSmallFileSize)}
 	}
-	// This file has more extents than one page of a listing.
-	files = append(files, sampledata.File{Path: "many-extents", Size: 300 * maxSmallFileSize})
+	// The last file has more extents than one page of a listing.
+	files = append(files, sampledata.File{Path: privateFileName, Size: 1}, sampledata.File{Path: groupFileName, Size: 1},
+		sampledata.File{Path: publicFileName, Size: 300 * maxSmallFileSize})
 	if err := sampledata.Generate(a.localRoot, files, a.options.Seed); err != nil {
 		return err
 	}
@@ -128,6 +135,17 @@ func (a *archive) removeLargeFiles(ctx context.Context, byteCount int64) (err er
 		byteCount, a.savedBytes = byteCount-file.Size, a.savedBytes-file.Size
 	}
 	return err
+}
+
+// restrictFiles lets only the owner read the private file, and only the owner and member read the group's file.
+func (a *archive) restrictFiles(ctx context.Context, member user) error {
+	group := "group-" + path.Base(a.options.Root)
+	if err := a.createGroup(ctx, group, a.ownerName, member.name); err != nil {
+		return err
+	}
+	_, privateErr := a.owner.ChangeAccess(ctx, a.root+"/"+privateFileName, client.AccessChange{Mode: "600", Group: &group})
+	_, groupErr := a.owner.ChangeAccess(ctx, a.root+"/"+groupFileName, client.AccessChange{Mode: "640", Group: &group})
+	return errors.Join(privateErr, groupErr)
 }
 
 // compareDownload fails unless a download of the archive equals what was uploaded.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -24,6 +25,8 @@ type neighbor struct {
 	client *client.Client
 	random *rand.Rand
 	root   string
+	// isMember means that the user is in the archive's group.
+	isMember bool
 }
 
 // enrollNeighbors returns one function per concurrent client, which sends its next request.
@@ -33,8 +36,11 @@ func (w *Workload) enrollNeighbors(ctx context.Context) (senders []func(context.
 		if err != nil {
 			return nil, err
 		}
-		requests := []func(neighbor, context.Context){neighbor.changeArchive}
+		requests := []func(neighbor, context.Context){neighbor.changeArchive, neighbor.readArchive}
 		if quotaBytes > 0 {
+			if err := w.archive.restrictFiles(ctx, member); err != nil {
+				return nil, err
+			}
 			requests = append(requests, neighbor.exceedQuota, neighbor.exceedQuota)
 		}
 		if w.options.HasSurplus {
@@ -42,6 +48,7 @@ func (w *Workload) enrollNeighbors(ctx context.Context) (senders []func(context.
 		}
 		for index, send := range requests {
 			n := neighbor{Workload: w, random: w.newRandom(fmt.Sprint("neighbor-", quotaBytes, "-", index)), root: w.options.Root + "/" + member.name}
+			n.isMember = quotaBytes > 0
 			if n.client, err = member.connect(n.random.IntN(len(w.options.SiteConfigs))); err != nil {
 				return nil, err
 			}
@@ -91,26 +98,41 @@ func (n neighbor) exceedQuota(ctx context.Context) {
 func (n neighbor) changeArchive(ctx context.Context) {
 	var err error
 	var request string
-	switch path := n.chooseArchivePart(); n.random.IntN(3) {
+	switch path := n.chooseArchivePart(); n.random.IntN(5) {
 	case 0:
 		request = "rm -r " + path
 		_, err = n.client.Remove(ctx, path, client.RemoveOptions{Recursive: true})
 	case 1:
 		request = "mv " + path
 		_, err = n.client.Move(ctx, path, n.root+"-moved")
+	case 2:
+		request = "chmod " + path
+		_, err = n.client.ChangeAccess(ctx, path, client.AccessChange{Mode: "777"})
 	default:
-		request = "overwrite " + n.archive.root + "/many-extents"
-		_, err = n.client.PutStream(ctx, bytes.NewReader([]byte{0}), n.archive.root+"/many-extents", client.PutStreamOptions{})
+		path = []string{path + "/added", n.archive.root + "/" + publicFileName}[n.random.IntN(2)]
+		request = "put " + path
+		_, err = n.client.PutStream(ctx, bytes.NewReader([]byte{0}), path, client.PutStreamOptions{})
 	}
-	n.assertDenied(request, err)
+	n.assertOutcome(request, history.Denied, err)
 }
 
-// assertDenied requires that a request failed for lack of permission, unless the catalog gave no verdict on it.
-func (w *Workload) assertDenied(request string, err error) {
-	switch outcome := classifyOutcome(err); {
-	case errors.Is(err, client.ErrPermission):
-		w.history.Assert(history.PermissionsHold, nil)
-	case outcome != history.Unknown && outcome != history.Refused:
-		w.history.Assert(history.PermissionsHold, fmt.Errorf("%s: %s, expected a permission error", request, outcome))
+// readArchive exports a file, which reveals its read keys, and so must succeed only for the users that its mode admits.
+func (n neighbor) readArchive(ctx context.Context) {
+	name, expected := []string{privateFileName, groupFileName, publicFileName}[n.random.IntN(3)], history.Denied
+	if name == publicFileName || name == groupFileName && n.isMember {
+		expected = history.Succeeded
+	}
+	_, err := n.client.Export(ctx, n.archive.root+"/"+name, io.Discard)
+	n.assertOutcome("export "+name, expected, err)
+}
+
+// assertOutcome requires the expected outcome of a request, unless the catalog gave no verdict on its permissions.
+func (n neighbor) assertOutcome(request string, expected history.Outcome, err error) {
+	switch outcome := classifyOutcome(err); outcome {
+	case history.Unknown, history.Refused:
+	case expected:
+		n.history.Assert(history.PermissionsHold, nil)
+	default:
+		n.history.Assert(history.PermissionsHold, errors.Join(fmt.Errorf("%s: %s, expected %s", request, outcome, expected), err))
 	}
 }

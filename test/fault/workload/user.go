@@ -46,6 +46,16 @@ func (w *Workload) enrollUser(ctx context.Context, prefix string, quotaBytes int
 	return u, os.WriteFile(u.credentialsPath, membership.Bundle, 0o600)
 }
 
+func (w *Workload) createGroup(ctx context.Context, group string, memberNames ...string) error {
+	admin, err := access.Connect(w.options.ObserverConfig)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	_, err = admin.Service.ChangeUserGroup(ctx, &pb.ChangeUserGroupRequest{RequestId: managerclient.NewRequestID(), Group: group, Users: memberNames})
+	return err
+}
+
 // connect returns a client of the user at the site with the given index, modulo the count of sites.
 func (u user) connect(siteIndex int) (*client.Client, error) {
 	config := u.siteConfigs[siteIndex%len(u.siteConfigs)]

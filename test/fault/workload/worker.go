@@ -99,6 +99,10 @@ func classifyOutcome(err error) history.Outcome {
 		return history.Refused
 	case errors.Is(err, client.ErrConflict):
 		return history.Conflict
+	case errors.Is(err, client.ErrPermission):
+		return history.Denied
+	case errors.Is(err, client.ErrPrecondition):
+		return history.Occupied
 	default:
 		return history.Unknown
 	}

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,12 +29,13 @@ const (
 	meanFileSize = maxFileSize / 3
 )
 
-// Workload is a set of clients that share a few busy files, an archive that never changes, and other users who interfere.
+// Workload is a set of clients that share a few busy files, projects whose trees they move, an archive that never changes, and other users who interfere.
 type Workload struct {
 	*Observer
 	options   Options
 	busyRoot  string
 	archive   *archive
+	projects  *projects
 	workers   []*worker
 	usedSizes sync.Map
 }
@@ -89,6 +91,7 @@ func New(ctx context.Context, record *history.History, options Options) (*Worklo
 			localPath: filepath.Join(options.ScratchDirectory, fmt.Sprintf("client-%d", index)),
 		})
 	}
+	w.projects = &projects{Workload: w, root: options.Root + "/projects"}
 	w.archive, err = newArchive(ctx, w)
 	return w, err
 }
@@ -122,10 +125,12 @@ func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 // RunDuring sends requests and observes until scenario returns, then lets the requests in progress finish.
 func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	defer w.retries.Wait()
-	senders, err := w.enrollNeighbors(ctx)
-	if err != nil {
+	neighbors, neighborErr := w.enrollNeighbors(ctx)
+	treeClients, err := w.projects.enrollClients(ctx)
+	if err = errors.Join(err, neighborErr); err != nil {
 		return err
 	}
+	senders := slices.Concat(neighbors, treeClients)
 	for _, worker := range w.workers {
 		senders = append(senders, worker.sendRandomRequest)
 	}
@@ -148,10 +153,17 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	return errors.Join(err, group.Wait())
 }
 
-// VerifyAll has the managers re-read every replica, as a user's `verify` does.
+// VerifyAll has the managers re-read every replica that is checked later, as a user's `verify` does.
 func (w *Workload) VerifyAll(ctx context.Context) error {
-	_, err := w.Client.Verify(ctx, w.options.Root, nil)
-	return err
+	verifyTree := func(root string) error {
+		_, err := w.Client.Verify(ctx, root, nil)
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return verifyTree(w.busyRoot) })
+	group.Go(func() error { return verifyTree(w.archive.root) })
+	group.Go(func() error { return w.projects.runWhileIdle(func() error { return verifyTree(w.projects.root) }) })
+	return group.Wait()
 }
 
 // ObserveAfterRepair asserts that the catalog accepts a change, and has the depots re-read every replica for the observer.
@@ -177,6 +189,7 @@ func (w *Workload) assertCatalogIsWritable(ctx context.Context) {
 func (w *Workload) ReadAllFiles(ctx context.Context) error {
 	w.history.Assert(history.ArchiveIsIntact, w.archive.compareDownload(ctx))
 	var group errgroup.Group
+	group.Go(func() error { return w.projects.readAll(ctx) })
 	for _, worker := range w.workers {
 		reader := *worker
 		reader.isFinal = true

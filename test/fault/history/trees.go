@@ -1,0 +1,287 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// A project is a directory in which a few clients race on a few trees. It has SlotCount names that any tree can
+// be moved to, and one more name for each tree, to which only that tree is uploaded. Projects are independent.
+const (
+	SlotCount       = 3
+	TreesPerProject = 12
+	NameCount       = SlotCount + TreesPerProject
+)
+
+// The kinds of operation on trees.
+const (
+	PutTree     OperationKind = "put -r"
+	GetTree     OperationKind = "get -r"
+	FollowTree  OperationKind = "follow"
+	ListProject OperationKind = "ls -r"
+	MoveTree    OperationKind = "mv"
+	RemoveTree  OperationKind = "rm -r"
+	RestoreTree OperationKind = "restore"
+	ChangeMode  OperationKind = "chmod"
+
+	// The model splits a PutTree into the moment at which its directory appears and the one at which it is finished.
+	beginTree OperationKind = "begin"
+)
+
+// TreeOperation is one request in a project, and its result.
+type TreeOperation struct {
+	Interval
+	Project int
+	Kind    OperationKind
+	// Name is the index of the name that the request is about. Destination is that of a move's.
+	Name, Destination int
+	// IsPrivate is the mode that ChangeMode sets. IsForeign means that a user other than the owner sent the request.
+	IsPrivate, IsForeign bool `json:",omitempty"`
+	IsFinal              bool `json:",omitempty"` // as in Operation
+
+	Outcome Outcome
+	Error   string `json:",omitempty"`
+	// Tree is the index of the tree that was uploaded or downloaded.
+	Tree    int
+	Listing *Listing `json:",omitempty"`
+
+	// isRaced means that a change of the same name overlaps the request.
+	isRaced bool
+}
+
+// Listing is what a project holds under each name.
+type Listing [NameCount]ListedTree
+
+// ListedTree is one name of a Listing. Tree and IsPrivate are set only if the tree is finished.
+type ListedTree struct {
+	Exists, IsFinished, IsPrivate bool
+	Tree                          int
+}
+
+func (o TreeOperation) isRead() bool {
+	return o.Kind == GetTree || o.Kind == FollowTree || o.Kind == ListProject
+}
+
+// treeState is the state of one tree. The zero value is a tree that has not been uploaded.
+type treeState struct {
+	isBegun, isFinished, isPrivate, isEvicted bool
+	name                                      int
+	// trashRank is positive in the trash, and highest for the latest removal from a name.
+	trashRank int
+}
+
+// projectState is the model's state, by tree.
+type projectState [TreesPerProject]treeState
+
+// findTree returns the index of the tree that has name, or -1.
+func (s projectState) findTree(name int) int {
+	return slices.IndexFunc(s[:], func(tree treeState) bool { return tree.isBegun && tree.name == name && tree.trashRank == 0 })
+}
+
+// findLatestRemoval returns the index and the rank of the last tree in the trash that had name, or -1 and 0.
+func (s projectState) findLatestRemoval(name int) (latest, rank int) {
+	latest = -1
+	for index, tree := range s {
+		if tree.name == name && !tree.isEvicted && tree.trashRank > rank {
+			latest, rank = index, tree.trashRank
+		}
+	}
+	return latest, rank
+}
+
+func (s projectState) buildListing() (listing Listing) {
+	for index, tree := range s {
+		if tree.isBegun && tree.trashRank == 0 {
+			listing[tree.name].Exists = true
+			if tree.isFinished {
+				listing[tree.name] = ListedTree{Exists: true, IsFinished: true, IsPrivate: tree.isPrivate, Tree: index}
+			}
+		}
+	}
+	return listing
+}
+
+// transition is one way in which a request can end.
+type transition struct {
+	outcome Outcome
+	next    projectState
+}
+
+// listTransitions is the sequential specification of a project. If mayEvict is set, any tree may have left the trash.
+func (s projectState) listTransitions(operation TreeOperation, mayEvict bool) []transition {
+	next, index := s, s.findTree(operation.Name)
+	switch {
+	case operation.Kind == beginTree:
+		next[operation.Tree] = treeState{isBegun: true, name: operation.Name}
+	case operation.Kind == ListProject:
+		if operation.Listing == nil || *operation.Listing != s.buildListing() {
+			return nil
+		}
+	case operation.Kind == RestoreTree:
+		return s.listRestoreTransitions(operation.Name, mayEvict)
+	case index < 0:
+		return []transition{{NotFound, s}}
+	case operation.isRead():
+		return s.listDownloadTransitions(operation, index)
+	case operation.Kind == MoveTree:
+		return s.listMoveTransitions(index, operation.Destination)
+	case operation.Kind == PutTree:
+		next[index].isFinished = true
+	case operation.Kind == ChangeMode:
+		next[index].isPrivate = operation.IsPrivate
+	case operation.Kind == RemoveTree:
+		_, rank := s.findLatestRemoval(operation.Name)
+		next[index].trashRank = rank + 1
+	}
+	return []transition{{Succeeded, next}}
+}
+
+func (s projectState) listDownloadTransitions(operation TreeOperation, index int) []transition {
+	switch tree := s[index]; {
+	case !tree.isFinished && operation.IsForeign: // a directory is private until its upload has set its mode
+		return []transition{{Conflict, s}, {Denied, s}}
+	case !tree.isFinished:
+		return []transition{{Conflict, s}}
+	case tree.isPrivate && operation.IsForeign:
+		return []transition{{Denied, s}}
+	case index == operation.Tree:
+		return []transition{{Succeeded, s}}
+	default:
+		return nil
+	}
+}
+
+func (s projectState) listMoveTransitions(index, destination int) []transition {
+	next, occupant := s, s.findTree(destination)
+	next[index].name = destination
+	switch {
+	case occupant < 0:
+		return []transition{{Succeeded, next}}
+	case s[occupant].isFinished:
+		return []transition{{Occupied, s}}
+	default: // an unfinished tree may be an empty directory, which a move replaces
+		next[occupant].isEvicted, next[occupant].trashRank = true, 1
+		return []transition{{Occupied, s}, {Succeeded, next}}
+	}
+}
+
+func (s projectState) listRestoreTransitions(name int, mayEvict bool) (transitions []transition) {
+	isOccupied := s.findTree(name) >= 0
+	if isOccupied {
+		transitions = append(transitions, transition{Occupied, s})
+	}
+	index, _ := s.findLatestRemoval(name)
+	if index < 0 {
+		return append(transitions, transition{NotFound, s})
+	}
+	if restored := s; !isOccupied {
+		restored[index].trashRank = 0
+		transitions = append(transitions, transition{Succeeded, restored})
+	}
+	if mayEvict {
+		s[index].isEvicted = true
+		transitions = append(transitions, s.listRestoreTransitions(name, mayEvict)...)
+	}
+	return transitions
+}
+
+// listNextStates returns the states that can follow the operation, or none if its result is impossible.
+func (s projectState) listNextStates(operation TreeOperation, mayEvict bool) (states []any) {
+	// An upload that failed may have reached either of its two moments.
+	isUncertain := operation.Outcome == Unknown || operation.Outcome != Succeeded && (operation.Kind == PutTree || operation.Kind == beginTree)
+	if isUncertain || operation.Outcome == Refused || operation.isRead() && operation.isRaced && operation.Outcome == Conflict {
+		states = append(states, s)
+	}
+	for _, transition := range s.listTransitions(operation, mayEvict) {
+		if isUncertain || transition.outcome == operation.Outcome {
+			states = append(states, transition.next)
+		}
+	}
+	return states
+}
+
+// checkTrees requires one order of all the requests in each project.
+func (h *History) checkTrees(result *Result) {
+	projects := make(map[int][]TreeOperation)
+	for _, operation := range h.TreeOperations {
+		projects[operation.Project] = append(projects[operation.Project], operation)
+	}
+	for project, operations := range projects {
+		verdict, unexplained := searchTreeLinearization(operations, !h.HasAmpleSpace)
+		result.require(verdict == porcupine.Ok, "the %d operations in project %d: %s%s", len(operations), project, verdict, unexplained)
+	}
+}
+
+// searchTreeLinearization also describes the operation that ends first among those that the longest order lacks.
+func searchTreeLinearization(operations []TreeOperation, mayEvict bool) (verdict porcupine.CheckResult, unexplained string) {
+	model := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{projectState{}} },
+		Step: func(state, operation, _ any) []any {
+			return state.(projectState).listNextStates(operation.(TreeOperation), mayEvict)
+		},
+	}
+	calls := convertTreeOperations(operations)
+	verdict, info := porcupine.CheckOperationsVerbose(model.ToModel(), calls, searchTimeout)
+	if verdict != porcupine.Illegal {
+		return verdict, ""
+	}
+	longest := slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) })
+	first := porcupine.Operation{Return: math.MaxInt64}
+	for index, call := range calls {
+		if call.Return < first.Return && !slices.Contains(longest, index) {
+			first = call
+		}
+	}
+	return verdict, fmt.Sprintf(" at %+v", first.Input)
+}
+
+func convertTreeOperations(operations []TreeOperation) (calls []porcupine.Operation) {
+	for _, operation := range operations {
+		call := porcupine.Operation{Call: int64(operation.From), Return: int64(operation.To)}
+		if operation.Outcome == Unknown {
+			if operation.isRead() {
+				continue
+			}
+			call.Return = math.MaxInt64
+		}
+		operation.isRaced = slices.ContainsFunc(operations, func(other TreeOperation) bool {
+			tookEffect := other.Outcome == Unknown && other.From <= operation.To || other.Outcome == Succeeded && other.overlaps(operation.Interval)
+			return tookEffect && !other.isRead() && (operation.Kind == ListProject || other.Name == operation.Name || other.Kind == MoveTree && other.Destination == operation.Name)
+		})
+		call.Input = operation
+		calls = append(calls, call)
+		if operation.Kind == PutTree {
+			operation.Kind = beginTree
+			call.Input = operation
+			calls = append(calls, call)
+		}
+	}
+	return calls
+}
+
+// CountTreeOutcomes counts the operations on trees by kind and outcome.
+func (h *History) CountTreeOutcomes() map[OperationKind]map[Outcome]int {
+	counts := make(map[OperationKind]map[Outcome]int)
+	for _, operation := range h.TreeOperations {
+		if counts[operation.Kind] == nil {
+			counts[operation.Kind] = make(map[Outcome]int)
+		}
+		counts[operation.Kind][operation.Outcome]++
+	}
+	return counts
+}
+
+// checkTreeAvailability keeps checkTrees from passing because nothing succeeded, or because the final state went unread.
+func (h *History) checkTreeAvailability(result *Result) {
+	for kind, counts := range h.CountTreeOutcomes() {
+		result.require(counts[Succeeded] > 0, "no %s request succeeded: %v", kind, counts)
+	}
+	for _, operation := range h.TreeOperations {
+		if operation.IsFinal {
+			result.require(operation.Outcome == Succeeded, "%+v", operation)
+		}
+	}
+}
