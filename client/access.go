@@ -35,10 +35,19 @@ func (c *Client) ChangeAccess(ctx context.Context, remotePath string, change Acc
 			request.ModeChanges = append(request.ModeChanges, &pb.ModeChange{ClearBits: clause.Clear, SetBits: clause.Set, SearchBits: clause.Search})
 		}
 	}
-	return walkTree(ctx, c, remotePath, func(root string) (int64, error) {
+	submitAt := func(root string) (int64, error) {
 		request.Path = []byte(root)
 		return c.submitAccessBatches(ctx, request)
-	})
+	}
+	if change.Recursive {
+		return walkTree(ctx, c, remotePath, submitAt)
+	}
+	// One entry changes atomically, so a move at about the same time is no conflict.
+	root, err := c.ResolvePath(ctx, remotePath)
+	if err == nil {
+		entryCount, err = submitAt(root)
+	}
+	return entryCount, classifyError(err)
 }
 
 func (c *Client) submitAccessBatches(ctx context.Context, request *pb.ChangeAccessRequest) (entryCount int64, _ error) {
