@@ -107,6 +107,7 @@ func runInSandbox(o options) error {
 func recordAndCheck(o options, runScenario func(context.Context, options, *history.History) error) error {
 	record := new(history.History)
 	err := runScenario(context.Background(), o, record)
+	isComplete := err == nil && o.externalConfig == ""
 	for kind, counts := range record.CountOutcomes() {
 		latency := record.SummarizeLatency(kind)
 		fmt.Printf("%-8s p50 %5d ms, p99 %5d ms, max %5d ms %v\n", kind, latency.P50.Milliseconds(), latency.P99.Milliseconds(), latency.Max.Milliseconds(), counts)
@@ -119,8 +120,8 @@ func recordAndCheck(o options, runScenario func(context.Context, options, *histo
 		for _, violation := range result.Violations[:min(len(result.Violations), shownViolationCount)] {
 			fmt.Printf("    %.1500s\n", violation)
 		}
-		// The local scenario exercises every check, so one with no case shows a broken run.
-		if len(result.Violations) > 0 || result.CaseCount == 0 && o.externalConfig == "" {
+		// A complete local scenario exercises every check, so one with no case shows a broken run.
+		if len(result.Violations) > 0 || result.CaseCount == 0 && isComplete {
 			err = errors.Join(err, fmt.Errorf("check failed: %s", result.Name))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -27,8 +28,8 @@ const (
 	RestoreTree OperationKind = "restore"
 	ChangeMode  OperationKind = "chmod"
 
-	// The model splits a PutTree into the moment at which its directory appears and the one at which it is finished.
-	beginTree OperationKind = "begin"
+	// A PutTree is not atomic. The model has its start, and takes the PutTree itself for its end.
+	startUpload OperationKind = "start"
 )
 
 // TreeOperation is one request in a project, and its result.
@@ -67,8 +68,9 @@ func (o TreeOperation) isRead() bool {
 
 // treeState is the state of one tree. The zero value is a tree that has not been uploaded.
 type treeState struct {
-	isBegun, isFinished, isPrivate, isEvicted bool
-	name                                      int
+	// While isUploading, the directory can appear, and then be finished, at any moment.
+	isUploading, isBegun, isFinished, isPrivate, isEvicted bool
+	name                                                   int
 	// trashRank is positive in the trash, and highest for the latest removal from a name.
 	trashRank int
 }
@@ -114,8 +116,6 @@ type transition struct {
 func (s projectState) listTransitions(operation TreeOperation, mayEvict bool) []transition {
 	next, index := s, s.findTree(operation.Name)
 	switch {
-	case operation.Kind == beginTree:
-		next[operation.Tree] = treeState{isBegun: true, name: operation.Name}
 	case operation.Kind == ListProject:
 		if operation.Listing == nil || *operation.Listing != s.buildListing() {
 			return nil
@@ -128,8 +128,6 @@ func (s projectState) listTransitions(operation TreeOperation, mayEvict bool) []
 		return s.listDownloadTransitions(operation, index)
 	case operation.Kind == MoveTree:
 		return s.listMoveTransitions(index, operation.Destination)
-	case operation.Kind == PutTree:
-		next[index].isFinished = true
 	case operation.Kind == ChangeMode:
 		next[index].isPrivate = operation.IsPrivate
 	case operation.Kind == RemoveTree:
@@ -188,16 +186,59 @@ func (s projectState) listRestoreTransitions(name int, mayEvict bool) (transitio
 	return transitions
 }
 
-// listNextStates returns the states that can follow the operation, or none if its result is impossible.
-func (s projectState) listNextStates(operation TreeOperation, mayEvict bool) (states []any) {
-	// An upload that failed may have reached either of its two moments.
-	isUncertain := operation.Outcome == Unknown || operation.Outcome != Succeeded && (operation.Kind == PutTree || operation.Kind == beginTree)
-	if isUncertain || operation.Outcome == Refused || operation.isRead() && operation.isRaced && operation.Outcome == Conflict {
+// advanceUpload returns s and the later states that the upload of a tree can reach by itself.
+// Applying it only before an operation that can see the tree keeps uploads out of the search.
+func (s projectState) advanceUpload(tree int) []projectState {
+	states := []projectState{s}
+	if s[tree].isUploading && !s[tree].isBegun {
+		s[tree].isBegun, s[tree].name = true, SlotCount+tree
 		states = append(states, s)
 	}
-	for _, transition := range s.listTransitions(operation, mayEvict) {
-		if isUncertain || transition.outcome == operation.Outcome {
-			states = append(states, transition.next)
+	if s[tree].isUploading && !s[tree].isFinished && s.findTree(SlotCount+tree) == tree {
+		s[tree].isFinished = true
+		states = append(states, s)
+	}
+	return states
+}
+
+// advanceUploads returns the states in which the operation can find the project.
+func (s projectState) advanceUploads(operation TreeOperation) []projectState {
+	switch {
+	case operation.Listing != nil:
+		for tree := range s {
+			for _, next := range s.advanceUpload(tree) {
+				if next.buildListing()[SlotCount+tree] == operation.Listing[SlotCount+tree] {
+					s = next
+					break
+				}
+			}
+		}
+	case operation.Name >= SlotCount:
+		return s.advanceUpload(operation.Name - SlotCount)
+	}
+	return []projectState{s}
+}
+
+// listNextStates returns the states that can follow the operation, or none if its result is impossible.
+func (s projectState) listNextStates(operation TreeOperation, mayEvict bool) (states []any) {
+	if operation.Kind == startUpload {
+		s[operation.Tree].isUploading = true
+		return []any{s}
+	}
+	for _, current := range s.advanceUploads(operation) {
+		if operation.Kind == PutTree {
+			if current[operation.Tree].isUploading = false; current[operation.Tree].isFinished || operation.Outcome != Succeeded {
+				states = append(states, current)
+			}
+			continue
+		}
+		if operation.Outcome == Unknown || operation.Outcome == Refused || operation.isRead() && operation.isRaced && operation.Outcome == Conflict {
+			states = append(states, current)
+		}
+		for _, transition := range current.listTransitions(operation, mayEvict) {
+			if operation.Outcome == Unknown || transition.outcome == operation.Outcome {
+				states = append(states, transition.next)
+			}
 		}
 	}
 	return states
@@ -239,27 +280,31 @@ func searchTreeLinearization(operations []TreeOperation, mayEvict bool) (verdict
 }
 
 func convertTreeOperations(operations []TreeOperation) (calls []porcupine.Operation) {
+	addCall := func(operation TreeOperation, from, to time.Duration) {
+		calls = append(calls, porcupine.Operation{Input: operation, Call: int64(from), Return: int64(to)})
+	}
 	for _, operation := range operations {
-		call := porcupine.Operation{Call: int64(operation.From), Return: int64(operation.To)}
-		if operation.Outcome == Unknown {
-			if operation.isRead() {
-				continue
+		operation.isRaced = slices.ContainsFunc(operations, operation.mayBeDisturbedBy)
+		switch {
+		case operation.Kind == PutTree:
+			addCall(TreeOperation{Kind: startUpload, Tree: operation.Tree}, operation.From, operation.From)
+			if operation.Outcome != Unknown {
+				addCall(operation, operation.To, operation.To)
 			}
-			call.Return = math.MaxInt64
-		}
-		operation.isRaced = slices.ContainsFunc(operations, func(other TreeOperation) bool {
-			tookEffect := other.Outcome == Unknown && other.From <= operation.To || other.Outcome == Succeeded && other.overlaps(operation.Interval)
-			return tookEffect && !other.isRead() && (operation.Kind == ListProject || other.Name == operation.Name || other.Kind == MoveTree && other.Destination == operation.Name)
-		})
-		call.Input = operation
-		calls = append(calls, call)
-		if operation.Kind == PutTree {
-			operation.Kind = beginTree
-			call.Input = operation
-			calls = append(calls, call)
+		case operation.Outcome != Unknown:
+			addCall(operation, operation.From, operation.To)
+		case !operation.isRead():
+			addCall(operation, operation.From, math.MaxInt64)
 		}
 	}
 	return calls
+}
+
+// mayBeDisturbedBy reports whether change may have altered what o reads while o was in progress.
+func (o TreeOperation) mayBeDisturbedBy(change TreeOperation) bool {
+	isConcurrent := change.Outcome == Unknown && change.From <= o.To || change.Outcome == Succeeded && change.overlaps(o.Interval)
+	isRelated := o.Kind == ListProject || change.Name == o.Name || change.Kind == MoveTree && change.Destination == o.Name
+	return !change.isRead() && isConcurrent && isRelated
 }
 
 // CountTreeOutcomes counts the operations on trees by kind and outcome.

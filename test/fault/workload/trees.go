@@ -193,7 +193,7 @@ func (c treeClient) downloadTree(ctx context.Context) error {
 
 // getTree asserts that a download that succeeds has delivered exactly one whole tree.
 func (c treeClient) getTree(ctx context.Context, operation history.TreeOperation) error {
-	if operation.Kind == history.FollowTree { // which waits for an interrupted upload to resume
+	if operation.Kind == history.FollowTree { // which waits for a missing tree, or for an interrupted upload to resume
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Second)
 		defer cancel()
