@@ -1,9 +1,10 @@
 package history
 
 import (
-	"fmt"
+	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -69,8 +70,8 @@ func (o TreeOperation) isRead() bool {
 // treeState is the state of one tree. The zero value is a tree that has not been uploaded.
 type treeState struct {
 	// While isUploading, the directory can appear, and then be finished, at any moment.
-	isUploading, isBegun, isFinished, isPrivate, isEvicted bool
-	name                                                   int
+	isUploading, isBegun, isFinished, isPrivate, isMerged, isEvicted bool
+	name                                                             int
 	// trashRank is positive in the trash, and highest for the latest removal from a name.
 	trashRank int
 }
@@ -158,10 +159,11 @@ func (s projectState) listMoveTransitions(index, destination int) []transition {
 	switch {
 	case occupant < 0:
 		return []transition{{Succeeded, next}}
-	case s[occupant].isFinished:
+	case s[occupant].isFinished && s[index].isFinished:
 		return []transition{{Occupied, s}}
-	default: // an unfinished tree may be an empty directory, which a move replaces
-		next[occupant].isEvicted, next[occupant].trashRank = true, 1
+	default: // an unfinished tree may lack the files that would clash, and the merged tree is then unfinished
+		next[index] = treeState{isBegun: true, isMerged: true, isEvicted: true, trashRank: 1}
+		next[occupant] = treeState{isBegun: true, isMerged: true, name: destination}
 		return []transition{{Occupied, s}, {Succeeded, next}}
 	}
 }
@@ -186,15 +188,15 @@ func (s projectState) listRestoreTransitions(name int, mayEvict bool) (transitio
 	return transitions
 }
 
-// advanceUpload returns s and the later states that the upload of a tree can reach by itself.
-// Applying it only before an operation that can see the tree keeps uploads out of the search.
-func (s projectState) advanceUpload(tree int) []projectState {
+// advanceUpload returns s and the later states that an upload can reach by itself at name. One whose files
+// are all saved can finish after a move. Advancing only for an operation that can see it keeps uploads out of the search.
+func (s projectState) advanceUpload(name int) []projectState {
 	states := []projectState{s}
-	if s[tree].isUploading && !s[tree].isBegun {
-		s[tree].isBegun, s[tree].name = true, SlotCount+tree
+	if tree := name - SlotCount; tree >= 0 && s[tree].isUploading && !s[tree].isBegun {
+		s[tree].isBegun, s[tree].name = true, name
 		states = append(states, s)
 	}
-	if s[tree].isUploading && !s[tree].isFinished && s.findTree(SlotCount+tree) == tree {
+	if tree := s.findTree(name); tree >= 0 && s[tree].isUploading && !s[tree].isFinished {
 		s[tree].isFinished = true
 		states = append(states, s)
 	}
@@ -203,35 +205,42 @@ func (s projectState) advanceUpload(tree int) []projectState {
 
 // advanceUploads returns the states in which the operation can find the project.
 func (s projectState) advanceUploads(operation TreeOperation) []projectState {
-	switch {
-	case operation.Listing != nil:
-		for tree := range s {
-			for _, next := range s.advanceUpload(tree) {
-				if next.buildListing()[SlotCount+tree] == operation.Listing[SlotCount+tree] {
-					s = next
-					break
-				}
-			}
-		}
-	case operation.Name >= SlotCount:
-		return s.advanceUpload(operation.Name - SlotCount)
+	if operation.Listing == nil {
+		return s.advanceUpload(operation.Name)
+	}
+	for name, listed := range operation.Listing {
+		states := s.advanceUpload(name)
+		s = states[max(0, slices.IndexFunc(states, func(next projectState) bool { return next.buildListing()[name] == listed }))]
 	}
 	return []projectState{s}
 }
 
+// listUploadEnds returns the states that can follow the end of an upload. One that failed may still have finished its tree.
+func (s projectState) listUploadEnds(operation TreeOperation) (states []any) {
+	for _, next := range s.advanceUpload(operation.Name) {
+		tree := &next[operation.Tree]
+		mayFinish := tree.isBegun && tree.isUploading
+		tree.isUploading = false
+		if operation.Outcome != Succeeded {
+			states = append(states, next)
+		}
+		if tree.isFinished = tree.isFinished || mayFinish; tree.isFinished || tree.isMerged {
+			states = append(states, next)
+		}
+	}
+	return states
+}
+
 // listNextStates returns the states that can follow the operation, or none if its result is impossible.
 func (s projectState) listNextStates(operation TreeOperation, mayEvict bool) (states []any) {
-	if operation.Kind == startUpload {
+	switch operation.Kind {
+	case startUpload:
 		s[operation.Tree].isUploading = true
 		return []any{s}
+	case PutTree:
+		return s.listUploadEnds(operation)
 	}
 	for _, current := range s.advanceUploads(operation) {
-		if operation.Kind == PutTree {
-			if current[operation.Tree].isUploading = false; current[operation.Tree].isFinished || operation.Outcome != Succeeded {
-				states = append(states, current)
-			}
-			continue
-		}
 		if operation.Outcome == Unknown || operation.Outcome == Refused || operation.isRead() && operation.isRaced && operation.Outcome == Conflict {
 			states = append(states, current)
 		}
@@ -251,32 +260,37 @@ func (h *History) checkTrees(result *Result) {
 		projects[operation.Project] = append(projects[operation.Project], operation)
 	}
 	for project, operations := range projects {
-		verdict, unexplained := searchTreeLinearization(operations, !h.HasAmpleSpace)
-		result.require(verdict == porcupine.Ok, "the %d operations in project %d: %s%s", len(operations), project, verdict, unexplained)
+		verdict := searchTreeLinearization(operations, !h.HasAmpleSpace)
+		var first TreeOperation
+		if verdict == porcupine.Illegal {
+			first = findFirstImpossibleResult(operations, !h.HasAmpleSpace)
+		}
+		result.require(verdict == porcupine.Ok, "the %d operations in project %d: %s at %+v", len(operations), project, verdict, first)
 	}
 }
 
-// searchTreeLinearization also describes the operation that ends first among those that the longest order lacks.
-func searchTreeLinearization(operations []TreeOperation, mayEvict bool) (verdict porcupine.CheckResult, unexplained string) {
+func searchTreeLinearization(operations []TreeOperation, mayEvict bool) porcupine.CheckResult {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{projectState{}} },
 		Step: func(state, operation, _ any) []any {
 			return state.(projectState).listNextStates(operation.(TreeOperation), mayEvict)
 		},
 	}
-	calls := convertTreeOperations(operations)
-	verdict, info := porcupine.CheckOperationsVerbose(model.ToModel(), calls, searchTimeout)
-	if verdict != porcupine.Illegal {
-		return verdict, ""
-	}
-	longest := slices.MaxFunc(append(info.PartialLinearizations()[0], nil), func(a, b []int) int { return len(a) - len(b) })
-	first := porcupine.Operation{Return: math.MaxInt64}
-	for index, call := range calls {
-		if call.Return < first.Return && !slices.Contains(longest, index) {
-			first = call
+	return porcupine.CheckOperationsTimeout(model.ToModel(), convertTreeOperations(operations), searchTimeout)
+}
+
+// findFirstImpossibleResult returns the operation whose result makes an illegal history illegal.
+func findFirstImpossibleResult(operations []TreeOperation, mayEvict bool) TreeOperation {
+	operations = slices.SortedFunc(slices.Values(operations), func(a, b TreeOperation) int { return cmp.Compare(a.To, b.To) })
+	return operations[sort.Search(len(operations)-1, func(last int) bool {
+		prefix := slices.Clone(operations[:last+1])
+		for _, pending := range operations[last+1:] {
+			if pending.Outcome = Unknown; pending.From <= operations[last].To {
+				prefix = append(prefix, pending)
+			}
 		}
-	}
-	return verdict, fmt.Sprintf(" at %+v", first.Input)
+		return searchTreeLinearization(prefix, mayEvict) == porcupine.Illegal
+	})]
 }
 
 func convertTreeOperations(operations []TreeOperation) (calls []porcupine.Operation) {

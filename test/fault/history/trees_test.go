@@ -53,8 +53,10 @@ func TestTreeModel(t *testing.T) {
 			for index := range operations {
 				operations[index].Interval = Interval{time.Duration(2 * index), time.Duration(2*index + 1)}
 			}
-			verdict, _ := searchTreeLinearization(operations, false)
-			require.Equal(t, expected, verdict, name)
+			require.Equal(t, expected, searchTreeLinearization(operations, false), name)
+			if expected == porcupine.Illegal {
+				require.Equal(t, operations[len(operations)-1], findFirstImpossibleResult(operations, false), name)
+			}
 		}
 	}
 }

@@ -164,7 +164,10 @@ func (c treeClient) changeTree(ctx context.Context) error {
 		case history.MoveTree:
 			_, err = c.client.Move(ctx, path, c.formatTreePath(operation.Project, operation.Destination))
 		case history.RemoveTree:
-			_, err = c.client.Remove(ctx, path, client.RemoveOptions{Recursive: true})
+			var entryCount int64
+			if entryCount, err = c.client.Remove(ctx, path, client.RemoveOptions{Recursive: true}); err == nil && entryCount == 0 {
+				err = client.ErrNotFound // it found only an upload that had not created its directory
+			}
 		case history.RestoreTree:
 			_, err = c.client.Restore(ctx, path, client.RestoreOptions{})
 		default:
