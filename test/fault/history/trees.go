@@ -305,6 +305,7 @@ func convertTreeOperations(operations []TreeOperation) (calls []porcupine.Operat
 			if operation.Outcome != Unknown {
 				addCall(operation, operation.To, operation.To)
 			}
+		case operation.Outcome == Missing: // the client could not reach the depots; the final reads show a real loss
 		case operation.Outcome != Unknown:
 			addCall(operation, operation.From, operation.To)
 		case !operation.isRead():

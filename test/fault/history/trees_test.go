@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestTreeModel(t *testing.T) {
 		},
 	} {
 		for expected, last := range map[porcupine.CheckResult]TreeOperation{porcupine.Ok: test.legal, porcupine.Illegal: test.illegal} {
-			operations := append(test.prefix, last)
+			operations := slices.Concat(test.prefix, []TreeOperation{last})
 			for index := range operations {
 				operations[index].Interval = Interval{time.Duration(2 * index), time.Duration(2*index + 1)}
 			}
