@@ -72,7 +72,7 @@ func observeFailover(ctx context.Context, configPath string, userCount int, dura
 
 func reportLatencies(ctx context.Context, name string, clients []*client.Client, work func() error) error {
 	start := time.Now()
-	users, err := measureUsers(ctx, clients, work)
+	users, err := measureUsers(ctx, clients, 0, work)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

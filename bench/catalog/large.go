@@ -16,6 +16,9 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
+// otherUserPause makes the other user's requests arrive at any moment. Without it, they would crowd into the idle ones.
+const otherUserPause = 50 * time.Millisecond
+
 func (b *benchmark) runLargeFile(ctx context.Context) error {
 	return b.timeCommands(ctx, 1, b.count*exnode.MinExtentSize)
 }
@@ -79,7 +82,7 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 
 func (b *benchmark) timeStep(ctx context.Context, name string, step func() error) error {
 	start := time.Now()
-	other, err := measureUsers(ctx, []*client.Client{b.client}, step)
+	other, err := measureUsers(ctx, []*client.Client{b.client}, otherUserPause, step)
 	elapsed := time.Since(start)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)

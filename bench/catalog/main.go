@@ -78,7 +78,7 @@ func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesPar
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Down()) }()
-	if b.client, err = b.cluster.NewClient(b.cluster.Sites()[0]); err != nil {
+	if b.client, err = b.logInUser(ctx, "other"); err != nil {
 		return err
 	}
 	defer b.client.Close()

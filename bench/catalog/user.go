@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os/exec"
 	"path"
+	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,15 +30,35 @@ var operations = []string{"put", "stat", "ls", "read"}
 // userRoot is unique, so that several machines can run users on one cluster.
 var userRoot = "/users/" + rand.Text() + "/"
 
-// measureUsers runs one user on each client for as long as work runs. Any failed request is an error.
-func measureUsers(ctx context.Context, clients []*client.Client, work func() error) (*measure.Latencies, error) {
+// logInUser adds a user who is not an admin, and returns that user's client.
+func (b *benchmark) logInUser(ctx context.Context, name string) (*client.Client, error) {
+	site, configPath := b.cluster.Sites()[0], filepath.Join(b.scratch, name+".json")
+	token, err := exec.CommandContext(ctx, b.cluster.Binary(), "--config", b.cluster.ClientConfigPath(site), "user", "add", name, "--site", string(site)).Output()
+	if err != nil {
+		return nil, fmt.Errorf("add user %s: %w", name, err)
+	}
+	login := exec.CommandContext(ctx, b.cluster.Binary(), "--config", configPath, "login", "-")
+	login.Stdin = bytes.NewReader(token)
+	if err := login.Run(); err != nil {
+		return nil, fmt.Errorf("log in as %s: %w", name, err)
+	}
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+// measureUsers runs one user on each client for as long as work runs, with a pause before each request.
+// Any failed request is an error.
+func measureUsers(ctx context.Context, clients []*client.Client, pause time.Duration, work func() error) (*measure.Latencies, error) {
 	result := &measure.Latencies{}
 	var users errgroup.Group
 	var finished atomic.Bool
 	for index, c := range clients {
 		users.Go(func() error {
 			for round := 0; round == 0 || !finished.Load(); round++ {
-				if err := runUserRound(ctx, c, fmt.Sprint(userRoot, index), fmt.Sprint(round%userFileCount), result); err != nil {
+				if err := runUserRound(ctx, c, fmt.Sprint(userRoot, index), fmt.Sprint(round%userFileCount), pause, result); err != nil {
 					return err
 				}
 			}
@@ -48,7 +71,7 @@ func measureUsers(ctx context.Context, clients []*client.Client, work func() err
 }
 
 // runUserRound overwrites a small file, and checks that each kind of read shows the new version.
-func runUserRound(ctx context.Context, c *client.Client, directory, name string, result *measure.Latencies) error {
+func runUserRound(ctx context.Context, c *client.Client, directory, name string, pause time.Duration, result *measure.Latencies) error {
 	data, remotePath := make([]byte, userFileSize), path.Join(directory, name)
 	rand.Read(data)
 	var saved client.PutResult
@@ -81,6 +104,7 @@ func runUserRound(ctx context.Context, c *client.Client, directory, name string,
 		},
 	}
 	for _, operation := range operations {
+		time.Sleep(pause)
 		if err := result.TimeRequest(operation, requests[operation]); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // ScanContents iterates over the saved and pending contents whose ID is above after.
@@ -113,4 +114,27 @@ func WriteRows(config StoreConfig, snapshot []byte) error {
 	}
 	err = readSnapshot(bytes.NewReader(snapshot), func(rowKey, value []byte) error { return db.Set(rowKey, value, pebble.NoSync) })
 	return cmp.Or(err, db.Flush(), db.Close())
+}
+
+// WriteFormat1Files creates a catalog of format 1 with files in directories of 100. It has no extents, which a migration does not read.
+func WriteFormat1Files(config StoreConfig, fileCount int) error {
+	store, err := OpenStore(config)
+	if err != nil {
+		return err
+	}
+	for first := 0; first < fileCount && err == nil; first += 100 {
+		t := store.beginTransaction(1, nil)
+		directory := fmt.Sprintf("/output%07d/", first/100)
+		t.format = 1
+		t.setMessage(newKey(tableFormat1Entry).withString(directory), &pb.EntryRecord{Owner: "alice", Attributes: newDirectoryAttributes(format1ParentMode)})
+		for index := first; index < first+100; index++ {
+			id, path := exnode.ContentID(index+1), fmt.Sprintf("%sCell_D_%05d", directory, index-first)
+			attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: 0o644, SourceFingerprint: make([]byte, 17)}
+			t.setMessage(newKey(tableFormat1Entry).withString(path), &pb.EntryRecord{Owner: "alice", Attributes: attributes, ContentId: uint64(id), Size: 1})
+			t.setMessage(newKey(tableContent).withContent(id), &pb.ContentRecord{Path: []byte(path), Owner: "alice", Size: 1, Policy: &pb.Policy{MinReplicas: 3, TargetReplicas: 3}})
+		}
+		err = store.commitTransaction(t)
+		t.close()
+	}
+	return cmp.Or(err, store.Close())
 }

@@ -174,3 +174,17 @@ func TestReadOnlyCatalogOfFormat1ServesRenewalButNotTheNamespace(t *testing.T) {
 	_, err := fixture.OpenView(ctx)
 	requireErrorCode(t, connect.CodeUnavailable, err)
 }
+
+// One iteration is 1,000 files.
+func BenchmarkMigration(b *testing.B) {
+	config := catalog.StoreConfig{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(b, catalog.WriteFormat1Files(config, 1000*b.N))
+	b.ResetTimer()
+	view := catalogtest.Open(b, config).GetView()
+	b.ReportMetric(float64(1000*b.N)/b.Elapsed().Seconds(), "files/s")
+	root, err := view.RequireEntry("/")
+	require.NoError(b, err)
+	tree, err := view.GetTree(root)
+	require.NoError(b, err)
+	require.EqualValues(b, 1000*b.N, tree.Files)
+}
