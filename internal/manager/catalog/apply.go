@@ -125,6 +125,11 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return &pb.CommandResult{Revision: entry.Index}, s.commitTransaction(t)
 	}
 
+	start := time.Now()
+	s.pacer.recordRequest(command.GetCaller().GetName(), start)
+	if isBulkCommand(command, len(entry.Command)) {
+		defer func() { s.pacer.recordBulkCommand(command, time.Since(start)) }()
+	}
 	result, found, err := t.getResult(command)
 	if err != nil {
 		return nil, err

@@ -15,11 +15,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -84,6 +86,11 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 	if _, err := decodeCommand(encoded); err != nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, err)
 	}
+	if isBulkCommand(command, len(encoded)) {
+		if err := wait.Sleep(ctx, c.store.pacer.reserveStart(command, time.Now())); err != nil {
+			return nil, wrapUnavailable(err)
+		}
+	}
 	if weight := min(int64(len(encoded)), maxBulkBytesInFlight); weight >= minBulkCommandBytes {
 		if err := c.bulkBytes.Acquire(ctx, weight); err != nil {
 			return nil, wrapUnavailable(err)
@@ -105,6 +112,9 @@ func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.Command
 // manager acknowledged before the call. The caller must close it.
 func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 	c.store.metrics.readCount.Inc()
+	if peer := transport.GetPeer(ctx); !peer.Role.IsNode() {
+		c.store.pacer.recordRequest(peer.Name, time.Now())
+	}
 	if err := c.log.ReadBarrier(ctx); err != nil {
 		return nil, wrapUnavailable(err)
 	}

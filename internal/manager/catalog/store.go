@@ -42,6 +42,7 @@ type Store struct {
 	options *pebble.Options
 	db      *pebble.DB
 	metrics *storeMetrics
+	pacer   bulkPacer
 
 	// Only Apply, Restore and a migration use these, and they never run concurrently.
 	migration *migration
