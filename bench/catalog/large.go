@@ -81,9 +81,11 @@ func (b *benchmark) timeCommands(ctx context.Context, fileCount, fileSize int) e
 }
 
 func (b *benchmark) timeStep(ctx context.Context, name string, step func() error) error {
-	start := time.Now()
-	other, err := measureUsers(ctx, []*client.Client{b.client}, otherUserPause, step)
-	elapsed := time.Since(start)
+	var elapsed time.Duration
+	other, err := measureUsers(ctx, []*client.Client{b.client}, otherUserPause, func() error {
+		defer func(start time.Time) { elapsed = time.Since(start) }(time.Now())
+		return step()
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
