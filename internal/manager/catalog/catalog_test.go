@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -29,7 +30,7 @@ func (l *stalledLog) Propose(ctx context.Context, _ []byte) (consensus.Result, e
 func TestSmallCommandPassesQueuedLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := &stalledLog{}
-		replicated := catalog.New(nil, log)
+		replicated := catalog.New(catalogtest.New(t).Store, log)
 		startProposal := func(byteCount int) {
 			go func() {
 				_, err := replicated.Propose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Cursor: make([]byte, byteCount)}}})
