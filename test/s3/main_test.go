@@ -43,6 +43,7 @@ func TestAPI(t *testing.T) {
 		"multipart":          testMultipart,
 		"multipart-abort":    testMultipartAbort,
 		"overwrites":         testReadsDuringOverwrites,
+		"response-fields":    testResponseFields,
 		"sizes":              testSizes,
 		"too-few-sites":      testTooFewSites,
 		"truncated":          testTruncatedBody,

@@ -10,11 +10,12 @@ import (
 )
 
 type errorDocument struct {
-	XMLName  xml.Name `xml:"Error"`
-	Key      string   `xml:",omitempty"`
-	Code     string
-	Message  string
-	Resource string `xml:",omitempty"`
+	XMLName   xml.Name `xml:"Error"`
+	Key       string   `xml:",omitempty"`
+	Code      string
+	Message   string
+	Resource  string `xml:",omitempty"`
+	RequestID string `xml:"RequestId,omitempty"`
 }
 
 // sendError reports a failure. Once content has been sent it does not return: it
@@ -29,7 +30,7 @@ func (r *response) sendError(failure *s3error.Error, resource string) {
 	}
 	r.reset(failure.Code.Status)
 	r.startDocument()
-	_ = xml.NewEncoder(r).Encode(errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: resource}) // the client is gone
+	_ = xml.NewEncoder(r).Encode(errorDocument{Code: failure.Code.Name, Message: failure.Message, Resource: resource, RequestID: r.requestID}) // the client is gone
 }
 
 var codesByErrorKind = map[error]s3error.Code{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/suvela/depotfs/internal/frontend/gateway/checksum"
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
@@ -80,6 +81,9 @@ func (c *call) selectRange(object objectstore.Object) (byteRange objectstore.Ran
 			return byteRange, false, s3error.InvalidRequest.Errorf("the request has both Range and partNumber")
 		case number != "1":
 			return byteRange, false, s3error.InvalidPartNumber.Errorf("partNumber is %q, but the object has one part", number)
+		}
+		if strings.Contains(object.ETag, "-") {
+			c.response.header.Set("X-Amz-Mp-Parts-Count", "1")
 		}
 		return objectstore.Range{Length: object.Size}, object.Size > 0, nil
 	}

@@ -156,10 +156,11 @@ func (c *call) listObjectsV2() error {
 		return err
 	}
 	return c.sendListing(request, "ListBucketResult", struct {
-		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
-		KeyCount                                             int
+		StartAfter, NextContinuationToken string   `xml:",omitempty"`
+		ContinuationToken                 []string // as in the request, even if it is empty
+		KeyCount                          int
 		objectListElements
-	}{startAfter, token, base64.RawURLEncoding.EncodeToString([]byte(nextStart)), len(elements.Contents) + len(elements.CommonPrefixes), elements})
+	}{startAfter, base64.RawURLEncoding.EncodeToString([]byte(nextStart)), c.query["continuation-token"], len(elements.Contents) + len(elements.CommonPrefixes), elements})
 }
 
 func (c *call) listUploads() error {

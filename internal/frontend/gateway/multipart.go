@@ -92,9 +92,13 @@ func (c *call) copyPart(upload objectstore.Upload, number int) error {
 		return err
 	}
 	text := c.request.Header.Get(copySourceHeader + "-Range")
-	byteRange, _, err := parseRange(text, source.Size)
-	if err != nil || text != "" && text != "bytes="+formatBounds(byteRange) {
-		return s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST within the source's %d bytes", text, source.Size)
+	byteRange := objectstore.Range{Length: source.Size}
+	if text != "" {
+		if byteRange = predictRange(text); text != "bytes="+formatBounds(byteRange) || byteRange.Length == 0 {
+			return s3error.InvalidArgument.Errorf("x-amz-copy-source-range is %q, expected bytes=FIRST-LAST", text)
+		} else if byteRange.Offset+byteRange.Length > source.Size {
+			return s3error.InvalidRange.Errorf("x-amz-copy-source-range is %q, but the source has %d bytes", text, source.Size)
+		}
 	}
 	return c.response.sendSlowDocument("CopyPartResult", func() (any, error) {
 		saved, err := c.store.CopyPart(c.ctx, upload, number, source, byteRange)

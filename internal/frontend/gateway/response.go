@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"cmp"
+	"crypto/rand"
 	"encoding/xml"
 	"io"
 	"net/http"
@@ -37,15 +38,20 @@ type response struct {
 	timeout    time.Duration
 	status     int
 	state      responseState
+	// requestID links an error that a client reports to the gateway's log.
+	requestID string
 }
 
 func newResponse(writer http.ResponseWriter, timeout time.Duration) *response {
-	return &response{writer: writer, controller: http.NewResponseController(writer), header: writer.Header(), timeout: timeout, status: http.StatusOK}
+	r := &response{writer: writer, controller: http.NewResponseController(writer), header: writer.Header(), timeout: timeout, requestID: rand.Text()}
+	r.reset(http.StatusOK)
+	return r
 }
 
 // reset discards the headers and replaces the status, as far as they are unsent.
 func (r *response) reset(status int) {
 	clear(r.header)
+	r.header.Set("X-Amz-Request-Id", r.requestID)
 	r.status = status
 }
 

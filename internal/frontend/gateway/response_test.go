@@ -31,7 +31,7 @@ func TestSlowOperationSendsWhiteSpaceAndThenItsError(t *testing.T) {
 			})
 			r.sendError(convertError(err), "")
 			require.Equal(t, test.status, recorder.Code)
-			require.Equal(t, xml.Header+test.whiteSpace+"<Error><Code>ServiceUnavailable</Code><Message>catalog unavailable</Message></Error>", recorder.Body.String())
+			require.Equal(t, xml.Header+test.whiteSpace+"<Error><Code>ServiceUnavailable</Code><Message>catalog unavailable</Message><RequestId>"+r.requestID+"</RequestId></Error>", recorder.Body.String())
 		})
 	}
 }

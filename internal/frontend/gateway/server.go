@@ -106,7 +106,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	isServerFault := failure.Code.Status >= http.StatusInternalServerError && failure.Code.Status != http.StatusNotImplemented
 	if (isServerFault || c.response.state != stateUnsent) && c.ctx.Err() == nil {
 		// The query is left out, because that of a presigned URL is a credential.
-		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "error", err)
+		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "code", failure.Code.Name, "request_id", c.response.requestID, "error", err)
 	}
 	c.response.sendError(failure, request.URL.Path)
 }
