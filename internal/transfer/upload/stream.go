@@ -89,7 +89,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := u.saveStream(ctx, s)
+	result, err := u.saveStream(ctx, s, true)
 	switch {
 	case err == nil:
 		err = s.Close(session.Completed)
@@ -105,18 +105,21 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
 	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
-		result, err = u.saveStream(ctx, s)
+		result, err = u.saveStream(ctx, s, false)
 		return err
 	})
 	return result, err
 }
 
-func (u *streamUpload) saveStream(ctx context.Context, s *session.Session) (Result, error) {
+func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwnSession bool) (Result, error) {
 	u.addProgress(Progress{TotalFiles: 1, TotalBytes: u.SizeHint})
 	if err := s.Reserve(ctx, u.SizeHint); err != nil {
 		return Result{}, err
 	}
 	file := s.NewFile(ctx, u.path, nil)
+	if isOwnSession {
+		s.ExpectCompletion()
+	}
 	if u.GetAttributes == nil {
 		file.SetPendingMode(defaultStreamMode)
 	}

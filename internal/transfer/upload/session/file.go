@@ -71,6 +71,7 @@ type submittedBatch struct {
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
 func (s *Session) NewFile(parent context.Context, path string, data io.ReaderAt) *File {
 	ctx, cancel := context.WithCancelCause(parent)
+	s.completion.addFile()
 	return &File{
 		session: s, path: path, data: data, minReplicas: s.Policy.MinReplicas, scheduler: s.scheduler,
 		parent: parent, ctx: ctx, cancel: cancel, committing: make(chan struct{}),

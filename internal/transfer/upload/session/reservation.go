@@ -73,19 +73,20 @@ func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
 
 // requestSpace has sendRequest ask for all claimed bytes, with extraBytes more if those fit at once.
 func (s *Session) requestSpace(ctx context.Context, extraBytes int64, sendRequest func(remainingBytes int64) error) error {
+	if err := s.requestSpaceOnce(extraBytes, sendRequest); !isRefusal(err) {
+		return err
+	}
+	return s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.requestSpaceOnce(0, sendRequest) })
+}
+
+func (s *Session) requestSpaceOnce(extraBytes int64, sendRequest func(remainingBytes int64) error) error {
 	r := &s.reservation
-	attempt := func(extraBytes int64) error {
-		totalBytes := r.claimedBytes.Load() + extraBytes
-		err := sendRequest(max(0, totalBytes-r.placedBytes.Load()))
-		if err == nil {
-			r.grantedBytes.Store(totalBytes)
-		}
-		return err
+	totalBytes := r.claimedBytes.Load() + extraBytes
+	err := sendRequest(max(0, totalBytes-r.placedBytes.Load()))
+	if err == nil {
+		r.grantedBytes.Store(totalBytes)
 	}
-	if err := attempt(extraBytes); !isRefusal(err) {
-		return err
-	}
-	return s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return attempt(0) })
+	return err
 }
 
 // RetryWhileRefused repeats attempt until it is not refused or the timeout has passed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type saver struct {
 	requestCount int
 	updateCount  int // queued or in a request
 	lastTurnTime time.Time
+	// observedRevision is that of the upload's latest command that has been answered.
+	observedRevision uint64
 }
 
 type queuedUpdate struct {
@@ -126,6 +129,18 @@ func (q *saver) finishBatch(batch []*queuedUpdate) {
 	q.updateCount -= len(batch)
 }
 
+func (q *saver) observeRevision(revision uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.observedRevision = max(q.observedRevision, revision)
+}
+
+func (q *saver) getObservedRevision() uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.observedRevision
+}
+
 // sendQueuedUpdates ends the session if a whole request fails: the manager client has already
 // retried it for the timeout, or the upload is no longer this client's.
 func (s *Session) sendQueuedUpdates() {
@@ -138,7 +153,7 @@ func (s *Session) sendQueuedUpdates() {
 }
 
 func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
-	request := &pb.SaveFilesRequest{Token: s.token}
+	request := &pb.SaveFilesRequest{Token: s.token, ObservedRevision: s.saver.getObservedRevision()}
 	attempt := 0
 	for _, queued := range batch {
 		request.Files, attempt = append(request.Files, queued.update), max(attempt, queued.attempt)
@@ -154,12 +169,19 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	// A commit is refused while managers are live at fewer than k sites.
 	err := s.cluster.RetryWhileRefused(s.ctx, s.options.OnWait, func() (err error) {
 		request.RequestId, sentAt = managerclient.NewRequestID(), time.Now()
+		s.completion.beginRequest(request)
 		response, err = s.cluster.Uploads.SaveFiles(s.ctx, request)
+		s.completion.endRequest(request, response)
 		return err
 	})
+	if countCommits(request) == 0 && s.isEndedByCompletion(err) {
+		// Only the progress of directories can follow a completion, which has finished them all.
+		response, err = &pb.SaveFilesResponse{Results: slices.Repeat([]*pb.FileResult{{}}, len(batch))}, nil
+	}
 	if err != nil {
 		return err
 	}
+	s.saver.observeRevision(response.GetRevision())
 	if resultCount := len(response.GetResults()); resultCount != len(batch) {
 		return fmt.Errorf("manager returned %d results for %d files", resultCount, len(batch))
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
 	ExpectedBytes int64
+	// RequiresNewRoot makes Open fail if Root exists, or an ancestor is a symlink. Open then does not wait for admission either.
+	RequiresNewRoot bool
 	// IsLatencyBound is as in [replicate.Config].
 	IsLatencyBound bool
 	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
@@ -82,6 +84,7 @@ type Session struct {
 	isResumed    bool
 	minLease     time.Duration
 	repairWindow time.Duration
+	openLatency  time.Duration // of the request that opened the upload
 
 	parent     context.Context
 	ctx        context.Context // ends with the session, or with the reason that it cannot go on
@@ -92,6 +95,7 @@ type Session struct {
 	scheduler      *replicate.Scheduler // for Policy
 	window         *semaphore.Weighted
 	saver          saver
+	completion     completionTracker
 	reservation    reservation
 	depotFreeBytes atomic.Int64
 	sentBytes      atomic.Int64
@@ -109,13 +113,22 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s := &Session{cluster: cluster, options: options, window: semaphore.NewWeighted(windowWeight)}
 	s.reservation.updateLock = semaphore.NewWeighted(1)
 	var response *pb.OpenUploadResponse
-	err := s.requestSpace(ctx, options.ExpectedBytes, func(remainingBytes int64) (err error) {
+	sendRequest := func(remainingBytes int64) (err error) {
+		sentAt := time.Now()
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
+			RequiresNewRoot: options.RequiresNewRoot,
 		})
+		s.openLatency = time.Since(sentAt)
 		return err
-	})
+	}
+	var err error
+	if options.RequiresNewRoot {
+		err = s.requestSpaceOnce(options.ExpectedBytes, sendRequest)
+	} else {
+		err = s.requestSpace(ctx, options.ExpectedBytes, sendRequest)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -124,6 +137,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.answeredAt.Store(new(time.Now()))
+	s.saver.observeRevision(s.token.GetEpoch())
 	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
@@ -178,8 +192,12 @@ func (s *Session) Close(outcome Outcome) error {
 	s.cancel(nil)
 	s.heartbeats.Wait()
 	orphanDepots := s.schedulers.close()
-	ctx := s.parent
-	if outcome != Completed || s.options.Kind != pb.UploadKind_UPLOAD_KIND_TREE {
+	isClosed := s.completion.isCompleted.Load()
+	if isClosed && len(orphanDepots) == 0 {
+		return nil
+	}
+	ctx, clearsMarks := s.parent, !isClosed && outcome == Completed && s.options.Kind == pb.UploadKind_UPLOAD_KIND_TREE
+	if !clearsMarks {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 		defer cancel()
@@ -188,7 +206,7 @@ func (s *Session) Close(outcome Outcome) error {
 	_, err := s.cluster.Uploads.CloseUpload(ctx, &pb.CloseUploadRequest{
 		Token: s.token, KeepResumable: keepResumable, Completed: outcome == Completed, OrphanDepotNumbers: orphanDepots,
 	})
-	if err != nil && outcome == Completed && s.options.Kind == pb.UploadKind_UPLOAD_KIND_TREE {
+	if err != nil && clearsMarks {
 		return fmt.Errorf("every file is saved, but %q is still marked as unfinished: %w", s.options.Root, err)
 	}
 	return nil
@@ -205,6 +223,11 @@ func (s *Session) fail(err error) {
 
 // Err returns the reason why the session can save no more files, or nil.
 func (s *Session) Err() error { return context.Cause(s.ctx) }
+
+// isEndedByCompletion reports whether err says only that the session's own completion has closed the upload.
+func (s *Session) isEndedByCompletion(err error) bool {
+	return connect.CodeOf(err) == connect.CodeAborted && s.completion.waitForOutcome()
+}
 
 // Done returns a channel that is closed once Err has a reason.
 func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
@@ -243,7 +266,7 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	case err == nil:
 		s.answeredAt.Store(&sentAt)
 		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
-	case connect.CodeOf(err) == connect.CodeAborted:
+	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err):
 		s.fail(err)
 	}
 	return err
