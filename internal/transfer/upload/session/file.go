@@ -22,9 +22,15 @@ const (
 	bytesPerWeight = 512 << 10
 )
 
-// registrationPeriod is how often the stored batches of a large local file are registered. A
-// request costs nearly the same CPU for one extent as for many (journal/depot-data-path.md).
-const registrationPeriod = 50 * time.Millisecond
+// The stored batches of a local file wait for a registration period, so that they share a request, which
+// costs nearly the same CPU for one extent as for many (journal/depot-data-path.md). A commit has to wait
+// for a registration in flight, so the period grows with the managers' latency (journal/round-trips.md).
+const (
+	minRegistrationPeriod = 50 * time.Millisecond
+	maxRegistrationPeriod = 500 * time.Millisecond
+	// maxHeldExtents is the most extents of Add that a commit registers itself.
+	maxHeldExtents = 1024
+)
 
 // Batch is extents of one file in order of offset, of at most one depot request's size.
 type Batch struct {
@@ -53,12 +59,16 @@ type File struct {
 	parent        context.Context
 	ctx           context.Context // ends with the file's first error
 	cancel        context.CancelCauseFunc
+	stores        sync.WaitGroup // of the batches of Add
 	registrations sync.WaitGroup
 	last          *submittedBatch
-	committing    chan struct{} // closed once Commit waits only for the batches of Add
+	committing    chan struct{} // closed once Commit has been called and no batch is being stored
 
-	missingMutex sync.Mutex
-	missing      []exnode.MissingExtent
+	mutex           sync.Mutex
+	missing         []exnode.MissingExtent
+	periodEndsAt    time.Time
+	held            []*submittedBatch // stored, and left for the commit to register
+	heldExtentCount int
 }
 
 type submittedBatch struct {
@@ -97,30 +107,53 @@ func (f *File) Add(batch Batch) error {
 	if err != nil {
 		return err
 	}
+	f.stores.Add(1)
 	f.registrations.Go(func() {
-		defer f.releaseBatch(submitted)
 		err := f.waitUntilStored(submitted)
-		if err == nil {
-			f.waitForRegistrationPeriod()
-			_, err = f.registerBatch(submitted, nil)
-		}
 		f.recordError(err)
+		f.stores.Done()
+		if err == nil {
+			if f.holdForCommit(submitted) {
+				return
+			}
+			_, err = f.registerBatches([]*submittedBatch{submitted}, nil)
+			f.recordError(err)
+		}
+		f.releaseBatch(submitted)
 	})
 	return nil
 }
 
-// waitForRegistrationPeriod lets the batches that are stored within one period share requests.
-// A file without data does not wait, because its batches hold buffers until they are registered.
-func (f *File) waitForRegistrationPeriod() {
+// holdForCommit waits for the end of the registration period. If the file is ready for its commit before
+// then, it leaves the batch to Commit and returns true. A file without data does not wait, because its
+// batches hold buffers until they are registered.
+func (f *File) holdForCommit(batch *submittedBatch) bool {
 	if f.data == nil {
-		return
+		return false
 	}
-	now := time.Now()
 	select {
-	case <-time.After(registrationPeriod - now.Sub(now.Truncate(registrationPeriod))):
+	case <-time.After(time.Until(f.joinRegistrationPeriod())):
+		return false
 	case <-f.committing:
 	case <-f.ctx.Done():
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ctx.Err() != nil || f.heldExtentCount+len(batch.Extents) > maxHeldExtents {
+		return false
+	}
+	f.held, f.heldExtentCount = append(f.held, batch), f.heldExtentCount+len(batch.Extents)
+	return true
+}
+
+// joinRegistrationPeriod returns the end of the current period, which it starts if there is none.
+func (f *File) joinRegistrationPeriod() time.Time {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if now := time.Now(); now.After(f.periodEndsAt) {
+		f.periodEndsAt = now.Add(min(max(2*f.session.openLatency, minRegistrationPeriod), maxRegistrationPeriod))
+	}
+	return f.periodEndsAt
 }
 
 // AddLast is like Add, but the batch is registered by the request that commits the file.
@@ -147,17 +180,26 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 			return Saved{}, f.waitForRegistrations()
 		}
 	}
+	f.stores.Wait()
 	close(f.committing)
 	err := f.waitForRegistrations()
+	defer func() {
+		for _, batch := range f.held {
+			f.releaseBatch(batch)
+		}
+	}()
+	batches := append([]*submittedBatch{last}, f.held...)
 	if err == nil && checkSource != nil {
 		err = checkSource()
 	}
 	if err != nil {
-		f.scheduler.Discard(&last.job)
+		for _, batch := range batches {
+			f.scheduler.Discard(&batch.job)
+		}
 		return Saved{}, err
 	}
 	commit.SetsMinReplicas = f.session.options.Policy.MinReplicas != 0
-	reply, err := f.registerBatch(last, commit)
+	reply, err := f.registerBatches(batches, commit)
 	if err != nil {
 		return Saved{}, err
 	}
@@ -171,8 +213,8 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 // recordError stops the file's other batches, unless err is nil or only names missing extents: the others may have more.
 func (f *File) recordError(err error) {
 	if noSource, isMissing := errors.AsType[*replicate.NoSourceError](err); isMissing {
-		f.missingMutex.Lock()
-		defer f.missingMutex.Unlock()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		f.missing = append(f.missing, noSource.Extents...)
 	} else if err != nil {
 		f.cancel(err)

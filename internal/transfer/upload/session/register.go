@@ -15,13 +15,18 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
-// registerBatch lists the replicas of a stored batch in the catalog, and commits the file if commit
+// registerBatches lists the replicas of stored batches in the catalog, and commits the file if commit
 // is set. It replaces the replicas that the manager cannot confirm, until none is deficient.
-func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (saveReply, error) {
-	s, job := f.session, &batch.job
+func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit) (saveReply, error) {
+	s := f.session
+	var jobs []*replicate.Job
+	for _, batch := range batches {
+		jobs = append(jobs, &batch.job)
+	}
+	readable := listExtents(jobs)
 	stall, leastDeficientCount, furthestOffset := stallClock{}, math.MaxInt, int64(0)
 	for attempt := 0; ; attempt++ {
-		reply, err := f.sendJob(job, commit, attempt)
+		reply, err := f.sendJobs(jobs, commit, attempt)
 		if err != nil {
 			return saveReply{}, err
 		}
@@ -31,13 +36,15 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 		}
 		if inherited := reply.GetInheritedPolicy(); inherited != nil {
 			if f.SetPolicy(pbconv.DecodePolicy(inherited)); len(deficient) == 0 {
-				job = &replicate.Job{}
+				jobs = nil
 				continue
 			}
 		}
 		if len(deficient) == 0 {
-			if batch.OnRegistered != nil {
-				batch.OnRegistered(batch.byteCount)
+			for _, batch := range batches {
+				if batch.OnRegistered != nil {
+					batch.OnRegistered(batch.byteCount)
+				}
 			}
 			return reply, nil
 		}
@@ -50,9 +57,10 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 			return saveReply{}, f.newDeficiencyError(deficient[0])
 		}
 		stall.recordAttempt(reply.confirmTimeout + maxRetryInterval)
-		if job, err = f.replaceReplicas(deficient, batch.Extents); isRefusal(err) {
+		replacement, err := f.replaceReplicas(deficient, readable)
+		if jobs = []*replicate.Job{replacement}; isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
-			job, err = &replicate.Job{}, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
+			jobs, err = nil, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
 		}
 		if err != nil {
 			return saveReply{}, err
@@ -60,18 +68,28 @@ func (f *File) registerBatch(batch *submittedBatch, commit *pb.FileCommit) (save
 	}
 }
 
-// sendJob sends one update with the replicas of a stored job.
-func (f *File) sendJob(job *replicate.Job, commit *pb.FileCommit, attempt int) (saveReply, error) {
-	update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(job.Extents), Commit: commit, MinReplicas: uint32(f.minReplicas)}
+// listExtents returns the extents of jobs in order of offset.
+func listExtents(jobs []*replicate.Job) (extents []*replicate.Extent) {
+	for _, job := range jobs {
+		extents = append(extents, job.Extents...)
+	}
+	slices.SortFunc(extents, func(a, b *replicate.Extent) int { return cmp.Compare(a.Offset, b.Offset) })
+	return extents
+}
+
+// sendJobs sends one update with the replicas of stored jobs.
+func (f *File) sendJobs(jobs []*replicate.Job, commit *pb.FileCommit, attempt int) (saveReply, error) {
+	update := &pb.FileUpdate{Path: []byte(f.path), Extents: encodeExtents(listExtents(jobs)), Commit: commit, MinReplicas: uint32(f.minReplicas)}
 	if commit == nil {
 		update.PendingMode = f.pendingMode
 	}
 	// The failure of another batch must not end this wait. The update could then follow those of the file's next attempt.
 	reply, err := f.session.saveUpdate(f.parent, update, attempt)
 	// Even after an error the replicas may be listed, so only a manager may free them.
-	f.scheduler.Release(job)
-	if err != nil && reply.GetContentId() == 0 { // not known to be registered
-		f.scheduler.Abandon(job)
+	for _, job := range jobs {
+		if f.scheduler.Release(job); err != nil && reply.GetContentId() == 0 { // not known to be registered
+			f.scheduler.Abandon(job)
+		}
 	}
 	return reply, err
 }
