@@ -30,7 +30,8 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-// interceptedUploads passes each request that commits a file through onCommit, which may call send.
+// interceptedUploads passes each request that commits a file through onCommit, which may call send. If it
+// does not, all extents but the last are still registered, as if the client had failed just before its commit.
 type interceptedUploads struct {
 	pbconnect.UploadServiceClient
 	onCommit func(send func() error) error
@@ -40,23 +41,37 @@ func (u interceptedUploads) SaveFiles(ctx context.Context, request *pb.SaveFiles
 	if request.GetFiles()[0].GetCommit() == nil {
 		return u.UploadServiceClient.SaveFiles(ctx, request)
 	}
+	isSent := false
 	err = u.onCommit(func() (err error) {
+		isSent = true
 		response, err = u.UploadServiceClient.SaveFiles(ctx, request)
 		return err
 	})
+	if update := request.GetFiles()[0]; !isSent && len(update.GetExtents()) > 1 {
+		registration := &pb.FileUpdate{Path: update.GetPath(), Extents: update.GetExtents()[:len(update.GetExtents())-1]}
+		_, registrationErr := u.UploadServiceClient.SaveFiles(ctx, &pb.SaveFilesRequest{Token: request.GetToken(), Files: []*pb.FileUpdate{registration}})
+		err = errors.Join(err, registrationErr)
+	}
 	return response, err
 }
 
 // newInterceptedEngine returns an engine whose commits pass through onCommit.
 func newInterceptedEngine(t *testing.T, cluster *harness.Cluster, onCommit func(send func() error) error) *upload.Engine {
+	return newUploadEngine(t, cluster, func(services *session.Cluster) { services.Uploads = interceptedUploads{services.Uploads, onCommit} })
+}
+
+// newUploadEngine returns an engine whose clients wrapServices has replaced.
+func newUploadEngine(t *testing.T, cluster *harness.Cluster, wrapServices func(*session.Cluster)) *upload.Engine {
 	connection, err := cluster.Connect("site-01")
 	require.NoError(t, err)
-	engine := upload.NewEngine(session.Cluster{
-		Uploads:     interceptedUploads{managerclient.NewService(connection.Managers, pbconnect.NewUploadServiceClient), onCommit},
+	services := session.Cluster{
+		Uploads:     managerclient.NewService(connection.Managers, pbconnect.NewUploadServiceClient),
 		Files:       managerclient.NewService(connection.Managers, pbconnect.NewFileServiceClient),
 		Maintenance: managerclient.NewService(connection.Managers, pbconnect.NewMaintenanceServiceClient),
 		Depots:      depotclient.New(connection.Dialer), Site: "site-01", Timeout: 5 * time.Second,
-	}, streams.Options{})
+	}
+	wrapServices(&services)
+	engine := upload.NewEngine(services, streams.Options{})
 	t.Cleanup(engine.Close)
 	return engine
 }
@@ -141,7 +156,8 @@ func TestSourceThatChangesDuringPutIsSavedInItsNewVersion(t *testing.T) {
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()+"/file"
 	harness.WriteRandomFile(t, source, 5<<20)
 	overwrite := sync.OnceValue(func() error { return os.WriteFile(source, make([]byte, 5<<20), 0) })
-	_, err := cluster.NewClient("site-01").Put(t.Context(), source, "/file", client.PutOptions{OnProgress: func(progress client.PutProgress) {
+	// With so many extents, some are registered, and so reported, before the commit.
+	_, err := cluster.NewClient("site-01").Put(t.Context(), source, "/file", client.PutOptions{ExtentSize: 1 << 10, OnProgress: func(progress client.PutProgress) {
 		if progress.Bytes > 0 {
 			_ = overwrite()
 		}

@@ -25,6 +25,7 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 			return err
 		}
 		o.saveFile(newCopiedFile(source, remotePath, resumedCopy{}))
+		o.expectCompletion()
 		return nil
 	})
 }

@@ -140,6 +140,19 @@ func (o *operation) finishDirectory(remotePath string, result outcome) {
 	})
 }
 
+// expectCompletion lets the request with the last commit close the upload, unless something has failed, or
+// the mark of an earlier upload needs a request of its own. Every entry must have been passed to startFile.
+func (o *operation) expectCompletion() {
+	for _, hasEarlierMark := range o.destination.hasMark {
+		if hasEarlierMark {
+			return
+		}
+	}
+	if o.getOutcome() == session.Completed {
+		o.session.ExpectCompletion()
+	}
+}
+
 // markUnfinished marks the existing directories in remotePaths, and returns once readers can see that.
 func (o *operation) markUnfinished(remotePaths map[string]bool) {
 	for remotePath := range remotePaths {

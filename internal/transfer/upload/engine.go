@@ -8,7 +8,6 @@ package upload
 import (
 	"context"
 	"fmt"
-	"path"
 	"sync"
 	"time"
 
@@ -149,10 +148,7 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 	if isTree && options.IfVersion != nil {
 		return "", false, newInvalidArgumentError("a version condition requires a single file, but the source of %q is a tree", destination.Path)
 	}
-	root = destination.Path
-	if destination.IsDirectory {
-		root = path.Join(root, name)
-	}
+	root = destination.getRoot(name)
 	// Most paths have no symbolic link, so the two requests are made at once.
 	var existing listing.Entry
 	var stat sync.WaitGroup

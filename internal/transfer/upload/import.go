@@ -76,6 +76,7 @@ func (u *treeImport) saveTree(destinationExists bool) error {
 	})
 	if err == nil {
 		u.directories.advanceWalk("", false)
+		u.expectCompletion()
 	}
 	return err
 }

@@ -93,6 +93,7 @@ func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, er
 	case attributes.Type != exnode.TypeFile || source.saved != nil:
 		u.startFile(source, finish)
 	case request.isRepeated || u.destination.files.contains(source.path) || replaced.size > 0 && replaced.size < source.size:
+		u.hasDeferredFile = true
 		u.commits.Go(func() error {
 			finish(u.saveOverRemoteFile(source, entry, resumed, request.needsQuiet))
 			return nil

@@ -29,6 +29,8 @@ type treeUpload struct {
 	// visited has the relative path of each entry that a walk has handled.
 	visited      pathSet
 	hasLostEntry atomic.Bool // during the current walk
+	// hasDeferredFile says that the session's File for some entry is started in the background, after its walk.
+	hasDeferredFile bool
 }
 
 // treeSize is what a walk finds before anything is sent.
@@ -81,16 +83,25 @@ func (e *Engine) putOnce(ctx context.Context, u *treeUpload, localPaths []string
 	if len(localPaths) == 1 {
 		name = localsource.GetOwnName(localPaths[0])
 	}
-	root, exists, err := e.resolveRoot(ctx, destination, name, tree.IsDirectory(), options)
+	u.tree = tree
+	upload := session.Options{Source: identifySources(localPaths), Kind: getUploadKind(tree.IsDirectory())}
+	lookup := e.startRootLookup(ctx, destination, name, tree.IsDirectory(), options)
+	defer lookup.cancel()
+	if !options.DryRun && options.Watch == nil && options.IfVersion == nil && options.validate() == nil {
+		if result, isFinal, err := e.putToNewRoot(ctx, u, destination.getRoot(name), upload, options, lookup); isFinal {
+			return result, err
+		}
+	}
+	root, err := lookup.getResult()
 	if err != nil {
 		return Result{}, err
 	}
-	u.operation, u.tree = e.newOperation(ctx, root, options), tree
+	exists := root.exists
+	u.operation = e.newOperation(ctx, root.path, options)
 	defer u.cancel(nil)
 	if options.DryRun {
 		return u.planTree(exists)
 	}
-	upload := session.Options{Source: identifySources(localPaths), Kind: getUploadKind(tree.IsDirectory())}
 	if options.Watch != nil {
 		cluster := e.cluster
 		cluster.Timeout = watchTimeout

@@ -53,6 +53,9 @@ func (u *treeUpload) saveEntries(prepare requestFunc) error {
 		if err := u.saveUnvisitedEntries(walkCount > 1, prepare); err != nil {
 			return err
 		}
+		if !u.hasLostEntry.Load() && !u.hasDeferredFile && u.options.Watch == nil {
+			u.expectCompletion()
+		}
 		if _ = u.commits.Wait(); !u.hasLostEntry.Swap(false) {
 			return nil
 		} else if err := u.tree.CheckSources(); err != nil || walkCount == maxWalkCount {
