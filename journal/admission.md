@@ -38,6 +38,19 @@ eviction is a temporary policy, so it uses the ordinary copy and the ordinary ch
 succeeds exactly when the oracle finds a placement, also beyond the admitted losses, and for drains and lowered capacities. It passed
 once with 20 times its seeds (16,900 clusters).
 
+## Making room within W
+
+The simulation has no clock. The fault run, with W = 20 s and pools at their limit, showed that the room came too late in several
+seeds. These causes were found in its logs and fixed together, so what each gains alone was not measured:
+
+| Cause | Change |
+|---|---|
+| Every round gave the last heartbeat's free space away again. The refusals doubled the target's backoff, so new room lay unused | Running and unreported copies stay charged, and a refusal for space does not grow the backoff |
+| A shortage was noticed only once the last free byte was gone | A scan compares all needed copies with the free space, so room is made while the first copies run |
+| Each purge of a nearly empty trash was waited for, about 4 s | Only a purge that got all that it asked for is waited for |
+| Copies that a deposed leader never listed held their space for L, up to 43 W | A copy has a lease of 2 T until it is listed |
+| A site that sent heartbeats but accepted no connection was the only one with space, and held many extents in stalled copies | It gets one copy at a time, and replicas that depend on it are displaced last |
+
 ## Found on the way
 
 - A drain never ended if a file had as many replicas as there were sites, or if only an excluded site could take the copy.

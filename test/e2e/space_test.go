@@ -99,8 +99,8 @@ func TestRefusedAugmentChangesNothing(t *testing.T) {
 func TestSurplusReplicasGiveWayToRepair(t *testing.T) {
 	f := startSpaceFixture(t, 50, 50, 50, 50, 50, 50, 50)
 	f.preparePut("/plain", 30).Run().RequireExitCode(0)
-	f.preparePut("/popular", 38).Run().RequireExitCode(0)
-	f.MustRun("augment", "/popular", "--replicas", "6")
+	f.preparePut("/popular", 33).Run().RequireExitCode(0)
+	f.MustRun("augment", "/popular", "--replicas", "7")
 
 	f.loseSitesAndWaitForRepair("site-01", "site-02")
 }
@@ -271,6 +271,20 @@ func TestStatusSaysWhyRepairIsImpossible(t *testing.T) {
 	require.Contains(t, f.MustRun("status", "--json").Stdout, `"upload_refusal":"too few sites`)
 }
 
+// readCPUSeconds returns the user and system time of a running node. It needs Linux.
+func readCPUSeconds(t *testing.T, member localcluster.Node) float64 {
+	process, err := member.Directory.InspectProcess()
+	require.NoError(t, err)
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.PID))
+	require.NoError(t, err)
+	const userTimeIndex, ticksPerSecond = 13, 100
+	var userTicks, systemTicks float64
+	_, err = fmt.Sscan(strings.Join(strings.Fields(string(stat))[userTimeIndex:], " "), &userTicks, &systemTicks)
+	require.NoError(t, err)
+	require.Positive(t, userTicks)
+	return (userTicks + systemTicks) / ticksPerSecond
+}
+
 func TestFilesPinnedToASiteThatIsDownLeaveTheManagersIdle(t *testing.T) {
 	if !*runLongTests {
 		t.Skip("needs -long")
@@ -298,16 +312,16 @@ func TestFilesPinnedToASiteThatIsDownLeaveTheManagersIdle(t *testing.T) {
 
 	sumCPUSeconds := func() (total float64) {
 		for _, manager := range cluster.Managers() {
-			total += cluster.ScrapeMetrics(manager)["process_cpu_seconds_total"]
+			total += readCPUSeconds(t, manager)
 		}
 		return total
 	}
-	harness.WaitUntil(t, "the managers together use under half a core", func() bool {
+	harness.WaitUntil(t, "the managers together use under a quarter of a core", func() bool {
 		const period = 10 * time.Second
 		before := sumCPUSeconds()
 		time.Sleep(period)
 		cores := (sumCPUSeconds() - before) / period.Seconds()
 		t.Logf("the managers use %.2f cores", cores)
-		return cores < 0.5
+		return cores < 0.25
 	})
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRequestExtents is how many extents a status request reads itself. It takes about a quarter of a second.
-	maxRequestExtents  = 1 << 15
+	// maxRequestExtents is how many extents a status request reads itself. It takes about a tenth of a second.
+	maxRequestExtents  = 1 << 13
 	surveyPollInterval = 250 * time.Millisecond
 	// A background survey is followed by a rest of surveyRestFactor times its duration, so
 	// that polling cannot occupy a manager. Its result is used for surveyLifetime longer.

@@ -21,9 +21,11 @@ type copyBatch struct {
 	source     exnode.Depot
 	target     placement.Candidate
 	background bool // yield to user transfers on both depots
-	items      []copyItem
-	cost       int64
-	byteCount  int64
+	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
+	lease     time.Duration
+	items     []copyItem
+	cost      int64
+	byteCount int64
 }
 
 type copyItem struct {
@@ -36,13 +38,14 @@ type copyItem struct {
 // copyOutcome keeps the failures of the two depots apart.
 type copyOutcome struct {
 	copied               []copyItem
+	copiedBytes          int64
 	unreadable           []catalog.Extent // sources that could not be read
 	sourceErr, targetErr error
 }
 
 func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, stallTimeout time.Duration) copyOutcome {
 	request := depotclient.CopyRequest{
-		Source: batch.source, Target: batch.target.Depot, Lease: depotclient.LongestLease,
+		Source: batch.source, Target: batch.target.Depot, Lease: batch.lease,
 		CallOptions: depotclient.CallOptions{Background: batch.background, StallTimeout: stallTimeout},
 	}
 	for _, item := range batch.items {
@@ -58,7 +61,7 @@ func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, stallT
 		case result.TargetErr != nil:
 			outcome.targetErr = result.TargetErr
 		default:
-			outcome.copied = append(outcome.copied, item)
+			outcome.copied, outcome.copiedBytes = append(outcome.copied, item), outcome.copiedBytes+item.source.Length
 			r.copiedBytes.Add(float64(item.source.Length))
 		}
 	}
@@ -76,7 +79,7 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 
 	var commitErr error
 	if len(outcome.copied) > 0 {
-		deadline, err := r.confirmCopies(ctx, batch.target.Depot, outcome.copied, minLease)
+		deadline, err := r.confirmCopies(ctx, batch, outcome.copied, minLease)
 		if outcome.targetErr = cmp.Or(err, outcome.targetErr); err == nil {
 			commitErr = r.commitCopies(ctx, batch.target, outcome.copied, confirmedAt, deadline)
 		}
@@ -91,15 +94,15 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 
 // confirmCopies checks every item with the target, and returns their earliest
 // lease deadline. It renews the leases if a slow batch has left less than minLease.
-func (r *Reconciler) confirmCopies(ctx context.Context, target exnode.Depot, items []copyItem, minLease time.Duration) (time.Time, error) {
+func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items []copyItem, minLease time.Duration) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	readKeys, manageKeys := make([]exnode.ReadKey, len(items)), make([]exnode.ManageKey, len(items))
+	readKeys := make([]exnode.ReadKey, len(items))
 	for index, item := range items {
-		readKeys[index], manageKeys[index] = item.targetKey.ReadKey(), item.targetKey
+		readKeys[index] = item.targetKey.ReadKey()
 	}
 	var deadline time.Time
-	allocations, err := r.config.Depots.Probe(ctx, target, readKeys)
+	allocations, err := r.config.Depots.Probe(ctx, batch.target.Depot, readKeys)
 	for index, allocation := range allocations {
 		err = cmp.Or(err, allocation.Check(items[index].source.Length, items[index].source.Digest))
 		if index == 0 || allocation.Deadline.Before(deadline) {
@@ -109,7 +112,7 @@ func (r *Reconciler) confirmCopies(ctx context.Context, target exnode.Depot, ite
 	if err != nil || time.Until(deadline) >= minLease {
 		return deadline, err
 	}
-	refreshed, err := r.config.Depots.Refresh(ctx, target, manageKeys, depotclient.LongestLease)
+	refreshed, err := r.config.Depots.Refresh(ctx, batch.target.Depot, listTargetKeys(items), batch.lease)
 	if len(refreshed.Exceptions) > 0 {
 		err = fmt.Errorf("%d copies expired before they were listed", len(refreshed.Exceptions))
 	}
@@ -127,7 +130,26 @@ func (r *Reconciler) commitCopies(ctx context.Context, target placement.Candidat
 	}
 	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	if err == nil {
-		r.config.Resolver.Leases.RecordConfirmation(target.ID, catalog.Revision(result.GetRevision()), deadline)
+		r.config.Resolver.Leases.RecordConfirmation(target.ID, catalog.Revision(result.GetRevision()), r.extendLeases(ctx, target.Depot, items, deadline))
 	}
 	return err
+}
+
+// extendLeases gives listed copies the longest lease, and returns their deadline. After a failure, renewal does it.
+func (r *Reconciler) extendLeases(ctx context.Context, target exnode.Depot, items []copyItem, deadline time.Time) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, depotclient.DefaultStallTimeout)
+	defer cancel()
+	refreshed, err := r.config.Depots.Refresh(ctx, target, listTargetKeys(items), depotclient.LongestLease)
+	if err != nil || len(refreshed.Exceptions) > 0 {
+		return deadline
+	}
+	return refreshed.Deadline
+}
+
+func listTargetKeys(items []copyItem) []exnode.ManageKey {
+	keys := make([]exnode.ManageKey, len(items))
+	for index, item := range items {
+		keys[index] = item.targetKey
+	}
+	return keys
 }

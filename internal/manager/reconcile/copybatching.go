@@ -50,14 +50,16 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 }
 
 // selectLeastPenalized returns those of sites without a penalty if one of them can take a
-// copy, and otherwise the one that can and that failed longest ago, if any.
+// copy, and otherwise the one that can and that failed longest ago, if any. A penalized site gets
+// one copy at a time: each may stall, and keeps its extent from the room that is being made elsewhere.
 func (r *round) selectLeastPenalized(sites []exnode.Site, length int64) []exnode.Site {
 	penalizedSites := r.snapshot.space.penalizedSites
 	if preferred := exnode.SubtractSites(sites, penalizedSites); r.pool.CanChoose(r.newPlacementRequest(length, preferred)) {
 		return preferred
 	}
 	for _, site := range penalizedSites {
-		if single := []exnode.Site{site}; slices.Contains(sites, site) && r.pool.CanChoose(r.newPlacementRequest(length, single)) {
+		isIdle := r.pacer.getLinkState(getInboundLink(site)).streamCount == 0
+		if single := []exnode.Site{site}; isIdle && slices.Contains(sites, site) && r.pool.CanChoose(r.newPlacementRequest(length, single)) {
 			return single
 		}
 	}
@@ -116,7 +118,7 @@ func (r *round) openBatch(source exnode.Depot, need copyNeed) *copyBatch {
 	if err != nil {
 		return nil
 	}
-	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground()}
+	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground(), lease: 2 * r.snapshot.view.Settings().MinLease}
 	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
 	r.pool.StartTransfer(batch.target.ID, 0)
 	r.pacer.getLinkState(getOutboundLink(source.Site)).streamCount++

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type dispatcher struct {
 	hasRemoval        map[catalog.ExtentID]bool // whether a running removal batch does
 	removalJobCounts  [removalClassCount]int
 	pool              *placement.Pool
+	charges           chargeTable
 	pacer             *pacer
 	sources           backoffTable
 	targets           backoffTable
@@ -46,6 +48,7 @@ func newDispatcher(r *Reconciler) *dispatcher {
 		hasRemoval:        map[catalog.ExtentID]bool{},
 		copyCounts:        map[catalog.ExtentID]int{},
 		pool:              placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		charges:           chargeTable{},
 		pacer:             newPacer(),
 		sources:           backoffTable{},
 		sourcePenalties:   penaltyTable{},
@@ -103,7 +106,12 @@ func (d *dispatcher) runRound(ctx context.Context) {
 			userTransfers[exnode.Site(info.GetDepot().GetSite())] += int(info.GetActiveTransfers())
 		}
 	}
-	d.pool.Update(listCandidates(view, directory))
+	candidates := listCandidates(view, directory)
+	for index, candidate := range candidates {
+		entry := d.config.Resolver.Directory.Get(candidate.ID)
+		candidates[index].FreeBytes = min(candidate.FreeBytes, entry.FreeBytes-d.charges.sumUnreportedBytes(candidate.ID, entry.LastHealthyAt))
+	}
+	d.pool.Update(candidates)
 	d.pacer.update(time.Now(), d.backlogBytes.Load(), userTransfers)
 
 	current := newRound(d, d.newSnapshot(view), userTransfers)
@@ -123,6 +131,7 @@ func (d *dispatcher) runRound(ctx context.Context) {
 func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	// A depot that failed may have been merely slow.
 	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
+	charge := d.charges.addCharge(batch.target.ID, batch.byteCount)
 	d.jobs.Go(func() {
 		startedAt := time.Now()
 		transfer := d.transferBatch(ctx, batch, stallTimeout)
@@ -131,6 +140,7 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
+			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
 			isTargetOnline := d.config.Resolver.Directory.Get(batch.target.ID).Online
 			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, isTargetOnline, time.Now())
 			d.targetPenalties.recordTransfer(batch.target.Site, transfer, isTargetOnline, time.Now())
@@ -138,6 +148,9 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 		outcome := d.completeBatch(ctx, batch, transfer)
 		d.postEvent(ctx, func() {
 			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
+			if errors.Is(outcome.targetErr, depotclient.ErrNoSpace) {
+				delete(d.targets, batch.target.ID) // the delay must not grow, because room is being made for the next copy
+			}
 			d.targets.recordResult(batch.target.ID, outcome.targetErr, time.Now())
 			tasks := make([]task, len(batch.items))
 			for index, item := range batch.items {
@@ -160,8 +173,14 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 			d.removalJobCounts[batch.class]--
 			for depot := range unreachable {
 				d.survivorPenalties[depot] = time.Now()
+				if entry := d.config.Resolver.Directory.Get(depot); entry.Online {
+					d.targetPenalties.penalizeSite(entry.Site, time.Now())
+				}
 			}
-			for _, item := range batch.items {
+			for index, item := range batch.items {
+				if item.isDisplaced && !exnode.AssessHealth(survivors[index].Replicas, 0).Satisfies(len(item.survivors.Replicas)) {
+					d.displacements.abandonDisplacement(item.survivors.ExtentID)
+				}
 				delete(d.hasRemoval, item.survivors.ExtentID)
 			}
 		})

@@ -72,8 +72,8 @@ func (t *displacementTable) applyTo(extent *extentState) *extentState {
 	return extent
 }
 
-// abandonMove ends a move whose target has no room any more, so that another can be planned.
-func (t *displacementTable) abandonMove(id catalog.ExtentID) {
+// abandonDisplacement ends one whose target has no room any more or whose survivors cannot be read, so that another can be planned.
+func (t *displacementTable) abandonDisplacement(id catalog.ExtentID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.abandoned == nil {

@@ -68,6 +68,14 @@ func (f *fixture) runRoundsUntilReplicaCount(d *dispatcher, replicaCount int) {
 	})
 }
 
+func (f *fixture) runRoundsUntilRepaired(d *dispatcher) {
+	f.t.Helper()
+	f.WaitUntil("every extent is at k", func() bool {
+		f.runRoundToCompletion(d)
+		return f.surveyDamage().UnderReplicatedExtents == 0
+	})
+}
+
 func (f *fixture) readMetric(name string) int {
 	families, err := f.registry.Gather()
 	require.NoError(f.t, err)

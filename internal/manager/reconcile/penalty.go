@@ -45,7 +45,7 @@ func (t penaltyTable) recordTransfer(source exnode.DepotID, outcome copyOutcome,
 	}
 }
 
-// targetPenalties holds the time at which a copy last failed to reach an online depot at each site.
+// targetPenalties holds the time at which a copy or a re-read last failed to reach an online depot at each site.
 // A firewall cuts off a whole site, so its depots share the penalty. It is safe for concurrent use.
 type targetPenalties struct {
 	mutex    sync.Mutex
@@ -54,16 +54,22 @@ type targetPenalties struct {
 
 // recordTransfer penalizes the site of a target that is online but did not answer. Only a delivered copy clears the penalty.
 func (p *targetPenalties) recordTransfer(target exnode.Site, outcome copyOutcome, isTargetOnline bool, now time.Time) {
+	if len(outcome.copied) > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.failedAt, target)
+	} else if isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable) {
+		p.penalizeSite(target, now)
+	}
+}
+
+func (p *targetPenalties) penalizeSite(site exnode.Site, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.failedAt == nil {
 		p.failedAt = map[exnode.Site]time.Time{}
 	}
-	if len(outcome.copied) > 0 {
-		delete(p.failedAt, target)
-	} else if isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable) {
-		p.failedAt[target] = now
-	}
+	p.failedAt[site] = now
 }
 
 // listSites returns the sites that have a penalty, the one that failed longest ago first.

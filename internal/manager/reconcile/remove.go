@@ -38,6 +38,7 @@ type removalItem struct {
 	survivors     catalog.Extent // with only the replicas that stay
 	surplus       []catalog.Replica
 	policyVersion exnode.Version
+	isDisplaced   bool
 }
 
 func (b *removalBatch) isFull() bool {

@@ -66,6 +66,7 @@ type roomMaker struct {
 	reservedSites []exnode.Site
 	// The planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
 	restUntil, idleUntil time.Time
+	wasStuck             bool // the last pass avoided the penalized sites, and found nothing to displace
 	plannedVersion       int
 }
 
@@ -100,7 +101,11 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(shortages, m.stuckExcess))
 	hasChanged := version != m.plannedVersion || len(m.entries) > 0
 	if startedAt := time.Now(); !isPurging && startedAt.After(m.restUntil) && (hasChanged || startedAt.After(m.idleUntil)) {
+		if m.wasStuck {
+			current.space.penalizedSites = nil // a penalty is only a guess
+		}
 		planner.planRoom(shortages)
+		m.wasStuck = !m.wasStuck && len(shortages) > 0 && len(m.entries)+len(planner.planned) == 0
 		duration := time.Since(startedAt)
 		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(planner.planned))
@@ -128,7 +133,7 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 func listStuckExcess(space *spaceMap, displacementCount int) (shortages []shortage) {
 	for _, depot := range space.listDepots(space.sites) {
 		if depot.freeBytes < 0 && displacementCount == 0 {
-			shortages = append(shortages, shortage{sites: []exnode.Site{depot.site}, byteCount: -depot.freeBytes})
+			shortages = append(shortages, shortage{sites: []exnode.Site{depot.site}, missingBytes: -depot.freeBytes})
 		}
 	}
 	return shortages

@@ -99,3 +99,22 @@ func TestDrainEndsDespiteExclusionsAndSurplus(t *testing.T) {
 	f.waitForReplicas("/excluded", 3, 1)
 	f.waitForReplicas("/everywhere", 3, 1)
 }
+
+func TestFreeSpaceIsNotGivenAwayTwiceBetweenHeartbeats(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 6, 1, 2, 3)
+	f.fillDepot(4, 2*audittest.ExtentLength)
+	f.SendHeartbeat(4)
+	f.StopDepot(1)
+	d := newDispatcher(f.reconciler)
+
+	result, err := d.queueWork(t.Context(), affectedScanner, func([]task, int64, bool) {})
+	require.NoError(t, err)
+	require.EqualValues(t, 4*audittest.ExtentLength, result.shortages[0].missingBytes, "the shortage is known before the space is used up")
+	for range 3 {
+		f.runRoundToCompletion(d)
+	}
+
+	require.Equal(t, 2*audittest.ExtentLength, f.readMetric("copied_bytes_total"))
+	require.Zero(t, f.readMetric("failed_copies_total"))
+}

@@ -58,15 +58,9 @@ type search struct {
 func (p *roomPlanner) planRoom(shortages []shortage) {
 	p.exhausted, p.reservedSites = map[exhaustedKey]map[exnode.Site]int64{}, map[exnode.Site]bool{}
 	for _, next := range shortages {
-		current := &search{isEssential: next.isEssential, remainingBytes: next.byteCount, lengths: map[exnode.Site]int64{}}
-		for _, site := range next.sites {
-			current.lengths[site] = next.length
+		if current := startSearch(p.space, next); current.remainingBytes > 0 {
+			p.runSearch(current, p.space.listDepots(next.sites))
 		}
-		depots := p.space.listDepots(next.sites)
-		for _, depot := range depots {
-			current.claimSpace(depot)
-		}
-		p.runSearch(current, depots)
 	}
 	for _, depot := range p.space.listDepots(p.space.sites) {
 		// Replicas above k are evicted only if they cannot be moved.
@@ -79,6 +73,20 @@ func (p *roomPlanner) planRoom(shortages []shortage) {
 			}
 		}
 	}
+}
+
+// startSearch takes from space what a shortage can use of it, on the emptiest depots first.
+func startSearch(space *spaceMap, next shortage) *search {
+	current := &search{isEssential: next.isEssential, remainingBytes: next.byteCount, lengths: map[exnode.Site]int64{}}
+	for _, site := range next.sites {
+		current.lengths[site] = next.length
+	}
+	depots := space.listDepots(next.sites)
+	slices.SortStableFunc(depots, func(a, b *depotSpace) int { return cmp.Compare(b.freeBytes, a.freeBytes) })
+	for _, depot := range depots {
+		current.claimSpace(depot)
+	}
+	return current
 }
 
 func (p *roomPlanner) runSearch(current *search, depots []*depotSpace) {
@@ -186,6 +194,8 @@ func (p *roomPlanner) chooseDisplacement(current *search, extent *extentState, d
 	switch {
 	case len(keptSites) < policy.MinReplicas || len(keptSites) > policy.TargetReplicas || !slices.Contains(keptSites, depot.site):
 		return next, nil, false // the extent has other work, which comes first
+	case slices.ContainsFunc(keptSites, func(site exnode.Site) bool { return slices.Contains(p.space.penalizedSites, site) }):
+		return next, nil, false // its survivors could probably not be re-read
 	case current.isEssential && len(keptSites) > policy.MinReplicas:
 		next.siteCount--
 		return next, nil, true

@@ -56,7 +56,7 @@ func (r *round) acceptTask(next task) bool {
 	extent = r.displacements.applyTo(extent)
 	work := r.snapshot.space.planWithinSpace(extent)
 	if extent.displacedDepot != 0 && work.isBlocked && !isCopying {
-		r.displacements.abandonMove(extent.ExtentID)
+		r.displacements.abandonDisplacement(extent.ExtentID)
 	}
 	if work.getPriority() > next.priority && work.needsWork() {
 		r.requeued = append(r.requeued, newTask(extent, work.getPriority()))
@@ -125,6 +125,7 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		survivors:     extent.selectReplicas(work.survivors...),
 		surplus:       extent.selectReplicas(work.surplus...).Replicas,
 		policyVersion: extent.content.PolicyVersion,
+		isDisplaced:   extent.displacedDepot != 0,
 	})
 	batch.byteCount += extent.Length
 	r.hasRemoval[extent.ExtentID] = true

@@ -99,7 +99,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		return ctx.Err()
 	})
 	submit(tasks, result.repairBytes, true)
-	result.shortages = shortages.listShortages()
+	result.shortages = shortages.listShortages(current.space)
 	if err == nil && len(settled) > 0 {
 		result.foundWork = true
 		err = d.reassessExtents(ctx, settled)
@@ -155,7 +155,9 @@ func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveEx
 	if last.hasBlockedWork && !haveDepotsChanged {
 		space := readSpace(view, d.config.Resolver)
 		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(d.displacements.getReservedSites(), last.space.reservedSites) ||
-			slices.ContainsFunc(last.shortages, func(next shortage) bool { return space.hasRoom(next.sites, next.length) })
+			slices.ContainsFunc(last.shortages, func(next shortage) bool {
+				return space.hasRoom(next.sites, next.length) && !last.space.hasRoom(next.sites, next.length)
+			})
 	}
 	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled
 }

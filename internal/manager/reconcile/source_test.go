@@ -83,7 +83,7 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingACutOffSource(t *testing.T) {
 	}
 	workingLink.streamCount -= 2 * maxStreams
 
-	f.runRoundsUntilReplicaCount(d, 4)
+	f.runRoundsUntilRepaired(d)
 	f.requireGoodCopies("/file", 3)
 }
 
@@ -102,6 +102,22 @@ func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.
 	}
 	workingLink.streamCount -= 2 * maxStreams
 
-	f.runRoundsUntilReplicaCount(d, 4)
+	f.runRoundsUntilRepaired(d)
 	f.requireGoodCopies("/file", 3)
+}
+
+func TestUnreachableTargetGetsOneCopyAtATime(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[4].Stop() // the directory still lists it as online
+	d := newDispatcher(f.reconciler)
+
+	for _, expectedCount := range []int{4, 5, 6} {
+		f.runRoundToCompletion(d)
+		require.Equal(t, expectedCount, f.readMetric("failed_copies_total"))
+	}
+	f.Depots[4].Restart()
+
+	f.runRoundsUntilRepaired(d)
 }

@@ -118,12 +118,13 @@ func (m *spaceMap) planWithinSpace(extent *extentState) plan {
 	return work
 }
 
-// shortage is copies that wait for space at any of the same sites.
+// shortage is copies that need space at any of the same sites.
 type shortage struct {
-	sites       []exnode.Site
-	isEssential bool
-	length      int64 // of the longest extent
-	byteCount   int64
+	sites        []exnode.Site
+	isEssential  bool
+	length       int64 // of the longest extent
+	byteCount    int64
+	missingBytes int64 // of byteCount, for which no space is free
 }
 
 type shortageKey struct {
@@ -132,13 +133,13 @@ type shortageKey struct {
 	lengthClass int
 }
 
-// shortageSet groups blocked copies, so that its size does not grow with their number.
+// shortageSet groups the copies that a scan finds, so that its size does not grow with their number.
 type shortageSet map[shortageKey]shortage
 
-// addCopy records one copy for a plan that has target sites, but room at none that is known to be reachable.
+// addCopy records one copy for a plan that has a target site that is known to be reachable.
 func (s shortageSet) addCopy(space *spaceMap, work plan, length int64) {
 	sites := exnode.SubtractSites(work.targetSites, space.penalizedSites)
-	if len(sites) == 0 || space.hasRoom(sites, length) {
+	if len(sites) == 0 {
 		return
 	}
 	var names strings.Builder
@@ -146,14 +147,29 @@ func (s shortageSet) addCopy(space *spaceMap, work plan, length int64) {
 		names.WriteString(string(site) + "/")
 	}
 	key := shortageKey{names.String(), work.isEssential, bits.Len64(uint64(length))}
-	s[key] = shortage{sites, work.isEssential, max(length, s[key].length), length + s[key].byteCount}
+	s[key] = shortage{sites: sites, isEssential: work.isEssential, length: max(length, s[key].length), byteCount: length + s[key].byteCount}
 }
 
-// listShortages returns the essential shortages first, and of those the shortest extents.
-func (s shortageSet) listShortages() []shortage {
-	return slices.SortedFunc(maps.Values(s), compareShortages)
+// listShortages returns nothing if all the copies fit into the free space. Otherwise it returns all
+// groups, because they compete for that space. So room is made while the copies that fit are running.
+func (s shortageSet) listShortages(space *spaceMap) []shortage {
+	shortages, isShort := slices.SortedFunc(maps.Values(s), compareShortages), false
+	var depots []*depotSpace
+	for _, depot := range space.listDepots(space.sites) {
+		depots = append(depots, new(*depot))
+	}
+	space = newSpaceMap(depots)
+	for index, next := range shortages {
+		shortages[index].missingBytes = max(0, startSearch(space, next).remainingBytes)
+		isShort = isShort || shortages[index].missingBytes > 0
+	}
+	if !isShort {
+		return nil
+	}
+	return shortages
 }
 
+// compareShortages puts the essential shortages first, and of those the shortest extents.
 func compareShortages(a, b shortage) int {
 	if a.isEssential != b.isEssential {
 		if a.isEssential {

@@ -19,9 +19,8 @@ const (
 type trashPurger struct {
 	*Reconciler
 	lastBytes int64 // requested by the last purge for this shortage
-	// emptyCount is how often the trash has been emptied during this shortage. Users
-	// keep adding to it, so only the purges up to the first are waited for.
-	emptyCount int
+	// isPlentiful means that the trash had that much. Only then is its space worth waiting for.
+	isPlentiful bool
 	// The space of the last purge is expected at reportedAt, which moves while the collector works, until collectedAt.
 	reportedAt, collectedAt time.Time
 }
@@ -33,12 +32,12 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shor
 		if isCollecting && now.Before(p.collectedAt) {
 			p.reportedAt = now.Add(p.getFreeReportDelay())
 		}
-		return p.emptyCount <= 1, err
+		return p.isPlentiful, err
 	}
 	hasTrash, trashErr := current.view.HasTrash()
 	neededBytes, err := current.estimatePurgeBytes(shortages)
-	if neededBytes == 0 {
-		p.lastBytes, p.emptyCount = 0, 0
+	if neededBytes == 0 && time.Since(p.reportedAt) > p.getFreeReportDelay() {
+		p.lastBytes = 0
 	}
 	if err = cmp.Or(trashErr, err); err != nil || !hasTrash || neededBytes == 0 {
 		return false, err
@@ -48,12 +47,10 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shor
 	if err != nil {
 		return false, err
 	}
-	if purgedBytes < p.lastBytes || p.emptyCount > 0 {
-		p.emptyCount++
-	}
+	p.isPlentiful = purgedBytes >= p.lastBytes
 	p.config.Logger.Info("purged trash to make room", "bytes", purgedBytes)
 	p.reportedAt, p.collectedAt = time.Now().Add(p.getFreeReportDelay()), time.Now().Add(current.view.Settings().RepairWindow/graceDivisor)
-	return p.emptyCount <= 1, nil
+	return p.isPlentiful, nil
 }
 
 func hasUncollectedFiles(view *catalog.View) (bool, error) {
@@ -69,7 +66,7 @@ func (s *snapshot) estimatePurgeBytes(shortages []shortage) (int64, error) {
 	replicaBytes := pool.CountMissingUploadBytes()
 	// Of the replicas that a purge frees, only a part is at the sites that are short.
 	for _, next := range shortages {
-		replicaBytes += 2 * next.byteCount * siteCount / int64(len(next.sites))
+		replicaBytes += 2 * next.missingBytes * siteCount / int64(len(next.sites))
 	}
 	return (replicaBytes + replicaCount - 1) / replicaCount, err
 }
