@@ -64,7 +64,7 @@ type roomMaker struct {
 	stuckExcess   []shortage
 	entries       map[catalog.ExtentID]runningDisplacement
 	reservedSites []exnode.Site
-	// The planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
+	// Without essential work, the planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
 	restUntil, idleUntil time.Time
 	wasStuck             bool // the last pass avoided the penalized sites, and found nothing to displace
 	plannedVersion       int
@@ -100,13 +100,16 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
 	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(shortages, m.stuckExcess))
 	hasChanged := version != m.plannedVersion || len(m.entries) > 0
-	if startedAt := time.Now(); !isPurging && startedAt.After(m.restUntil) && (hasChanged || startedAt.After(m.idleUntil)) {
+	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.restUntil)) && (hasChanged || startedAt.After(m.idleUntil)) {
 		if m.wasStuck {
 			current.space.penalizedSites = nil // a penalty is only a guess
 		}
 		planner.planRoom(shortages)
 		m.wasStuck = !m.wasStuck && len(shortages) > 0 && len(m.entries)+len(planner.planned) == 0
 		duration := time.Since(startedAt)
+		if len(planner.reservedSites) > 0 && len(planner.planned) > 0 {
+			m.config.Logger.Info("making room for repair", "new_displacements", len(planner.planned), "running_displacements", len(m.entries), "duration", duration)
+		}
 		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(planner.planned))
 	}

@@ -58,6 +58,9 @@ type search struct {
 func (p *roomPlanner) planRoom(shortages []shortage) {
 	p.exhausted, p.reservedSites = map[exhaustedKey]map[exnode.Site]int64{}, map[exnode.Site]bool{}
 	for _, next := range shortages {
+		if !next.isEssential && len(p.reservedSites) > 0 {
+			break // other copies must not delay the pass, nor use the links, while a repair is short of space
+		}
 		if current := startSearch(p.space, next); current.remainingBytes > 0 {
 			p.runSearch(current, p.space.listDepots(next.sites))
 		}
