@@ -84,3 +84,13 @@ def test_gateway_stops_when_python_is_killed() -> None:
         assert socket_path.is_socket()
         python.send_signal(signal.SIGKILL)
     wait_until(lambda: not socket_path.parent.exists())
+
+
+def test_large_read_bypasses_the_block_cache(run_url: str) -> None:
+    content = os.urandom(3 << 20)
+    with fsspec.open(f"{run_url}/large", "wb") as output:
+        output.write(content)
+    with fsspec.open(f"{run_url}/large") as remote:
+        assert remote.read(10) == content[:10]
+        assert remote.read(4 << 20) == content[10:]
+        assert remote.cache.miss_count == 1

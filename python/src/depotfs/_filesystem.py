@@ -5,12 +5,26 @@ import os
 from typing import Any
 
 from fsspec.asyn import get_loop
+from fsspec.caching import BlockCache, register_cache
 from s3fs import S3FileSystem
 
 from depotfs._gateway import ACCESS_KEY, Gateway
 
 # s3fs reads 50 MiB ahead, which makes each seek of h5py or astropy cost seconds over a wide-area link.
 READ_BLOCK_SIZE = 1 << 20
+
+
+class SmallReadCache(BlockCache):
+    """Caches blocks for small reads. A large read is one request, instead of one for each block in turn."""
+
+    name = "depotfs"
+
+    def _fetch(self, start: int | None, end: int | None) -> Any:
+        start, end = start or 0, self.size if end is None else min(end, self.size)
+        return self.fetcher(start, end) if end - start >= self.blocksize // 2 else super()._fetch(start, end)
+
+
+register_cache(SmallReadCache)
 
 
 class DepotFileSystem(S3FileSystem):
@@ -75,5 +89,5 @@ class DepotFileSystem(S3FileSystem):
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **kwargs: Any) -> Any:
         if mode == "rb" and block_size is None:
             block_size = READ_BLOCK_SIZE
-            kwargs["cache_type"] = kwargs.get("cache_type") or "blockcache"
+            kwargs["cache_type"] = kwargs.get("cache_type") or SmallReadCache.name
         return super()._open(path, mode=mode, block_size=block_size, **kwargs)

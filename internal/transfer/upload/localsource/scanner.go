@@ -10,25 +10,31 @@ import (
 )
 
 const (
-	// ScanInterval is the period of Scan for which the time budgets hold an idle scanner below 3% of a core.
-	ScanInterval = 500 * time.Millisecond
+	// ScanInterval is the period of Scan for which the budgets hold an idle scanner below 5% of a core.
+	ScanInterval = 250 * time.Millisecond
 
-	directorySweepBudget = 8 * time.Millisecond
-	fileSweepBudget      = 3 * time.Millisecond
-	pendingCheckBudget   = 25 * time.Millisecond
+	// The budgets of one Scan count calls of stat. Unlike a time, that does not shrink on a busy host.
+	directorySweepBudget = 1024
+	fileSweepBudget      = 128
+	pendingCheckBudget   = 1024
+	// Listing a directory costs listingCost, and one more for each namesPerCost names.
+	listingCost  = 3
+	namesPerCost = 8
+	// maxSweepTime keeps a sweep of a slow file server from delaying the next Scan.
+	maxSweepTime = 100 * time.Millisecond
 
 	// relistDelay is the wait before a directory that could not be listed is tried again.
 	relistDelay = 10 * time.Second
 
 	// recentItemCount is how many of the last changed directories, and of files, every Scan checks.
-	recentItemCount = 256
+	recentItemCount = 128
 	// maxRecheckedChildren is the size of the largest directory whose known entries are all checked when it changes.
 	maxRecheckedChildren = 1024
 )
 
 // Scanner follows a tree by polling, which unlike inotify also sees the writers on other hosts of a parallel filesystem.
 // Its cost follows what changes. Each Scan checks the entries that changed last, and as many others, in turn, as fit in a
-// time budget. A directory is listed only if its own status has changed. A Scanner is not safe for concurrent use.
+// budget. A directory is listed only if its own status has changed. A Scanner is not safe for concurrent use.
 type Scanner struct {
 	tree    *Tree
 	options ScanOptions
@@ -37,6 +43,7 @@ type Scanner struct {
 	directories, files itemSet
 	pending            []*scanItem // in order of discovery, so a directory precedes its contents
 	isFirstScanDone    bool
+	cost               int // of all checks so far
 }
 
 // ScanOptions are the options of a [Scanner].
@@ -89,8 +96,8 @@ type Ready struct {
 type itemSet struct {
 	all    []*scanItem
 	cursor int
-	credit time.Duration // of the time budget; a slow check is paid off by later scans
-	recent []*scanItem   // the last changed last
+	credit int         // of the budget; the listing of a large directory is paid off by later scans
+	recent []*scanItem // the last changed last
 }
 
 // NewScanner returns a scanner to which every entry of the tree is new.
@@ -131,10 +138,10 @@ func (s *Scanner) Scan(maxCount int) []Ready {
 }
 
 // sweep checks the next items of set, each at most once.
-func (s *Scanner) sweep(set *itemSet, budget time.Duration) {
+func (s *Scanner) sweep(set *itemSet, budget int) {
 	set.credit = min(set.credit+budget, budget)
-	startedAt := time.Now()
-	for remaining := len(set.all); remaining > 0 && time.Since(startedAt) < set.credit; remaining-- {
+	startedAt, initialCost := time.Now(), s.cost
+	for remaining := len(set.all); remaining > 0 && s.cost-initialCost < set.credit && time.Since(startedAt) < maxSweepTime; remaining-- {
 		if set.cursor >= len(set.all) {
 			set.cursor = 0
 		}
@@ -147,7 +154,7 @@ func (s *Scanner) sweep(set *itemSet, budget time.Duration) {
 			s.checkItem(item, true)
 		}
 	}
-	set.credit -= time.Since(startedAt)
+	set.credit -= s.cost - initialCost
 }
 
 func (s *Scanner) collectReady(maxCount int) (ready []Ready) {
@@ -156,8 +163,8 @@ func (s *Scanner) collectReady(maxCount int) (ready []Ready) {
 		return !item.isListed
 	})
 	// Checking the newest ones early finds the moment at which their writers stop.
-	for index, startedAt := len(s.pending)-1, time.Now(); index >= 0 && time.Since(startedAt) < pendingCheckBudget; index-- {
-		if item := s.pending[index]; item.pending != nil && !item.pending.isActive {
+	for _, item := range s.pending[max(0, len(s.pending)-pendingCheckBudget):] {
+		if item.pending != nil && !item.pending.isActive {
 			s.checkItem(item, false)
 		}
 	}
@@ -212,6 +219,7 @@ func (s *Scanner) checkItem(item *scanItem, isThorough bool) *Entry {
 	if item.isGone {
 		return nil
 	}
+	s.cost++
 	entry, err := item.source.statEntry(item.getRelativePath())
 	return s.updateItem(item, walkResult{entry, err}, isThorough)
 }
@@ -245,10 +253,11 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 // listDirectory adds the new children of item. Those that are gone are removed when they are next checked.
 func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 	directory := item.directory
-	if directory.relistAt = (time.Time{}); hasChanged && entry.isRecent {
+	if directory.relistAt = (time.Time{}); hasChanged && time.Now().Before(entry.readableAt) {
 		directory.relistAt = entry.readableAt
 	}
-	rechecksChildren := len(directory.children) <= maxRecheckedChildren // a rename may have replaced one
+	s.cost += listingCost
+	rechecksChildren := hasChanged && len(directory.children) <= maxRecheckedChildren // a rename may have replaced one
 	for names, err := range readNamePages(entry.Path) {
 		if err != nil {
 			if directory.relistAt = time.Now().Add(relistDelay); !IsAbsent(err) {
@@ -256,6 +265,7 @@ func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 			}
 			return
 		}
+		s.cost += len(names) / namesPerCost
 		names = slices.DeleteFunc(names, func(name string) bool { return !rechecksChildren && directory.children[name] != nil })
 		for _, status := range item.source.statChildren(directory.relativePath, names) {
 			s.updateChild(item, status)

@@ -2,6 +2,7 @@ package localsource
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -99,4 +100,27 @@ func TestScannerEndsWithTheLastVersionOfEveryFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleScanCostsNoMoreInALargeTreeAndFindsANewFile(t *testing.T) {
+	f := newScanFixture(t, 0)
+	for index := range 20 * fileSweepBudget {
+		createFiles(t, fmt.Sprintf("%d/%d", index%10, index))
+	}
+	saveReady := func() (relativePaths []string) {
+		for _, ready := range f.Scan(math.MaxInt) {
+			f.Finish(ready, true, 0)
+			relativePaths = append(relativePaths, ready.RelativePath)
+		}
+		return relativePaths
+	}
+	saveReady()
+	time.Sleep(fineTimestampResolution)
+	saveReady() // lists again the directories that were new
+	initialCost := f.cost
+	require.Empty(t, saveReady())
+	require.Less(t, f.cost-initialCost, 5*fileSweepBudget)
+
+	createFiles(t, "7/new")
+	require.Contains(t, saveReady(), "7/new")
 }

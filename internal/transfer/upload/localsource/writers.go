@@ -14,7 +14,7 @@ import (
 var ErrHasWriter = errors.New("a process has it open for writing")
 
 // maxWriterTableAge lets the files of one upload share a scan of all processes.
-const maxWriterTableAge = 5 * time.Second
+const maxWriterTableAge = 2 * time.Second
 
 // HasWriter reports whether a process of this host is known to have the regular file open for writing.
 // Nothing shows the writers on other hosts.
