@@ -50,6 +50,8 @@ seeds. These causes were found in its logs and fixed together, so what each gain
 | Each purge of a nearly empty trash was waited for, about 4 s | Only a purge that got all that it asked for is waited for |
 | Copies that a deposed leader never listed held their space for L, up to 43 W | A copy has a lease of 2 T until it is listed |
 | A site that sent heartbeats but accepted no connection was the only one with space, and held many extents in stalled copies | It gets one copy at a time, and replicas that depend on it are displaced last |
+| Each group of copies read a depot's index from the start, so one pass over 30 sites took 7.8 s on a loaded machine | The searches of a pass share one scan of each depot |
+| Corrupt replicas stayed until k was met, and filled the only site that could take their replacements | They are delisted first in that case |
 
 ## Found on the way
 

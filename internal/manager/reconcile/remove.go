@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -38,7 +39,9 @@ type removalItem struct {
 	survivors     catalog.Extent // with only the replicas that stay
 	surplus       []catalog.Replica
 	policyVersion exnode.Version
-	isDisplaced   bool
+	// isBelowK means that the surplus is corrupt and blocks a repair. The catalog removes nothing below k, so it is marked absent.
+	isBelowK    bool
+	isDisplaced bool
 }
 
 func (b *removalBatch) isFull() bool {
@@ -72,23 +75,35 @@ func findUnreachableDepots(extents []exnode.Extent) map[exnode.DepotID]bool {
 // removeSurplus proposes each removal whose re-read survivors are all good. The
 // catalog frees the allocations that it delists.
 func (r *Reconciler) removeSurplus(ctx context.Context, batch *removalBatch, survivors []exnode.Extent) error {
-	command := &pb.RemoveReplicasCommand{}
+	removal, marks := &pb.RemoveReplicasCommand{}, &pb.MarkReplicasCommand{}
 	for index, observed := range survivors {
-		if item := batch.items[index]; exnode.AssessHealth(observed.Replicas, 0).Satisfies(len(item.survivors.Replicas)) {
-			command.Removals = append(command.Removals, &pb.RemoveReplicasCommand_Removal{
+		item := batch.items[index]
+		if !exnode.AssessHealth(observed.Replicas, 0).Satisfies(len(item.survivors.Replicas)) {
+			continue
+		}
+		r.removedReplicas.Add(float64(len(item.surplus)))
+		if !item.isBelowK {
+			removal.Removals = append(removal.Removals, &pb.RemoveReplicasCommand_Removal{
 				Extent:        item.survivors.EncodeReference(),
 				PolicyVersion: uint64(item.policyVersion),
 				RemovedKeys:   encodeKeys(item.surplus),
 				SurvivorKeys:  encodeKeys(item.survivors.Replicas),
 			})
-			r.removedReplicas.Add(float64(len(item.surplus)))
+			continue
+		}
+		for _, replica := range item.surplus {
+			marks.Marks = append(marks.Marks,
+				&pb.MarkReplicasCommand_Mark{Replica: item.survivors.EncodeReplicaReference(replica.Depot, replica.Key), State: pb.ReplicaState_REPLICA_STATE_ABSENT})
 		}
 	}
-	if len(command.Removals) == 0 {
-		return nil
+	var removalErr, markErr error
+	if len(removal.Removals) > 0 {
+		_, removalErr = r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RemoveReplicas{RemoveReplicas: removal}})
 	}
-	_, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RemoveReplicas{RemoveReplicas: command}})
-	return err
+	if len(marks.Marks) > 0 {
+		_, markErr = r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: marks}})
+	}
+	return errors.Join(removalErr, markErr)
 }
 
 func encodeKeys(replicas []catalog.Replica) [][]byte {

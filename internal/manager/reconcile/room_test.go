@@ -118,3 +118,19 @@ func TestFreeSpaceIsNotGivenAwayTwiceBetweenHeartbeats(t *testing.T) {
 	require.Equal(t, 2*audittest.ExtentLength, f.readMetric("copied_bytes_total"))
 	require.Zero(t, f.readMetric("failed_copies_total"))
 }
+
+func TestCorruptReplicasGiveWayToTheirReplacements(t *testing.T) {
+	f := newSizedFixture(t, 3, 4*audittest.ExtentLength)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	extents := f.ListExtents("/file")
+	for _, extent := range extents {
+		f.Depots[1].Corrupt(extent.Replicas[0].Key.ReadKey())
+	}
+	f.Auditor.VerifyExtents(t.Context(), f.Catalog.GetView().Depots(), extents, true)
+	require.EqualValues(t, 4, f.surveyDamage().UnderReplicatedExtents)
+
+	f.startReconciler()
+
+	f.waitUntilRepaired()
+	f.requireGoodCopies("/file", 3)
+}

@@ -29,7 +29,7 @@ type roomPlanner struct {
 	// reservedSites are those that a search for an essential copy has reached.
 	reservedSites map[exnode.Site]bool
 
-	exhausted map[exhaustedKey]map[exnode.Site]int64
+	scans map[scanKey]*depotScan
 }
 
 type plannedDisplacement struct {
@@ -37,11 +37,33 @@ type plannedDisplacement struct {
 	extent *extentState
 }
 
-// exhaustedKey names a depot that has nothing more to displace. The value holds the sites to
-// which its replicas could move if there were room, each with the least length of those replicas.
-type exhaustedKey struct {
+type scanKey struct {
 	depot       catalog.DepotNumber
 	isEssential bool
+}
+
+// depotScan is shared by the searches of a pass, so that each replica is read once however many there are.
+type depotScan struct {
+	readNext    func() (*extentState, bool)
+	stop        func()
+	isExhausted bool
+	// reachable holds the sites to which replicas could move if there were room, each with the least length of those replicas.
+	reachable map[exnode.Site]int64
+}
+
+func (p *roomPlanner) ensureScan(depot catalog.DepotNumber, isEssential bool) *depotScan {
+	key := scanKey{depot, isEssential}
+	if p.scans[key] == nil {
+		readNext, stop := iter.Pull(p.scanDepot(depot, isEssential))
+		p.scans[key] = &depotScan{readNext: readNext, stop: stop, reachable: map[exnode.Site]int64{}}
+	}
+	return p.scans[key]
+}
+
+func (p *roomPlanner) stopScans() {
+	for _, scan := range p.scans {
+		scan.stop()
+	}
 }
 
 // search is the state of the search for one shortage.
@@ -56,7 +78,8 @@ type search struct {
 
 // planRoom serves shortages in order, and then the depots that list more than their capacity.
 func (p *roomPlanner) planRoom(shortages []shortage) {
-	p.exhausted, p.reservedSites = map[exhaustedKey]map[exnode.Site]int64{}, map[exnode.Site]bool{}
+	p.scans, p.reservedSites = map[scanKey]*depotScan{}, map[exnode.Site]bool{}
+	defer p.stopScans()
 	for _, next := range shortages {
 		if !next.isEssential && len(p.reservedSites) > 0 {
 			break // other copies must not delay the pass, nor use the links, while a repair is short of space
@@ -124,7 +147,7 @@ func (p *roomPlanner) vacateDepots(current *search, depots []*depotSpace) (hasPl
 func (p *roomPlanner) expandSearch(current *search, depots []*depotSpace) []*depotSpace {
 	current.fullSites = slices.Collect(maps.Keys(current.lengths))
 	for _, depot := range depots {
-		for site, length := range p.exhausted[exhaustedKey{depot.number, current.isEssential}] {
+		for site, length := range p.ensureScan(depot.number, current.isEssential).reachable {
 			if length = max(length, current.lengths[depot.site]); !slices.Contains(current.fullSites, site) {
 				current.lengths[site] = min(length, cmp.Or(current.lengths[site], length))
 			}
@@ -155,17 +178,17 @@ func (s *search) claimSpace(depot *depotSpace) {
 // vacateDepot plans to displace targetBytes from a depot, or as much as it can. If that
 // is less than minBytes, it plans nothing: the space would be of no use to a copy.
 func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, targetBytes int64) (vacatedBytes int64) {
-	key := exhaustedKey{depot.number, current.isEssential}
-	if p.exhausted[key] != nil || len(p.running) >= maxDisplacements {
+	scan := p.ensureScan(depot.number, current.isEssential)
+	if scan.isExhausted || len(p.running) >= maxDisplacements {
 		return 0
 	}
-	firstIndex, reachable, targetBytes := len(p.planned), map[exnode.Site]int64{}, max(1, targetBytes)
+	firstIndex, targetBytes := len(p.planned), max(1, targetBytes)
 	var targets []*depotSpace
-	for extent := range p.scanDepot(depot.number, current.isEssential) {
+	for extent, hasNext := scan.readNext(); hasNext; extent, hasNext = scan.readNext() {
 		if p.running[extent.ExtentID] {
 			continue
 		}
-		next, target, found := p.chooseDisplacement(current, extent, depot, reachable)
+		next, target, found := p.chooseDisplacement(current, extent, depot, scan.reachable)
 		if !found {
 			continue
 		}
@@ -175,7 +198,7 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 			return vacatedBytes
 		}
 	}
-	p.exhausted[key] = reachable
+	scan.isExhausted = true
 	if vacatedBytes >= minBytes {
 		depot.vacatedBytes += vacatedBytes
 		return vacatedBytes

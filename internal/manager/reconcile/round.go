@@ -125,6 +125,7 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		survivors:     extent.selectReplicas(work.survivors...),
 		surplus:       extent.selectReplicas(work.surplus...).Replicas,
 		policyVersion: extent.content.PolicyVersion,
+		isBelowK:      len(work.survivors) < extent.content.Policy.MinReplicas,
 		isDisplaced:   extent.displacedDepot != 0,
 	})
 	batch.byteCount += extent.Length

@@ -107,7 +107,16 @@ func (m *spaceMap) planWithinSpace(extent *extentState) plan {
 		return work
 	}
 	work.targetSites = m.listTargetSites(extent, work)
-	if work.isBlocked = !m.hasRoom(work.targetSites, extent.Length); !work.isBlocked || work.isEssential {
+	if work.isBlocked = !m.hasRoom(work.targetSites, extent.Length); !work.isBlocked {
+		return work
+	}
+	if work.isEssential {
+		// A corrupt replica otherwise stays until k is met, but it must not hold the space that this needs.
+		for index, replica := range extent.Replicas {
+			if replica.State == exnode.StateCorrupt && slices.Contains(work.targetSites, extent.resolved[index].Depot.Site) && !slices.Contains(work.surplus, index) {
+				work.surplus = append(work.surplus, index)
+			}
+		}
 		return work
 	}
 	// A drain does not wait for a replica above k that has nowhere to go.
