@@ -14,3 +14,6 @@ func WithoutCompression() connect.ClientOption {
 func NewHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 }
+
+// LeaderHeader, in a manager's response, has the address of the manager that it takes for the leader.
+const LeaderHeader = "Depotfs-Leader"

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // retryInterval is the least time between two attempts of one call at one manager.
@@ -74,6 +75,7 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 		case result := <-c.outcomes:
 			if result.err == nil {
 				c.client.preferred.CompareAndSwap(int64(firstIndex), int64(result.index)) // keeps a choice made meanwhile
+				c.client.followLeader(result.index, result.response.Header.Get(transport.LeaderHeader))
 				return result.response, nil
 			}
 			// A manager's own reason says more than the failure to reach another, which may be long retired.
@@ -110,6 +112,11 @@ func (c *call) runAttempt(ctx context.Context, index int, isRepeated bool) {
 	}()
 
 	response, err := endpoint.sendRequest(ctx, c.request, c.body, isRepeated) //nolint:bodyclose // the body is in memory
+	if err == nil {
+		endpoint.failedAt.Store(nil)
+	} else if ctx.Err() == nil && !isReply(err) {
+		endpoint.recordFailure()
+	}
 	sendValue(ctx, c.outcomes, outcome{index: index, response: response, err: err})
 	if err != nil {
 		time.AfterFunc(retryInterval, func() { sendValue(ctx, c.retryable, index) })

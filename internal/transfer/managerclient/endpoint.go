@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -27,6 +28,10 @@ const (
 type endpoint struct {
 	address   string
 	transport http.RoundTripper
+
+	isAtClientSite bool
+	dialDuration   atomic.Int64 // of the last connection
+	failedAt       atomic.Pointer[time.Time]
 
 	probeMutex sync.Mutex // held during a probe, so that concurrent calls share it
 	probedAt   time.Time
@@ -98,6 +103,7 @@ func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
 	client := http.Client{Transport: e.transport, Timeout: timeout}
 	response, err := client.Do(request)
 	if err != nil {
+		e.recordFailure()
 		return false
 	}
 	defer response.Body.Close()

@@ -1,7 +1,8 @@
 // Package managerclient sends unary RPCs to whichever manager can answer.
 //
-// A call starts at the manager that answered last, or that [Client.SelectFastest]
-// has chosen since. It moves to another when that one fails, and is duplicated to
+// A call starts at the manager that answered last, at the leader if that manager is
+// a distant follower, or at the one that [Client.SelectFastest] has chosen since.
+// It moves to another when that one fails, and is duplicated to
 // another when that one is slow and also fails a readiness probe. A merely slow
 // call is therefore neither abandoned nor repeated. Every manager RPC is safe to
 // repeat.
@@ -39,6 +40,10 @@ type Client struct {
 	timeout   time.Duration
 	endpoints []*endpoint
 	preferred atomic.Int64 // index of the endpoint at which calls start
+
+	distantLeader       atomic.Pointer[endpoint] // as named by the last distant manager that answered
+	isMoving            atomic.Bool              // a connection to the leader is being opened
+	isSelectedByLatency atomic.Bool              // SelectFastest has been called
 }
 
 // New returns a client that prefers a manager at site. A call that no manager
@@ -53,12 +58,11 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 	managers = slices.Clone(managers)
 	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
 	client := &Client{transport: httpTransport, timeout: timeout}
-	for index, manager := range managers {
-		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, transport: httpTransport})
-		if manager.Site == site {
-			client.preferred.Store(int64(index))
-		}
+	httpTransport.DialContext = client.timeDials(httpTransport.DialContext)
+	for _, manager := range managers {
+		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, isAtClientSite: site != "" && manager.Site == site, transport: httpTransport})
 	}
+	client.RestoreHistory(History{})
 	return client
 }
 

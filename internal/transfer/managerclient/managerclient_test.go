@@ -12,12 +12,15 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // fakeManager answers probes after probeDelay and calls after callDelay. A zero status refuses connections.
 type fakeManager struct {
 	status                int
 	probeDelay, callDelay time.Duration
+	leaderAddress         string
 	callCount             atomic.Int32
 }
 
@@ -32,7 +35,8 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	select {
 	case <-time.After(delay):
-		return &http.Response{StatusCode: m.status, Body: io.NopCloser(strings.NewReader(`{"message": "no leader"}`))}, nil
+		header := http.Header{transport.LeaderHeader: {m.leaderAddress}}
+		return &http.Response{StatusCode: m.status, Header: header, Body: io.NopCloser(strings.NewReader(`{"message": "no leader"}`))}, nil
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}

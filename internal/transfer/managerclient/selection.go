@@ -20,6 +20,7 @@ func (c *Client) SelectFastest(ctx context.Context) {
 	if len(c.endpoints) < 2 {
 		return
 	}
+	c.isSelectedByLatency.Store(true)
 	latencies := make([]time.Duration, len(c.endpoints))
 	var probes sync.WaitGroup
 	for index, endpoint := range c.endpoints {
