@@ -59,3 +59,70 @@ A depot that missed the observer's 500 ms timeout counted toward "saved", so a r
 that timeout would turn load into violations. A longer timeout would slow the client that waits for the observation, and let more
 replicas be excused as delisted. So only the silent depot is asked again, in the background. With `-config`, the faults are
 unknown and the allowance remains.
+
+## Drawing the cluster
+
+**Problem.** The run passed on 8690089, although that commit loses files in several ways. Its cluster was eight equal
+sites, nine tenths empty, with two standbys and only admins. Every fault was healed, and a `verify` before each check did the system's
+work of finding damage.
+
+### Choices
+
+- **The seed draws the cluster and the data**: sites, capacities, leases, standbys, how full the pool is, the size of a tree, and whether
+  other users add replicas. Surplus replicas are off in two seeds of three, so that a missed repair has few possible causes.
+- **The planner knows what is promised.** It loses a site for good only if admission covers that loss, or if its own bound says that the
+  data fits; otherwise it first replaces lost depots by empty ones. The bound is a closed formula, tested against greedy placement,
+  and shares no code with admission. An excuse in the checker was the alternative, and would have hidden real misses in the same runs.
+- **A lost site is recorded as a fault for 15 s only.** If it stayed one, it would excuse a replica on a dead depot for the rest of the run.
+- **`verify` runs only after bit rot.** Deleted and truncated files must be found by the system.
+- **Depots connect from a second address of their site.** The firewall can then cut depots from a manager and leave Raft alone.
+- **W is 20 s, and not 12 s.** This was fixed before the first run: a lost site now holds up to ten times the bytes, and a leader takes 9 s
+  to hand over at any W. The uniform cluster keeps 12 s.
+- **The archive is observed once a window**, not twice a second, which for 25,000 replicas would be 12 million records a run.
+- **Stricter than before:** a refused augment must change nothing; a replica behind a partition does not count as repaired; a 15 s outage
+  excuses no lease on a depot whose L is 72 s or more; a node that exits by itself fails the run.
+- **Weaker than before:** refusals do not count against "most requests succeed" while the pool is crowded or short of sites. In exchange,
+  the bytes that fill the pool must be between four fifths of the limit and the limit.
+
+### What it finds in 8690089
+
+The client protocol has changed since, so `test/fault` of commit 26cfa9a was copied into a checkout of 8690089, with the import paths
+mapped back to its flat `internal/`. Seeds 1 to 46 ran for 4 minutes each on 4-core virtual machines, and 39 failed. No fault was scripted.
+
+| Fault of the product | Seeds | Evidence |
+|---|---|---|
+| Surplus replicas leave no room for repair | 15, 35; with over-admission, 7, 9, 24, 44 | 35: a site is lost, the small sites have 0 MiB free, and 32 extents stay at two |
+| A refused augment keeps its policy | 9, 15, 35, 37, 39, 44 | Not linearizable. The cause was confirmed only on later code, which failed in the same way |
+| Admission accepts more than can be repaired | 8, 10 | 8: 446 MiB saved where 192 can be repaired, and 239 extents stay at two after a large site is lost |
+| The catalog stops after a loss and a restart | 2, 6, 7, 8, 13, 14, 18, 19, 20, 23, 24, 26, 28, 31, 33, 35, 36, 37, 39 to 43, 46 | No leader 20 s later; the restarted voters wait for a lost one |
+| A leader that depots cannot reach stays | 38; in pools that were also overfull, 18, 37, 44 | 38: a site is lost during the cut, and 30 extents stay at two while other sites have room |
+| Deleted or truncated files go unnoticed | 4, 16, 17, 21, 22, 26, 30, 34, 38, 41 | 41: 1,148 missing replicas are still "verified" after W. 16: **17 extents are lost** |
+| A manager falls far behind | 3 | It was not known before; see below |
+
+A missed repair shows over-admission only if the largest sites happen to fail, and its cause is then hard to tell from the others. So
+the saved bytes are now also compared with the limit (commit b458af4, mapped back likewise). Of the 11 full pools among seeds 1 to 24,
+10 fail that on 8690089, with 198 to 1,024 MiB saved where 192 or 218 can be repaired.
+
+### What it found in the fixes
+
+| Seeds | Finding |
+|---|---|
+| 3, 13, 14, 19, 20 | A follower fell thousands of entries behind, and logged nothing. Applying a command scanned the tombstones of all closed uploads. My guess, from the indexes, was the trimming of the log; it was wrong |
+| 8, 15, 23 | An accepted augment that then stalled was reported as refused |
+| 3 | A site with a manager stayed online while it refused connections, and repair kept choosing it |
+| 4, 18 | A manager that could not reach the depots went on serving clients, so `verify` hung or named good extents as missing |
+| 1, 2, 8, 9, 15, 18, 24 | Repair in a full pool was late or stuck; see [the reconciler](reconciler.md) |
+| 1 | `chmod` of one entry exited 6 after it had taken effect, if the entry was then moved |
+
+## Trees
+
+Eight clients race on projects of 12 trees and 15 names. One Porcupine model covers uploads, moves, removals, restores, mode changes,
+listings, downloads and followers. Each listing and download is also compared with the tree's files.
+
+- **An upload is not in the search.** The first model had two calls for it, "appears" and "is finished", and an interrupted upload stayed
+  concurrent with all that followed. One illegal project of 111 operations was still being searched after 20 s. Now the upload's start sets a flag, and
+  the model advances the tree only when an operation looks at it. Whole runs are checked in seconds.
+- **The trash may forget** in a drawn cluster, because its space can be needed at any time. It may not with `-uniform`.
+- **Wrong checks.** The first runs failed most projects, and the model was wrong each time. A directory merges into another if no file
+  clashes, which unfinished trees allow. `rm -r` succeeds with no entries if it finds only an upload. An upload that has saved every file
+  finishes even after a move. A download by a client behind a partition names missing extents, and says nothing of the namespace.
