@@ -196,7 +196,7 @@ func listVersionProblems(versions map[string]string) (problems problemList) {
 		}
 	}
 	if slices.Sort(oldNames); len(oldNames) > 0 {
-		problems.addProblem(CheckVersions, "Upgrade and restart them, the managers one at a time.", "older than %s: %s", newest, formatNames(oldNames))
+		problems.addProblem(CheckVersions, "Upgrade them, in the order that the changelog gives.", "older than %s: %s", newest, formatNames(oldNames))
 	}
 	return problems
 }
