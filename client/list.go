@@ -36,7 +36,7 @@ type ListOptions struct {
 	StartAfter string
 	// PageSize limits the entries per request. Zero selects the manager's maximum.
 	PageSize int
-	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
+	// Prefetch starts with a short page, and has the manager stream the rest. It is for a caller that reads to the end.
 	Prefetch bool
 	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
 	FailOnMove bool

@@ -1,7 +1,7 @@
 // Command read measures the ways of reading a saved tree other than get: the
 // latency of concurrent range reads, healthy and with a site paused, the
-// rate of a sequential read through the mount, or the time that common tools
-// take on small files there, or h5py and zarr from Python. It checks every byte.
+// rate of a sequential read through the mount, or the time that
+// h5py and zarr take from Python. It checks every byte.
 package main
 
 import (
@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
@@ -27,12 +26,11 @@ const (
 )
 
 type benchmark struct {
-	measuresMount, measuresTools, usesSiteAddresses bool
-	size                                            units.Size
-	runCount, fileCount                             int
-	directory, configPath, readerBinary             string
-	pythonBinary, minioBinary                       string
-	nameCacheTime                                   time.Duration
+	measuresMount, usesSiteAddresses    bool
+	size                                units.Size
+	runCount                            int
+	directory, configPath, readerBinary string
+	pythonBinary, minioBinary           string
 
 	cluster *localcluster.Cluster
 }
@@ -40,11 +38,8 @@ type benchmark struct {
 func main() {
 	b := benchmark{size: 1 << 30}
 	flag.BoolVar(&b.measuresMount, "mount", false, "compare a sequential read through the mount with get")
-	flag.BoolVar(&b.measuresTools, "tools", false, "time ls, du, find, tar and others on small files through the mount")
 	flag.StringVar(&b.pythonBinary, "python", "", "time h5py and zarr with this `interpreter`, which has the package; run it in the checkout's root")
 	flag.StringVar(&b.minioBinary, "minio", "minio", "the MinIO server for -python")
-	flag.IntVar(&b.fileCount, "files", 2000, "number of small files for -tools")
-	flag.DurationVar(&b.nameCacheTime, "name-cache", 0, "--name-cache of the mount")
 	flag.StringVar(&b.readerBinary, "binary", "", "depotfs binary for mount and get, instead of this checkout's")
 	flag.BoolVar(&b.usesSiteAddresses, "wan", false, "use the site addresses of bench/wan, which must run this command")
 	flag.Var(&b.size, "size", "total size of the tree")
@@ -73,8 +68,6 @@ func (b *benchmark) runMeasurements(ctx context.Context) (err error) {
 			err = b.measureMount(ctx)
 		case b.pythonBinary != "":
 			err = b.measurePython(ctx)
-		case b.measuresTools:
-			err = b.measureTools(ctx)
 		default:
 			err = b.measureRangeReads(ctx)
 		}

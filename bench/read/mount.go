@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,10 +10,9 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/bench/internal/measure"
+	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 )
-
-const mountTimeout = 10 * time.Second
 
 func (b *benchmark) measureMount(ctx context.Context) error {
 	if err := b.saveNewData(ctx, []sampledata.File{{Path: "chk", Size: int64(b.size)}}); err != nil {
@@ -22,7 +20,7 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 	}
 	source, output, mountPoint := b.getPath("source"), b.getPath("output"), b.getPath("mount")
 	defer os.RemoveAll(output)
-	stopMount, err := b.startMount(mountPoint, "chk")
+	stopMount, err := testbed.StartMount(b.buildCommand("mount", remoteRoot, mountPoint), mountPoint)
 	if err != nil {
 		return err
 	}
@@ -35,30 +33,6 @@ func (b *benchmark) measureMount(ctx context.Context) error {
 	}
 	fmt.Printf("get %.0f MB/s, mount %.0f MB/s, ratio %.2f\n", getRate, mountRate, mountRate/getRate)
 	return nil
-}
-
-// startMount mounts remoteRoot, and returns once the file expectedName is visible in mountPoint.
-func (b *benchmark) startMount(mountPoint, expectedName string) (stopMount func(), _ error) {
-	mount := b.buildCommand("mount", remoteRoot, mountPoint, "--name-cache", b.nameCacheTime.String())
-	var mountLog bytes.Buffer
-	mount.Stderr = &mountLog
-	if err := errors.Join(os.MkdirAll(mountPoint, 0o700), mount.Start()); err != nil {
-		return nil, err
-	}
-	stopMount = func() { _, _ = mount.Process.Signal(os.Interrupt), mount.Wait() }
-	if err := waitForFile(mountPoint + "/" + expectedName); err != nil {
-		stopMount() // completes mountLog
-		return nil, fmt.Errorf("%w: %s", err, &mountLog)
-	}
-	return stopMount, nil
-}
-
-func waitForFile(path string) error {
-	for startedAt := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if _, err := os.Stat(path); err == nil || time.Since(startedAt) > mountTimeout {
-			return err
-		}
-	}
 }
 
 func (b *benchmark) buildCommand(arguments ...string) *exec.Cmd {

@@ -37,7 +37,7 @@ func (b *benchmark) measurePython(ctx context.Context) error {
 	if _, err := writer.Put(ctx, source, remoteRoot, client.PutOptions{}); err != nil {
 		return err
 	}
-	stopMount, err := b.startMount(mountPoint, "chk.h5")
+	stopMount, err := testbed.StartMount(b.buildCommand("mount", remoteRoot, mountPoint), mountPoint)
 	if err != nil {
 		return err
 	}

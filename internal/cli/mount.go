@@ -30,8 +30,8 @@ is an I/O error, and is named on standard error.`,
 			return mount.Run(ctx, config)
 		}),
 	}
-	// A name cache saves one catalog request per path component of each stat or open. It is off because it lets
-	// a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
-	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "reuse file name lookups for this long; faster, but changes appear that much later")
+	// With this the mount takes no leases, so it never delays a writer, and the kernel caches lookups. It is off because it
+	// lets a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
+	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "let changes take this long to appear; somewhat faster, and never delays a writer")
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -93,9 +94,9 @@ func TestMountShowsDirectoryChangesAtOnce(t *testing.T) {
 	mount.stop()
 }
 
-func TestMountLookupsCostOneReadEachAndIgnoreSignals(t *testing.T) {
+func TestMountLookupsAreCachedAndIgnoreSignals(t *testing.T) {
 	t.Parallel()
-	const testCount, componentCount = 100, 3
+	const testCount = 100
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
 	harness.WriteRandomFile(t, source+"/a/b/file", 0)
 	cluster.MustRun("put", source, "/run")
@@ -107,8 +108,7 @@ func TestMountLookupsCostOneReadEachAndIgnoreSignals(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, string(output))
 	})
-	require.GreaterOrEqual(t, readCount, testCount*componentCount)
-	require.Less(t, readCount, testCount*(componentCount+1), "the margin is for the managers' own reads")
+	require.Less(t, readCount, testCount)
 	mount.stop()
 }
 
@@ -126,7 +126,7 @@ func TestMountReportsThatACLsAreUnsupported(t *testing.T) {
 	mount.stop()
 }
 
-func TestNameCacheReadsSmallFilesWithFewCatalogRequests(t *testing.T) {
+func TestMountReadsSmallFilesWithFewCatalogRequests(t *testing.T) {
 	t.Parallel()
 	const fileCount, fileSize = 100, 1000
 	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
@@ -134,10 +134,39 @@ func TestNameCacheReadsSmallFilesWithFewCatalogRequests(t *testing.T) {
 		harness.WriteRandomFile(t, fmt.Sprint(source, "/a/b/c/d/", index), fileSize)
 	}
 	cluster.MustRun("put", source, "/run")
-	mount, output := startMount(t, cluster.User, "--name-cache", "1h"), t.TempDir()
+	mount, output := startMount(t, cluster.User), t.TempDir()
 	readCount := countCatalogReads(cluster, func() { require.NoError(t, os.CopyFS(output, os.DirFS(mount.directory))) })
 	require.Less(t, readCount, fileCount/2)
 	require.NotZero(t, readCount)
 	require.NoError(t, sampledata.CompareContents(source, output))
+	mount.stop()
+}
+
+func TestNameCacheShowsAChangeWithinItsTime(t *testing.T) {
+	t.Parallel()
+	const cacheTime = time.Second
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/file", 1)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User, "--name-cache", cacheTime.String())
+	require.FileExists(t, mount.directory+"/file")
+	cluster.MustRun("rm", "/run/file")
+	time.Sleep(cacheTime)
+	require.NoFileExists(t, mount.directory+"/file")
+	mount.stop()
+}
+
+func TestPausedMountDelaysAWriterOnlyBrieflyAndThenSeesTheChange(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, smallCluster), t.TempDir()
+	harness.WriteRandomFile(t, source+"/file", 1)
+	cluster.MustRun("put", source, "/run")
+	mount := startMount(t, cluster.User)
+	require.FileExists(t, mount.directory+"/file")
+	require.NoError(t, mount.command.Process.Signal(syscall.SIGSTOP))
+	removal := cluster.Run("rm", "/run/file", "--timeout", "20s")
+	require.NoError(t, mount.command.Process.Signal(syscall.SIGCONT))
+	removal.RequireExitCode(0)
+	require.NoFileExists(t, mount.directory+"/file")
 	mount.stop()
 }

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +43,13 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	owner.mustSend("DELETE", "public", "")
 	mira.MustRun("trash", "restore", "/run/public")
 	other.requireContent("public", "public")
+
+	// Objects in many directories share an upload.
+	const directoryCount = 64
+	var group sync.WaitGroup
+	for index := range directoryCount {
+		group.Go(func() { owner.mustSend("PUT", fmt.Sprint("many/", index, "/file"), "content") })
+	}
+	group.Wait()
+	require.LessOrEqual(t, len(harness.DecodeLines[struct{}](mira.MustRun("uploads", "ls", "--json"))), 2)
 }

@@ -23,6 +23,9 @@ import (
 // Filter selects entries by their names, which are clean, slash-separated paths relative to the root of a
 // transfer. It remembers which includes have matched, and is safe for concurrent use.
 type Filter struct {
+	// Arguments are those of NewFilter, from which a manager can build the same filter.
+	Arguments Arguments
+
 	includes []*include
 	excludes []pattern
 	// hasSelected means that some entry was selected.
@@ -43,6 +46,9 @@ func (i *include) selectsEntry(name string, isDirectory bool) bool {
 	return i.matchesEntryOrAncestor(name, isDirectory)
 }
 
+// Arguments are the patterns and root paths of a filter.
+type Arguments struct{ Includes, Excludes, RootPaths []string }
+
 // NewFilter returns a filter that selects what matches one of includes, or everything if there are none, and
 // matches none of excludes. rootPaths are the spellings of the root directory that a pattern may start with.
 // The error has the code InvalidArgument.
@@ -54,7 +60,7 @@ func NewFilter(includes, excludes []string, rootPaths ...string) (*Filter, error
 			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("glob pattern %q %w", text, err))
 		}
 	}
-	filter := &Filter{excludes: patterns[len(includes):]}
+	filter := &Filter{Arguments: Arguments{includes, excludes, rootPaths}, excludes: patterns[len(includes):]}
 	excludesTheRest := len(includes) > 0 && slices.ContainsFunc(filter.excludes, pattern.isCatchAll)
 	if excludesTheRest {
 		filter.excludes = slices.DeleteFunc(filter.excludes, pattern.isCatchAll)

@@ -20,6 +20,8 @@ type fileHandle struct {
 	file        *client.File
 	cancelReads context.CancelFunc
 	fills       sync.WaitGroup
+	// takePrefetched is first called by a read, because an open of a file that is in the page cache needs nothing.
+	takePrefetched func() []byte
 }
 
 var _ interface {
@@ -30,9 +32,6 @@ var _ interface {
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	if n.fileSystem.NameCacheTime > 0 {
-		n.prefetchSiblingExtents()
-	}
 	entry := n.entry.Load()
 	ctx, cancel := context.WithCancel(n.fileSystem.ctx)
 	file, err := n.fileSystem.Client.OpenEntry(ctx, *entry)
@@ -40,11 +39,15 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		cancel()
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
 	}
-	return &fileHandle{node: n, file: file, cancelReads: cancel}, fuse.FOPEN_KEEP_CACHE, fs.OK
+	takePrefetched := sync.OnceValue(func() []byte { return n.fileSystem.names.TakeSmallFile(ctx, *entry) })
+	return &fileHandle{node: n, file: file, cancelReads: cancel, takePrefetched: takePrefetched}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 
 // Read never returns a short read before the end, which the kernel would fill with zeros.
 func (h *fileHandle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	if content := h.takePrefetched(); content != nil {
+		return fuse.ReadResultData(buffer[:copy(buffer, content[min(offset, int64(len(content))):])]), fs.OK
+	}
 	for _, planned := range h.node.fillPlan.recordRead(offset, offset+int64(len(buffer)), time.Now()) {
 		h.fills.Go(func() { h.fillWindow(planned) })
 	}

@@ -1,6 +1,6 @@
 // Package mount serves a remote directory as a read-only FUSE file system. It
 // has no transfer logic: reads, verification and read-ahead are those of
-// [client.File], and the cache is the kernel's page cache.
+// [client.File], names come from a [client.TreeCache], and bytes are kept in the kernel's page cache.
 package mount
 
 import (
@@ -36,8 +36,7 @@ type Config struct {
 	Client     *client.Client
 	RemotePath string
 	Directory  string
-	// NameCacheTime is how long the kernel may reuse the result of looking up a
-	// name. With zero, every stat and open sees the latest acknowledged change.
+	// NameCacheTime is how long an acknowledged change may stay invisible. With zero, every stat and open sees it.
 	NameCacheTime time.Duration
 	// Logger gets the cause of each EIO, such as the missing extents.
 	Logger *slog.Logger
@@ -50,6 +49,9 @@ type fileSystem struct {
 	// cancels: programs take EINTR from stat for a missing file, and during a page fault it is a SIGBUS.
 	ctx   context.Context
 	space poolSpace
+	names *client.TreeCache
+	// kernelCacheTime is how long the kernel may reuse a lookup.
+	kernelCacheTime time.Duration
 }
 
 // Run mounts the file system, and serves it until ctx ends or it is unmounted.
@@ -62,6 +64,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	// The kernel may cache what the tree cache has already kept for a while, so each gets half of the time.
+	names, err := config.Client.OpenTreeCache(ctx, root, client.TreeCacheOptions{MaxStaleness: config.NameCacheTime / 2})
+	if err != nil {
+		return err
+	}
+	defer names.Close()
 	entry, err := config.Client.Stat(ctx, root)
 	if err != nil {
 		return err
@@ -72,7 +80,8 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := os.Stat(config.Directory + "/"); err != nil {
 		return fmt.Errorf("mount point: %w", err)
 	}
-	server, err := fs.Mount(config.Directory, newNode(&fileSystem{Config: config, ctx: serveCtx}, entry), &fs.Options{
+	shared := &fileSystem{Config: config, ctx: serveCtx, names: names, kernelCacheTime: config.NameCacheTime / 2}
+	server, err := fs.Mount(config.Directory, newNode(shared, entry), &fs.Options{
 		MountOptions: fuse.MountOptions{
 			Name: "depotfs", FsName: "depotfs", Options: []string{"ro"},
 			MaxWrite: maxReadSize, ExplicitDataCacheControl: true,

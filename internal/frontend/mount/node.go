@@ -64,8 +64,7 @@ func getIdentity(entry client.Entry) fs.StableAttr {
 
 func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	childPath := path.Join(n.entry.Load().Path, name)
-	// The first extent is all of a small file, so reading one takes no second catalog request.
-	entry, err := n.fileSystem.Client.StatRange(n.fileSystem.ctx, childPath, 0, 1)
+	entry, err := n.fileSystem.names.Stat(n.fileSystem.ctx, childPath)
 	if err != nil {
 		return nil, n.fileSystem.convertError("lookup", childPath, err)
 	}
@@ -90,13 +89,13 @@ func (n *node) updateChild(entry client.Entry) *fs.Inode {
 	return child
 }
 
-// getCurrentEntry reads a directory from the catalog, because no lookup precedes a call on "." or on the mount point.
+// getCurrentEntry looks a directory up again, because no lookup precedes a call on "." or on the mount point.
 func (n *node) getCurrentEntry() (client.Entry, syscall.Errno) {
 	entry := *n.entry.Load()
 	if !n.IsDir() {
 		return entry, fs.OK
 	}
-	current, err := n.fileSystem.Client.Stat(n.fileSystem.ctx, entry.Path)
+	current, err := n.fileSystem.names.Stat(n.fileSystem.ctx, entry.Path)
 	if err != nil {
 		return entry, n.fileSystem.convertError("stat", entry.Path, err)
 	}
@@ -130,7 +129,7 @@ func (n *node) Getxattr(context.Context, string, []byte) (uint32, syscall.Errno)
 
 func (f *fileSystem) getAttributeCacheTime(fileType exnode.FileType) time.Duration {
 	if fileType == exnode.TypeDirectory {
-		return f.NameCacheTime
+		return f.kernelCacheTime
 	}
 	return fileAttributeCacheTime
 }
@@ -138,7 +137,7 @@ func (f *fileSystem) getAttributeCacheTime(fileType exnode.FileType) time.Durati
 func (f *fileSystem) fillLookupReply(out *fuse.EntryOut, entry *client.Entry) {
 	fillAttributes(&out.Attr, entry)
 	out.SetAttrTimeout(f.getAttributeCacheTime(entry.Type))
-	out.SetEntryTimeout(f.NameCacheTime)
+	out.SetEntryTimeout(f.kernelCacheTime)
 }
 
 func fillAttributes(out *fuse.Attr, entry *client.Entry) {

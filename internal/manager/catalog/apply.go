@@ -104,6 +104,8 @@ func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, er
 		return &pb.CommandResult{}, t.revokePrincipal(operation.RevokePrincipal)
 	case *pb.Command_SetQuota:
 		return &pb.CommandResult{}, t.setQuota(operation.SetQuota)
+	case *pb.Command_Revalidate:
+		return &pb.CommandResult{}, t.leaseDirectories(operation.Revalidate)
 	case *pb.Command_ChangeUserGroup:
 		return &pb.CommandResult{}, t.changeUserGroup(operation.ChangeUserGroup)
 	case *pb.Command_ReleaseHold:

@@ -59,12 +59,20 @@ func New(store *Store, log Log) *Catalog {
 }
 
 // Propose commits a command and returns its result once this manager has
-// applied it. The command's caller is the authenticated peer of ctx, and a
+// applied it and no cache under a read lease can hide it. The command's caller is the authenticated peer of ctx, and a
 // command without a request ID gets a random one.
 //
 // After CodeUnavailable the outcome is unknown. Any other error is a
 // rejection, and the command had no effect.
 func (c *Catalog) Propose(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
+	result, err := c.commitCommand(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result, c.waitForLeaseHolders(ctx, command, result)
+}
+
+func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.CommandResult, error) {
 	if len(command.GetRequestId()) == 0 {
 		command.RequestId = []byte(rand.Text())
 	}

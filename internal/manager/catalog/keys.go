@@ -16,6 +16,7 @@ const (
 	tableMark         = 'M' // upload, directory -> MarkRecord
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
+	tableReadLease    = 'E' // -> time of the last grant
 	tableHold         = 'H' // -> revision of the last accepted inventory
 	tableLapsedLeases = 'L' // -> count
 	tableReassess     = 'R' // content -> offset from which the unsettled set is out of date

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 )
 
@@ -42,7 +43,9 @@ type Store struct {
 	options *pebble.Options
 	db      *pebble.DB
 	metrics *storeMetrics
-	pacer   bulkPacer
+
+	readLeases readlease.Table
+	pacer      bulkPacer
 
 	// Only Apply, Restore and a migration use these, and they never run concurrently.
 	migration *migration
@@ -123,6 +126,9 @@ func (s *Store) reloadState() error {
 		return err
 	}
 	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
+	if err := s.loadReadLeases(&loader); err != nil {
+		return err
+	}
 	if s.state.format == 1 && !s.config.ReadOnly {
 		if err := s.runMigrationStep((*transaction).beginMigration); err != nil {
 			return err

@@ -35,6 +35,7 @@ type transaction struct {
 
 	insertedBytes int64 // the total length of the new extents
 	changes       []Change
+	leaseRequest  *pb.RevalidateRequest
 }
 
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
@@ -67,6 +68,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	}
 	s.state = t.state
 	s.changeLog.append(t.changes)
+	s.updateReadLeases(t)
 	for number, usage := range t.changedDepotUsage {
 		if usage.LastAdded == t.revision && s.config.OnReplicasAdded != nil {
 			s.config.OnReplicasAdded(t.depots.rows[number-1], t.revision)

@@ -60,5 +60,6 @@ func (t *transaction) changeUserGroup(request *pb.ChangeUserGroupRequest) error 
 		}
 		t.writePrincipal(user)
 	}
+	t.recordChange(Change{Kind: TreeExposed, Path: rootPath})
 	return nil
 }

@@ -130,7 +130,7 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 		return nil, newMoveError(path)
 	}
 	if len(request.GetInclude())+len(request.GetExclude()) > 0 {
-		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), path); err != nil {
+		if l.filter, err = pattern.NewFilter(request.GetInclude(), request.GetExclude(), append([]string{path}, request.GetPatternRoots()...)...); err != nil {
 			return nil, err
 		}
 		for _, prefix := range l.filter.ListPrefixes() {
@@ -171,7 +171,7 @@ func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit in
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}
-	scannedCount := 0
+	scannedCount, sizeLimit := 0, l.request.GetExtentsSizeLimit()
 	for entry, err := range page.view.ScanDescendants(l.root, walk) {
 		if err != nil {
 			return err
@@ -183,7 +183,7 @@ func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit in
 		if l.after = entry.SortKey(); !l.isSelected(entry) {
 			continue
 		}
-		file, err := page.addEntry(entry, l.request.GetIncludeExtents())
+		file, err := page.addEntry(entry, l.request.GetIncludeExtents() && (sizeLimit == 0 || entry.Size <= sizeLimit))
 		if err != nil {
 			return err
 		}

@@ -46,6 +46,7 @@ type Command struct {
 	//	*Command_SetChecksums
 	//	*Command_RestoreTrash
 	//	*Command_EmptyTrash
+	//	*Command_Revalidate
 	//	*Command_OpenUpload
 	//	*Command_UpdateUpload
 	//	*Command_SaveFiles
@@ -266,6 +267,15 @@ func (x *Command) GetEmptyTrash() *EmptyTrashRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_EmptyTrash); ok {
 			return x.EmptyTrash
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevalidate() *RevalidateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Revalidate); ok {
+			return x.Revalidate
 		}
 	}
 	return nil
@@ -515,6 +525,10 @@ type Command_EmptyTrash struct {
 	EmptyTrash *EmptyTrashRequest `protobuf:"bytes,26,opt,name=empty_trash,json=emptyTrash,proto3,oneof"`
 }
 
+type Command_Revalidate struct {
+	Revalidate *RevalidateRequest `protobuf:"bytes,29,opt,name=revalidate,proto3,oneof"`
+}
+
 type Command_OpenUpload struct {
 	OpenUpload *OpenUploadCommand `protobuf:"bytes,30,opt,name=open_upload,json=openUpload,proto3,oneof"`
 }
@@ -624,6 +638,8 @@ func (*Command_SetChecksums) isCommand_Operation() {}
 func (*Command_RestoreTrash) isCommand_Operation() {}
 
 func (*Command_EmptyTrash) isCommand_Operation() {}
+
+func (*Command_Revalidate) isCommand_Operation() {}
 
 func (*Command_OpenUpload) isCommand_Operation() {}
 
@@ -3342,7 +3358,7 @@ var File_depotfs_v1_catalog_proto protoreflect.FileDescriptor
 const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18depotfs/v1/catalog.proto\x12\n" +
-	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\x9d\x14\n" +
+	"depotfs.v1\x1a\x17depotfs/v1/access.proto\x1a\x16depotfs/v1/files.proto\x1a\x16depotfs/v1/group.proto\x1a\x1cdepotfs/v1/maintenance.proto\x1a\x19depotfs/v1/replicas.proto\x1a\x16depotfs/v1/space.proto\x1a\x16depotfs/v1/types.proto\x1a\x17depotfs/v1/upload.proto\"\xde\x14\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12*\n" +
@@ -3366,7 +3382,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rset_checksums\x18\x18 \x01(\v2\x1f.depotfs.v1.SetChecksumsRequestH\x00R\fsetChecksums\x12F\n" +
 	"\rrestore_trash\x18\x19 \x01(\v2\x1f.depotfs.v1.RestoreTrashRequestH\x00R\frestoreTrash\x12@\n" +
 	"\vempty_trash\x18\x1a \x01(\v2\x1d.depotfs.v1.EmptyTrashRequestH\x00R\n" +
-	"emptyTrash\x12@\n" +
+	"emptyTrash\x12?\n" +
+	"\n" +
+	"revalidate\x18\x1d \x01(\v2\x1d.depotfs.v1.RevalidateRequestH\x00R\n" +
+	"revalidate\x12@\n" +
 	"\vopen_upload\x18\x1e \x01(\v2\x1d.depotfs.v1.OpenUploadCommandH\x00R\n" +
 	"openUpload\x12F\n" +
 	"\rupdate_upload\x18\x1f \x01(\v2\x1f.depotfs.v1.UpdateUploadCommandH\x00R\fupdateUpload\x12=\n" +
@@ -3667,45 +3686,46 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*SetChecksumsRequest)(nil),       // 42: depotfs.v1.SetChecksumsRequest
 	(*RestoreTrashRequest)(nil),       // 43: depotfs.v1.RestoreTrashRequest
 	(*EmptyTrashRequest)(nil),         // 44: depotfs.v1.EmptyTrashRequest
-	(*CloseUploadRequest)(nil),        // 45: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 46: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 47: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 48: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 49: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 50: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 51: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 52: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 53: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 54: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 55: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 56: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 57: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 58: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 59: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 60: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 61: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 62: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 63: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 64: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 65: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 66: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 67: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 68: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 69: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 70: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 71: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 72: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 73: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 74: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 75: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 76: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 77: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 78: depotfs.v1.Demand
-	(*Depot)(nil),                     // 79: depotfs.v1.Depot
-	(*Attributes)(nil),                // 80: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 81: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 82: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 83: depotfs.v1.UploadKind
+	(*RevalidateRequest)(nil),         // 45: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),        // 46: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 47: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 48: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 49: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 50: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 51: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 52: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 53: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 54: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 55: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 56: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 57: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 58: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 59: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 60: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 61: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 62: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 63: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 64: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 65: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 66: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 67: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 68: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 69: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 70: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 71: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 72: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 73: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 74: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 75: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 76: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),          // 77: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 78: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 79: depotfs.v1.Demand
+	(*Depot)(nil),                     // 80: depotfs.v1.Depot
+	(*Attributes)(nil),                // 81: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 82: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 83: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 84: depotfs.v1.UploadKind
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
@@ -3725,78 +3745,79 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	42, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
 	43, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
 	44, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	15, // 17: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
-	16, // 18: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
-	18, // 19: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	45, // 20: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
-	19, // 21: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	46, // 22: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	47, // 23: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	48, // 24: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	49, // 25: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	50, // 26: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	51, // 27: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	52, // 28: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
-	5,  // 29: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	53, // 30: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	54, // 31: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	55, // 32: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	56, // 33: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	57, // 34: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	58, // 35: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	59, // 36: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
-	7,  // 37: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
-	10, // 38: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	60, // 39: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	61, // 40: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	62, // 41: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	63, // 42: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	64, // 43: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	65, // 44: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	66, // 45: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	67, // 46: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	68, // 47: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	69, // 48: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	70, // 49: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	71, // 50: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	53, // 51: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
-	23, // 52: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	31, // 53: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	31, // 54: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	32, // 55: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	33, // 56: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	72, // 57: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
-	14, // 58: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	73, // 59: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
-	14, // 60: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	34, // 61: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	74, // 62: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	75, // 63: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
-	17, // 64: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	76, // 65: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	77, // 66: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
-	17, // 67: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	37, // 68: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
-	21, // 69: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	78, // 70: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	78, // 71: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	79, // 72: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	80, // 73: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
-	26, // 74: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	35, // 75: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	78, // 76: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	36, // 77: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	81, // 78: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	82, // 79: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 80: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	74, // 81: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	81, // 82: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	83, // 83: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	45, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
+	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
+	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
+	46, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
+	47, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	48, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	49, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	50, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	51, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	52, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	53, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
+	54, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	55, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	56, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	57, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	58, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	59, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	60, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
+	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
+	61, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	62, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	63, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	64, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	65, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	66, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	67, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	68, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	69, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	70, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	71, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	72, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	54, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
+	31, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	31, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	32, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	33, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	73, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	74, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
+	34, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	75, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	76, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	77, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	78, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
+	37, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
+	79, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	79, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	80, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	81, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	26, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
+	35, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	79, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	36, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	82, // 79: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	83, // 80: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 81: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	75, // 82: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	82, // 83: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	84, // 84: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -3828,6 +3849,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*Command_SetChecksums)(nil),
 		(*Command_RestoreTrash)(nil),
 		(*Command_EmptyTrash)(nil),
+		(*Command_Revalidate)(nil),
 		(*Command_OpenUpload)(nil),
 		(*Command_UpdateUpload)(nil),
 		(*Command_SaveFiles)(nil),

@@ -271,7 +271,9 @@ type ListRequest struct {
 	ChangedAfter uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	// The revision of the first page of the listing that this request continues. If set, the request
 	// fails with aborted if a move or the removal of a tree may have hidden entries from that listing.
-	ContinuesRevision uint64 `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
+	ContinuesRevision uint64   `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
+	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
+	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -381,6 +383,20 @@ func (x *ListRequest) GetContinuesRevision() uint64 {
 		return x.ContinuesRevision
 	}
 	return 0
+}
+
+func (x *ListRequest) GetExtentsSizeLimit() int64 {
+	if x != nil {
+		return x.ExtentsSizeLimit
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPatternRoots() []string {
+	if x != nil {
+		return x.PatternRoots
+	}
+	return nil
 }
 
 type ListResponse struct {
@@ -1024,6 +1040,207 @@ func (x *GetUsageResponse) GetNextCursor() []byte {
 	return nil
 }
 
+// CacheScope is the entries of a directory, or with is_tree those of all its descendants too.
+type CacheScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	IsTree        bool                   `protobuf:"varint,2,opt,name=is_tree,json=isTree,proto3" json:"is_tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheScope) Reset() {
+	*x = CacheScope{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheScope) ProtoMessage() {}
+
+func (x *CacheScope) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheScope.ProtoReflect.Descriptor instead.
+func (*CacheScope) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CacheScope) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *CacheScope) GetIsTree() bool {
+	if x != nil {
+		return x.IsTree
+	}
+	return false
+}
+
+// RevalidateRequest keeps a client's cache of the directories at and below path up to date.
+//
+// While a lease lasts, no change within its scope is acknowledged to a writer until the holder has sent a
+// request whose after_revision includes that change. A holder counts a lease from when it sent the request.
+type RevalidateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // the holder has dropped what every change up to this revision outdated
+	HolderId      []byte                 `protobuf:"bytes,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`                 // random, up to 32 bytes
+	Scopes        []*CacheScope          `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`                                     // up to 64, on which to take or renew leases
+	WaitNanos     int64                  `protobuf:"varint,5,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`             // wait this long for a change that the holder has to acknowledge
+	Release       bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`                                  // end all the holder's leases
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevalidateRequest) Reset() {
+	*x = RevalidateRequest{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevalidateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevalidateRequest) ProtoMessage() {}
+
+func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
+func (*RevalidateRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevalidateRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RevalidateRequest) GetAfterRevision() uint64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+func (x *RevalidateRequest) GetHolderId() []byte {
+	if x != nil {
+		return x.HolderId
+	}
+	return nil
+}
+
+func (x *RevalidateRequest) GetScopes() []*CacheScope {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *RevalidateRequest) GetWaitNanos() int64 {
+	if x != nil {
+		return x.WaitNanos
+	}
+	return 0
+}
+
+func (x *RevalidateRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+type RevalidateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the next after_revision
+	Outdated      []*CacheScope          `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`  // by the changes after after_revision, whether or not they are leased
+	LeaseNanos    int64                  `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevalidateResponse) Reset() {
+	*x = RevalidateResponse{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevalidateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevalidateResponse) ProtoMessage() {}
+
+func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevalidateResponse.ProtoReflect.Descriptor instead.
+func (*RevalidateResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RevalidateResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RevalidateResponse) GetOutdated() []*CacheScope {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
+}
+
+func (x *RevalidateResponse) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
 // MakeDirectoryRequest also creates missing parents.
 type MakeDirectoryRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,7 +1255,7 @@ type MakeDirectoryRequest struct {
 
 func (x *MakeDirectoryRequest) Reset() {
 	*x = MakeDirectoryRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1267,7 @@ func (x *MakeDirectoryRequest) String() string {
 func (*MakeDirectoryRequest) ProtoMessage() {}
 
 func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1280,7 @@ func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MakeDirectoryRequest) GetRequestId() []byte {
@@ -1110,7 +1327,7 @@ type MakeDirectoryResponse struct {
 
 func (x *MakeDirectoryResponse) Reset() {
 	*x = MakeDirectoryResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1339,7 @@ func (x *MakeDirectoryResponse) String() string {
 func (*MakeDirectoryResponse) ProtoMessage() {}
 
 func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1352,7 @@ func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MakeDirectoryResponse) GetCreated() bool {
@@ -1160,7 +1377,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1389,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1402,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveRequest) GetRequestId() []byte {
@@ -1227,7 +1444,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1456,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1469,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveResponse) GetEntries() int64 {
@@ -1293,7 +1510,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1522,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1535,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveRequest) GetRequestId() []byte {
@@ -1389,7 +1606,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1618,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1631,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveResponse) GetEntries() int64 {
@@ -1463,7 +1680,7 @@ type ChangeAccessRequest struct {
 
 func (x *ChangeAccessRequest) Reset() {
 	*x = ChangeAccessRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1692,7 @@ func (x *ChangeAccessRequest) String() string {
 func (*ChangeAccessRequest) ProtoMessage() {}
 
 func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1705,7 @@ func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessRequest.ProtoReflect.Descriptor instead.
 func (*ChangeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeAccessRequest) GetRequestId() []byte {
@@ -1552,7 +1769,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1781,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1794,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ModeChange) GetClearBits() uint32 {
@@ -1613,7 +1830,7 @@ type ChangeAccessResponse struct {
 
 func (x *ChangeAccessResponse) Reset() {
 	*x = ChangeAccessResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1842,7 @@ func (x *ChangeAccessResponse) String() string {
 func (*ChangeAccessResponse) ProtoMessage() {}
 
 func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1855,7 @@ func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessResponse.ProtoReflect.Descriptor instead.
 func (*ChangeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeAccessResponse) GetEntries() int64 {
@@ -1681,7 +1898,7 @@ type SetChecksumsRequest struct {
 
 func (x *SetChecksumsRequest) Reset() {
 	*x = SetChecksumsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1910,7 @@ func (x *SetChecksumsRequest) String() string {
 func (*SetChecksumsRequest) ProtoMessage() {}
 
 func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1923,7 @@ func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetChecksumsRequest) GetRequestId() []byte {
@@ -1732,7 +1949,7 @@ type SetChecksumsResponse struct {
 
 func (x *SetChecksumsResponse) Reset() {
 	*x = SetChecksumsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1961,7 @@ func (x *SetChecksumsResponse) String() string {
 func (*SetChecksumsResponse) ProtoMessage() {}
 
 func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1974,7 @@ func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*SetChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetChecksumsResponse) GetStoredItems() int64 {
@@ -1783,7 +2000,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2012,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2025,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrashItem) GetId() uint64 {
@@ -1865,7 +2082,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2094,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2107,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTrashRequest) GetPath() []byte {
@@ -1917,7 +2134,7 @@ type ListTrashResponse struct {
 
 func (x *ListTrashResponse) Reset() {
 	*x = ListTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2146,7 @@ func (x *ListTrashResponse) String() string {
 func (*ListTrashResponse) ProtoMessage() {}
 
 func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2159,7 @@ func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashResponse.ProtoReflect.Descriptor instead.
 func (*ListTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTrashResponse) GetItems() []*TrashItem {
@@ -1973,7 +2190,7 @@ type RestoreTrashRequest struct {
 
 func (x *RestoreTrashRequest) Reset() {
 	*x = RestoreTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2202,7 @@ func (x *RestoreTrashRequest) String() string {
 func (*RestoreTrashRequest) ProtoMessage() {}
 
 func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2215,7 @@ func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreTrashRequest) GetRequestId() []byte {
@@ -2039,7 +2256,7 @@ type RestoreTrashResponse struct {
 
 func (x *RestoreTrashResponse) Reset() {
 	*x = RestoreTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2268,7 @@ func (x *RestoreTrashResponse) String() string {
 func (*RestoreTrashResponse) ProtoMessage() {}
 
 func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2281,7 @@ func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreTrashResponse) GetEntries() int64 {
@@ -2093,7 +2310,7 @@ type EmptyTrashRequest struct {
 
 func (x *EmptyTrashRequest) Reset() {
 	*x = EmptyTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2322,7 @@ func (x *EmptyTrashRequest) String() string {
 func (*EmptyTrashRequest) ProtoMessage() {}
 
 func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2335,7 @@ func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
 func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EmptyTrashRequest) GetRequestId() []byte {
@@ -2153,7 +2370,7 @@ type EmptyTrashResponse struct {
 
 func (x *EmptyTrashResponse) Reset() {
 	*x = EmptyTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2382,7 @@ func (x *EmptyTrashResponse) String() string {
 func (*EmptyTrashResponse) ProtoMessage() {}
 
 func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2395,7 @@ func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
 func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EmptyTrashResponse) GetEntries() int64 {
@@ -2212,7 +2429,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2441,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2481,7 @@ type SetChecksumsRequest_Item struct {
 
 func (x *SetChecksumsRequest_Item) Reset() {
 	*x = SetChecksumsRequest_Item{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2493,7 @@ func (x *SetChecksumsRequest_Item) String() string {
 func (*SetChecksumsRequest_Item) ProtoMessage() {}
 
 func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2506,7 @@ func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest_Item.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23, 0}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *SetChecksumsRequest_Item) GetContentId() uint64 {
@@ -2328,7 +2545,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xe5\x02\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xb8\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -2342,7 +2559,9 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aexclude\x18\t \x03(\tR\aexclude\x12#\n" +
 	"\rchanged_after\x18\n" +
 	" \x01(\x04R\fchangedAfter\x12-\n" +
-	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\"\xfb\x01\n" +
+	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
+	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
+	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\"\xfb\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
@@ -2395,7 +2614,24 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x01(\x03R\vdirectories\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x04 \x01(\fR\n" +
-	"nextCursor\"\xdb\x01\n" +
+	"nextCursor\"9\n" +
+	"\n" +
+	"CacheScope\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +
+	"\ais_tree\x18\x02 \x01(\bR\x06isTree\"\xd4\x01\n" +
+	"\x11RevalidateRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1b\n" +
+	"\tholder_id\x18\x03 \x01(\fR\bholderId\x12.\n" +
+	"\x06scopes\x18\x04 \x03(\v2\x16.depotfs.v1.CacheScopeR\x06scopes\x12\x1d\n" +
+	"\n" +
+	"wait_nanos\x18\x05 \x01(\x03R\twaitNanos\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\bR\arelease\"\x85\x01\n" +
+	"\x12RevalidateResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x122\n" +
+	"\boutdated\x18\x02 \x03(\v2\x16.depotfs.v1.CacheScopeR\boutdated\x12\x1f\n" +
+	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
+	"leaseNanos\"\xdb\x01\n" +
 	"\x14MakeDirectoryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2501,7 +2737,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor2\xa9\t\n" +
+	"nextCursor2\xf6\t\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
@@ -2510,7 +2746,9 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"StreamList\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse0\x01\x12N\n" +
 	"\vListExtents\x12\x1e.depotfs.v1.ListExtentsRequest\x1a\x1f.depotfs.v1.ListExtentsResponse\x12N\n" +
 	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
-	"\vListChanges\x12\x1e.depotfs.v1.ListChangesRequest\x1a\x1f.depotfs.v1.ListChangesResponse\x12E\n" +
+	"\vListChanges\x12\x1e.depotfs.v1.ListChangesRequest\x1a\x1f.depotfs.v1.ListChangesResponse\x12K\n" +
+	"\n" +
+	"Revalidate\x12\x1d.depotfs.v1.RevalidateRequest\x1a\x1e.depotfs.v1.RevalidateResponse\x12E\n" +
 	"\bGetUsage\x12\x1b.depotfs.v1.GetUsageRequest\x1a\x1c.depotfs.v1.GetUsageResponse\x12T\n" +
 	"\rMakeDirectory\x12 .depotfs.v1.MakeDirectoryRequest\x1a!.depotfs.v1.MakeDirectoryResponse\x129\n" +
 	"\x04Move\x12\x17.depotfs.v1.MoveRequest\x1a\x18.depotfs.v1.MoveResponse\x12?\n" +
@@ -2534,7 +2772,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -2550,94 +2788,101 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*ListChangesResponse)(nil),        // 11: depotfs.v1.ListChangesResponse
 	(*GetUsageRequest)(nil),            // 12: depotfs.v1.GetUsageRequest
 	(*GetUsageResponse)(nil),           // 13: depotfs.v1.GetUsageResponse
-	(*MakeDirectoryRequest)(nil),       // 14: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil),      // 15: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),                // 16: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),               // 17: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),              // 18: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),             // 19: depotfs.v1.RemoveResponse
-	(*ChangeAccessRequest)(nil),        // 20: depotfs.v1.ChangeAccessRequest
-	(*ModeChange)(nil),                 // 21: depotfs.v1.ModeChange
-	(*ChangeAccessResponse)(nil),       // 22: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsRequest)(nil),        // 23: depotfs.v1.SetChecksumsRequest
-	(*SetChecksumsResponse)(nil),       // 24: depotfs.v1.SetChecksumsResponse
-	(*TrashItem)(nil),                  // 25: depotfs.v1.TrashItem
-	(*ListTrashRequest)(nil),           // 26: depotfs.v1.ListTrashRequest
-	(*ListTrashResponse)(nil),          // 27: depotfs.v1.ListTrashResponse
-	(*RestoreTrashRequest)(nil),        // 28: depotfs.v1.RestoreTrashRequest
-	(*RestoreTrashResponse)(nil),       // 29: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashRequest)(nil),          // 30: depotfs.v1.EmptyTrashRequest
-	(*EmptyTrashResponse)(nil),         // 31: depotfs.v1.EmptyTrashResponse
-	(*StatBatchRequest_ByteRange)(nil), // 32: depotfs.v1.StatBatchRequest.ByteRange
-	(*SetChecksumsRequest_Item)(nil),   // 33: depotfs.v1.SetChecksumsRequest.Item
-	(*File)(nil),                       // 34: depotfs.v1.File
-	(*Depot)(nil),                      // 35: depotfs.v1.Depot
-	(*Extent)(nil),                     // 36: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 37: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 38: depotfs.v1.Attributes
-	(FileType)(0),                      // 39: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 40: depotfs.v1.Checksums
+	(*CacheScope)(nil),                 // 14: depotfs.v1.CacheScope
+	(*RevalidateRequest)(nil),          // 15: depotfs.v1.RevalidateRequest
+	(*RevalidateResponse)(nil),         // 16: depotfs.v1.RevalidateResponse
+	(*MakeDirectoryRequest)(nil),       // 17: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil),      // 18: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),                // 19: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),               // 20: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),              // 21: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),             // 22: depotfs.v1.RemoveResponse
+	(*ChangeAccessRequest)(nil),        // 23: depotfs.v1.ChangeAccessRequest
+	(*ModeChange)(nil),                 // 24: depotfs.v1.ModeChange
+	(*ChangeAccessResponse)(nil),       // 25: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsRequest)(nil),        // 26: depotfs.v1.SetChecksumsRequest
+	(*SetChecksumsResponse)(nil),       // 27: depotfs.v1.SetChecksumsResponse
+	(*TrashItem)(nil),                  // 28: depotfs.v1.TrashItem
+	(*ListTrashRequest)(nil),           // 29: depotfs.v1.ListTrashRequest
+	(*ListTrashResponse)(nil),          // 30: depotfs.v1.ListTrashResponse
+	(*RestoreTrashRequest)(nil),        // 31: depotfs.v1.RestoreTrashRequest
+	(*RestoreTrashResponse)(nil),       // 32: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 33: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 34: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 35: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 36: depotfs.v1.SetChecksumsRequest.Item
+	(*File)(nil),                       // 37: depotfs.v1.File
+	(*Depot)(nil),                      // 38: depotfs.v1.Depot
+	(*Extent)(nil),                     // 39: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 40: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 41: depotfs.v1.Attributes
+	(FileType)(0),                      // 42: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 43: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	34, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	35, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	32, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	34, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	35, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	34, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	35, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	36, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	35, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	35, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	34, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	35, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	38, // 15: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	39, // 16: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	21, // 17: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	33, // 18: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	34, // 19: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	25, // 20: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	40, // 21: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
-	0,  // 22: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 23: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 24: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 25: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
-	6,  // 26: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 27: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 28: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	12, // 29: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
-	14, // 30: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	16, // 31: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	18, // 32: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	20, // 33: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	23, // 34: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	26, // 35: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	28, // 36: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	30, // 37: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 38: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 39: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 40: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 41: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 42: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 43: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 44: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	13, // 45: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
-	15, // 46: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	17, // 47: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	19, // 48: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	22, // 49: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	24, // 50: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	27, // 51: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	29, // 52: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	31, // 53: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	37, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	38, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	35, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	37, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	38, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	37, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	38, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	39, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	38, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	38, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
+	38, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
+	40, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	14, // 15: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
+	14, // 16: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
+	41, // 17: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	42, // 18: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	24, // 19: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	36, // 20: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	37, // 21: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	28, // 22: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	43, // 23: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 24: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 25: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 26: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 27: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 28: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 29: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 30: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
+	15, // 31: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	12, // 32: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
+	17, // 33: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	19, // 34: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	21, // 35: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	23, // 36: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	26, // 37: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	29, // 38: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	31, // 39: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	33, // 40: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 41: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 42: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 43: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 44: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 45: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 46: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 47: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
+	16, // 48: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	13, // 49: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
+	18, // 50: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	20, // 51: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	22, // 52: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	25, // 53: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	27, // 54: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	30, // 55: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	32, // 56: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	34, // 57: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	41, // [41:58] is the sub-list for method output_type
+	24, // [24:41] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -2646,14 +2891,14 @@ func file_depotfs_v1_files_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_files_proto_msgTypes[20].OneofWrappers = []any{}
+	file_depotfs_v1_files_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

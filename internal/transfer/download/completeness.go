@@ -57,7 +57,7 @@ func (t *transfer) isRequired(file exnode.File) bool {
 func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool) error {
 	var unfinished unfinishedTree
 	err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
-		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, true) {
+		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, t.selectListing(true)) {
 			if len(node.Tree.Unfinished) > 0 && !allowsUnfinished && t.isRequired(node.File) {
 				unfinished.addDirectory(node.File)
 			}
@@ -84,7 +84,7 @@ func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool
 // listForExport ends with an error at an unreadable entry, because an export has no way to record one.
 func (e *Engine) listForExport(ctx context.Context, root string, unfinished *unfinishedTree) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
-		e.catalog.listTree(ctx, root, true)(func(node exnode.ExNode, err error) bool {
+		e.catalog.listTree(ctx, root, listing.Options{IncludeExtents: true})(func(node exnode.ExNode, err error) bool {
 			if unfinished.addDirectory(node.File); node.Unreadable {
 				err = listing.NewUnreadableError(node.File)
 			}
@@ -99,4 +99,15 @@ func getLocalMode(mode fs.FileMode) fs.FileMode {
 		return mode.Perm() &^ 0o022
 	}
 	return mode
+}
+
+// selectListing has the manager leave out what the filter cannot select. Beside includes it sends
+// no excludes, because the filter must also see an include's matches that are then excluded.
+func (t *transfer) selectListing(includeExtents bool) listing.Options {
+	arguments := t.filter.Arguments
+	selection := listing.Options{IncludeExtents: includeExtents, Include: arguments.Includes, PatternRoots: arguments.RootPaths}
+	if len(selection.Include) == 0 {
+		selection.Exclude = arguments.Excludes
+	}
+	return selection
 }

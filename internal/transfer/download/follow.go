@@ -146,7 +146,7 @@ func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.Lis
 
 // resyncTree lists the current state. What changes during the listing is in the next poll.
 func (f *follower) resyncTree(ctx context.Context) error {
-	for node, err := range f.catalog.listTree(ctx, f.feedRoot, true) {
+	for node, err := range f.catalog.listTree(ctx, f.feedRoot, listing.Options{IncludeExtents: true}) {
 		switch connect.CodeOf(err) {
 		case connect.CodeAborted: // a move may have hidden entries, so the listing is repeated
 			return nil

@@ -82,7 +82,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 		defer stopCounting()
 		counter.Go(func() {
 			if wait.Sleep(countCtx, countDelay) == nil {
-				t.countTotals(e.catalog.listTree(countCtx, remotePath, false))
+				t.countTotals(e.catalog.listTree(countCtx, remotePath, t.selectListing(false)))
 			}
 		})
 

@@ -4,7 +4,6 @@ package listing
 import (
 	"context"
 	"iter"
-	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -37,21 +36,23 @@ type Options struct {
 	StartAfter string
 	// PageSize limits the entries per request. Zero selects the manager's maximum.
 	PageSize int
-	// Prefetch starts with a short page, and requests each later one while the caller handles the previous.
+	// Prefetch starts with a short page, and has the manager stream the rest. It is for a caller that reads to the end.
 	Prefetch bool
 	// FailOnMove ends the listing with a conflict if an entry was moved between two pages, and so may have been missed.
 	FailOnMove bool
 	// Include and Exclude are the patterns of package pattern. The manager omits what they do not select, except
 	// directories that may hold something selected. A caller must still filter, because this is only an optimization.
 	Include, Exclude []string
+	// PatternRoots are the spellings of the root, besides its path, that a pattern may start with.
+	PatternRoots []string
+	// ExtentsSizeLimit, if set, restricts IncludeExtents to files of at most this size.
+	ExtentsSizeLimit int64
 	// ChangedAfter, if set, omits the children of every directory whose tree has not changed after that version.
 	ChangedAfter exnode.Version
 	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
 	// nothing, a last component that is a symlink is listed itself.
 	ResolveSymlinks bool
 }
-
-const firstPrefetchPageSize = 1024
 
 // Reader reads exNodes. Its methods take canonical paths and return Connect errors.
 type Reader struct {
@@ -82,48 +83,19 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
 			Include: options.Include, Exclude: options.Exclude, ChangedAfter: uint64(options.ChangedAfter),
 		}
-		if options.Prefetch && options.PageSize == 0 {
-			request.Limit = firstPrefetchPageSize
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		readPage := r.prepareEntryPage(ctx, request, false)
-		for isFirst := true; readPage != nil; isFirst = false {
-			page, err := readPage()
+		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
+		isFirst := true
+		for page, err := range r.readPages(ctx, request, options) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			if isFirst && options.FailOnMove {
-				request.ContinuesRevision = page.GetRevision()
-			}
-			readPage = nil
-			if request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize); len(request.StartAfter) > 0 {
-				readPage = r.prepareEntryPage(ctx, request, options.Prefetch)
-			}
 			if !page.yieldEntries(yield, isFirst && (options.IncludeRoot || !isDirectoryPage(page.ListResponse))) {
 				return
 			}
+			isFirst = false
 		}
 	}
-}
-
-type entryPage struct {
-	*pb.ListResponse
-	sentAt time.Time
-}
-
-// prepareEntryPage returns a function that waits for a page. With isEager, the request is sent at once.
-func (r Reader) prepareEntryPage(ctx context.Context, request *pb.ListRequest, isEager bool) func() (entryPage, error) {
-	readPage := sync.OnceValues(func() (page entryPage, err error) {
-		page.sentAt = time.Now()
-		page.ListResponse, err = r.Files.List(ctx, request)
-		return page, err
-	})
-	if isEager {
-		go readPage() //nolint:errcheck // the caller gets the same result
-	}
-	return readPage
 }
 
 func (p entryPage) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {

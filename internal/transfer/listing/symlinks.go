@@ -91,7 +91,7 @@ func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Op
 	if listAs(root, func(entry Entry, err error) bool { return isAbsent(entry, err) || entry.Type == exnode.TypeSymlink }) {
 		return
 	}
-	options.Include, options.Exclude = nil, nil // a pattern may spell out root, which the manager will not see
+	options.Include, options.Exclude = nil, nil // the manager would also match patterns against the resolved path
 	for _, followsLast := range []bool{true, false} {
 		resolved, err := r.ResolvePath(ctx, root, followsLast)
 		if err != nil {

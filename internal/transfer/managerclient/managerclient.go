@@ -6,6 +6,8 @@
 // another when that one is slow and also fails a readiness probe. A merely slow
 // call is therefore neither abandoned nor repeated. Every manager RPC is safe to
 // repeat.
+//
+// A streaming RPC goes only to the manager that answered last, and its caller falls back on a unary one.
 package managerclient
 
 import (
@@ -92,6 +94,9 @@ func WithServerTime(ctx context.Context, duration time.Duration) context.Context
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	if len(c.endpoints) == 0 {
 		return nil, errors.New("no manager address is configured")
+	}
+	if isStream(request) {
+		return c.endpoints[c.preferred.Load()].openStream(request)
 	}
 	call, err := newCall(c, request)
 	if err != nil {

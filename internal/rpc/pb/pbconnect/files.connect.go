@@ -47,6 +47,8 @@ const (
 	FileServiceListPendingProcedure = "/depotfs.v1.FileService/ListPending"
 	// FileServiceListChangesProcedure is the fully-qualified name of the FileService's ListChanges RPC.
 	FileServiceListChangesProcedure = "/depotfs.v1.FileService/ListChanges"
+	// FileServiceRevalidateProcedure is the fully-qualified name of the FileService's Revalidate RPC.
+	FileServiceRevalidateProcedure = "/depotfs.v1.FileService/Revalidate"
 	// FileServiceGetUsageProcedure is the fully-qualified name of the FileService's GetUsage RPC.
 	FileServiceGetUsageProcedure = "/depotfs.v1.FileService/GetUsage"
 	// FileServiceMakeDirectoryProcedure is the fully-qualified name of the FileService's MakeDirectory
@@ -83,6 +85,7 @@ type FileServiceClient interface {
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
@@ -145,6 +148,12 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+FileServiceListChangesProcedure,
 			connect.WithSchema(fileServiceMethods.ByName("ListChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		revalidate: connect.NewClient[pb.RevalidateRequest, pb.RevalidateResponse](
+			httpClient,
+			baseURL+FileServiceRevalidateProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("Revalidate")),
 			connect.WithClientOptions(opts...),
 		),
 		getUsage: connect.NewClient[pb.GetUsageRequest, pb.GetUsageResponse](
@@ -213,6 +222,7 @@ type fileServiceClient struct {
 	listExtents   *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
 	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
 	listChanges   *connect.Client[pb.ListChangesRequest, pb.ListChangesResponse]
+	revalidate    *connect.Client[pb.RevalidateRequest, pb.RevalidateResponse]
 	getUsage      *connect.Client[pb.GetUsageRequest, pb.GetUsageResponse]
 	makeDirectory *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
 	move          *connect.Client[pb.MoveRequest, pb.MoveResponse]
@@ -277,6 +287,15 @@ func (c *fileServiceClient) ListPending(ctx context.Context, req *pb.ListPending
 // ListChanges calls depotfs.v1.FileService.ListChanges.
 func (c *fileServiceClient) ListChanges(ctx context.Context, req *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	response, err := c.listChanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Revalidate calls depotfs.v1.FileService.Revalidate.
+func (c *fileServiceClient) Revalidate(ctx context.Context, req *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
+	response, err := c.revalidate.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -376,6 +395,7 @@ type FileServiceHandler interface {
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
@@ -434,6 +454,12 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		FileServiceListChangesProcedure,
 		svc.ListChanges,
 		connect.WithSchema(fileServiceMethods.ByName("ListChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fileServiceRevalidateHandler := connect.NewUnaryHandlerSimple(
+		FileServiceRevalidateProcedure,
+		svc.Revalidate,
+		connect.WithSchema(fileServiceMethods.ByName("Revalidate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
@@ -506,6 +532,8 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceListPendingHandler.ServeHTTP(w, r)
 		case FileServiceListChangesProcedure:
 			fileServiceListChangesHandler.ServeHTTP(w, r)
+		case FileServiceRevalidateProcedure:
+			fileServiceRevalidateHandler.ServeHTTP(w, r)
 		case FileServiceGetUsageProcedure:
 			fileServiceGetUsageHandler.ServeHTTP(w, r)
 		case FileServiceMakeDirectoryProcedure:
@@ -559,6 +587,10 @@ func (UnimplementedFileServiceHandler) ListPending(context.Context, *pb.ListPend
 
 func (UnimplementedFileServiceHandler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListChanges is not implemented"))
+}
+
+func (UnimplementedFileServiceHandler) Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.Revalidate is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/namecache"
+	"github.com/suvela/depotfs/internal/transfer/prefetch"
+)
+
+const (
+	maxCachedEntries = 1 << 18
+	maxPrefetchBytes = 256 << 20
+	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
+	cachedEntryBytes = 1 << 10
+)
+
+// TreeCacheOptions configures a [TreeCache].
+type TreeCacheOptions struct {
+	// MaxStaleness is how long an acknowledged change may stay invisible. With zero the cache is exact: while it is
+	// in use it holds leases, and a change to what it has cached is acknowledged one round trip to this client later.
+	MaxStaleness time.Duration
+}
+
+// TreeCache answers Stat and List for one tree from memory, for a program that visits many entries one at a time. It
+// loads whole subtrees once it sees them being walked. Names, attributes and contents are as current as its
+// options say; the Policy, Version and Tree of an entry may be older. It is safe for concurrent use.
+type TreeCache struct {
+	root       string
+	cache      *namecache.Cache
+	smallFiles *prefetch.Prefetcher
+}
+
+// OpenTreeCache returns an empty cache of the tree at root. Close it before the client.
+func (c *Client) OpenTreeCache(ctx context.Context, root string, options TreeCacheOptions) (*TreeCache, error) {
+	root, err := cleanPath(root)
+	if err != nil {
+		return nil, err
+	}
+	allowance := budget.Get().Buffers.GetAllowance(0)
+	cache, err := namecache.Open(ctx, namecache.Config{
+		Files: c.files, Root: root, MaxStaleness: max(options.MaxStaleness, 0),
+		MaxEntries: int(min(maxCachedEntries, allowance/cachedEntryBytes)),
+	})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &TreeCache{root: root, cache: cache, smallFiles: prefetch.New(prefetch.Config{
+		List: listing.Reader{Files: c.files, SkipLeaseWait: true}.List, ReadFiles: c.downloads.ReadSmallFiles, MaxBytes: min(maxPrefetchBytes, allowance),
+	})}, nil
+}
+
+// Stat is [Client.Stat] for a path at or below the cache's root.
+func (t *TreeCache) Stat(ctx context.Context, remotePath string) (Entry, error) {
+	remotePath, err := t.cleanPath(remotePath)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry, err := t.cache.Stat(ctx, remotePath)
+	return Entry(entry), classifyError(err)
+}
+
+// List is [Client.List] for one directory at or below the cache's root, with [ListOptions.FailOnMove].
+func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		directory, err := t.cleanPath(remotePath)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for entry, err := range t.cache.List(ctx, directory) {
+			if !yield(Entry(entry), classifyError(err)) {
+				return
+			}
+		}
+	}
+}
+
+// TakeSmallFile tells the cache that the file of an entry is about to be read. Once several small files have been, it reads
+// their neighbours ahead. It returns the verified content if it has it, and otherwise nil: the caller then opens the entry.
+func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {
+	return t.smallFiles.TakeFile(ctx, entry.File)
+}
+
+// Close gives up the cache's leases and frees its memory.
+func (t *TreeCache) Close() {
+	t.cache.Close()
+	t.smallFiles.Close()
+}
+
+func (t *TreeCache) cleanPath(remotePath string) (string, error) {
+	cleaned, err := cleanPath(remotePath)
+	if err == nil && !exnode.IsWithin(cleaned, t.root) {
+		err = fmt.Errorf("%w: %q is outside the cached tree %q", ErrInvalid, cleaned, t.root)
+	}
+	return cleaned, err
+}

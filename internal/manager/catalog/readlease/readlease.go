@@ -1,0 +1,191 @@
+// Package readlease tracks the short leases under which clients cache directories, and makes a
+// change wait until every client whose lease it affects has seen it or has lost its lease.
+//
+// Grants and acknowledgements are commands of the catalog's log, so each manager has its own
+// [Table] and none depends on a leader's memory. A manager counts a lease from the moment that it
+// applies the grant, and the client from the earlier moment at which it sent the request.
+package readlease
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Duration is the length of a lease, and so the longest that a dead client can delay a change.
+const Duration = 3 * time.Second
+
+// Holder identifies one cache.
+type Holder struct{ User, ID string }
+
+// Scope is a directory's own attributes and its entries, or with IsTree those of all its descendants too.
+type Scope struct {
+	Path   string
+	IsTree bool
+}
+
+// Change is a write of the entry at Path, or with IsTree a change that may affect anything at or below Path.
+type Change struct {
+	Path   string
+	IsTree bool
+}
+
+// recall is a holder's duty to acknowledge the change at a revision, which lapses with its lease.
+type recall struct {
+	holder   Holder
+	revision uint64
+	deadline time.Time
+}
+
+// Table is one manager's record of the leases. It is safe for concurrent use, and its zero value is empty.
+type Table struct {
+	mutex     sync.Mutex
+	deadlines map[Scope]map[Holder]time.Time
+	recalls   []recall
+	prunedAt  time.Time
+	// acknowledged is closed when a recall is removed early. It is nil if nobody waits.
+	acknowledged chan struct{}
+	// Until unknownDeadline there may be leases that this table has never seen.
+	unknownDeadline time.Time
+}
+
+// AssumeUnknownLeases makes every change wait for one Duration from now. It is for a manager that has not applied the recent grants.
+func (t *Table) AssumeUnknownLeases() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unknownDeadline = time.Now().Add(Duration)
+}
+
+// Grant starts or extends a holder's leases.
+func (t *Table) Grant(holder Holder, scopes []Scope) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pruneExpired(); t.deadlines == nil {
+		t.deadlines = map[Scope]map[Holder]time.Time{}
+	}
+	for _, scope := range scopes {
+		if t.deadlines[scope] == nil {
+			t.deadlines[scope] = map[Holder]time.Time{}
+		}
+		t.deadlines[scope][holder] = time.Now().Add(Duration)
+	}
+}
+
+// Acknowledge records that a holder has seen every change up to a revision.
+func (t *Table) Acknowledge(holder Holder, revision uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recalls = slices.DeleteFunc(t.recalls, func(r recall) bool { return r.holder == holder && r.revision <= revision })
+	if t.acknowledged != nil {
+		close(t.acknowledged)
+		t.acknowledged = nil
+	}
+}
+
+// Release ends the leases of a holder that has stopped using its cache.
+func (t *Table) Release(holder Holder) {
+	t.mutex.Lock()
+	for _, holders := range t.deadlines {
+		delete(holders, holder)
+	}
+	t.mutex.Unlock()
+	t.Acknowledge(holder, ^uint64(0))
+}
+
+// Recall notes which holders have to acknowledge the changes of the command at a revision.
+func (t *Table) Recall(revision uint64, changes []Change) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pruneExpired(); len(t.deadlines) == 0 {
+		return
+	}
+	affected := map[Holder]time.Time{}
+	addHolders := func(scope Scope) {
+		for holder, deadline := range t.deadlines[scope] {
+			if deadline.After(affected[holder]) {
+				affected[holder] = deadline
+			}
+		}
+	}
+	visited := map[string]bool{}
+	for _, change := range changes {
+		addHolders(Scope{Path: change.Path})
+		addHolders(Scope{Path: path.Dir(change.Path)})
+		for ancestor := change.Path; !visited[ancestor]; ancestor = path.Dir(ancestor) {
+			visited[ancestor] = true
+			addHolders(Scope{Path: ancestor, IsTree: true})
+		}
+		if change.IsTree {
+			for scope := range t.deadlines {
+				if exnode.IsWithin(scope.Path, change.Path) {
+					addHolders(scope)
+				}
+			}
+		}
+	}
+	for holder, deadline := range affected {
+		t.recalls = append(t.recalls, recall{holder, revision, deadline})
+	}
+}
+
+// GetOldestRecall returns the earliest revision that is waiting for a holder, or zero.
+func (t *Table) GetOldestRecall(holder Holder) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, r := range t.recalls {
+		if r.holder == holder && time.Now().Before(r.deadline) {
+			return r.revision
+		}
+	}
+	return 0
+}
+
+// WaitForHolders returns once no cache can hide the command at a revision, which this manager has applied.
+func (t *Table) WaitForHolders(ctx context.Context, revision uint64) error {
+	for {
+		remaining, acknowledged := t.getRemainingWait(revision)
+		if remaining <= 0 {
+			return nil
+		}
+		select {
+		case <-acknowledged:
+		case <-time.After(remaining):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (t *Table) getRemainingWait(revision uint64) (remaining time.Duration, acknowledged <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	remaining = time.Until(t.unknownDeadline)
+	for _, r := range t.recalls {
+		if r.revision == revision {
+			remaining = max(remaining, time.Until(r.deadline))
+		}
+	}
+	if remaining > 0 && t.acknowledged == nil {
+		t.acknowledged = make(chan struct{})
+	}
+	return remaining, t.acknowledged
+}
+
+// pruneExpired only frees memory, so it need not run often.
+func (t *Table) pruneExpired() {
+	now := time.Now()
+	if now.Sub(t.prunedAt) < Duration {
+		return
+	}
+	t.prunedAt = now
+	t.recalls = slices.DeleteFunc(t.recalls, func(r recall) bool { return now.After(r.deadline) })
+	maps.DeleteFunc(t.deadlines, func(_ Scope, holders map[Holder]time.Time) bool {
+		maps.DeleteFunc(holders, func(_ Holder, deadline time.Time) bool { return now.After(deadline) })
+		return len(holders) == 0
+	})
+}

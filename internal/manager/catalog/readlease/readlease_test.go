@@ -1,0 +1,64 @@
+package readlease
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var testHolder = Holder{User: "mira", ID: "mount"}
+
+func measureWait(t *testing.T, table *Table, revision uint64) time.Duration {
+	startedAt := time.Now()
+	require.NoError(t, table.WaitForHolders(t.Context(), revision))
+	return time.Since(startedAt)
+}
+
+func TestOnlyChangesThatALeaseCoversAreRecalled(t *testing.T) {
+	for _, test := range []struct {
+		change                        Change
+		affectsDirectory, affectsTree bool
+	}{
+		{Change{Path: "/a/b"}, true, true},
+		{Change{Path: "/a/b/file"}, true, true},
+		{Change{Path: "/a/b/c/file"}, false, true},
+		{Change{Path: "/a/bc"}, false, false},
+		{Change{Path: "/a"}, false, false},
+		{Change{Path: "/a", IsTree: true}, true, true},
+		{Change{Path: "/", IsTree: true}, true, true},
+		{Change{Path: "/a/c", IsTree: true}, false, false},
+	} {
+		for isTree, expected := range map[bool]bool{false: test.affectsDirectory, true: test.affectsTree} {
+			var table Table
+			table.Grant(testHolder, []Scope{{"/a/b", isTree}})
+			table.Recall(7, []Change{test.change})
+			require.Equal(t, expected, table.GetOldestRecall(testHolder) == 7, "%+v, lease on a tree: %v", test.change, isTree)
+		}
+	}
+}
+
+func TestChangeWaitsForAnAcknowledgementOrTheEndOfTheLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		scopes, changes := []Scope{{Path: "/"}}, []Change{{Path: "/file"}}
+		table.Grant(testHolder, scopes)
+		table.Recall(1, changes)
+		table.Recall(2, changes)
+		time.AfterFunc(time.Second, func() {
+			table.Acknowledge(testHolder, 1)
+			table.Grant(testHolder, scopes) // its response tells the holder of revision 2
+		})
+		require.Equal(t, time.Second, measureWait(t, &table, 1))
+		require.Equal(t, Duration-time.Second, measureWait(t, &table, 2))
+
+		table.Recall(3, changes)
+		table.Release(testHolder)
+		table.Recall(4, changes)
+		require.Zero(t, measureWait(t, &table, 3)+measureWait(t, &table, 4))
+
+		table.AssumeUnknownLeases()
+		require.Equal(t, Duration, measureWait(t, &table, 5))
+	})
+}

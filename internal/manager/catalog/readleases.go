@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// The leases themselves are in each manager's memory. One row records when the last was granted,
+// so that a manager that loads its state instead of applying the grants knows whether to wait them out.
+
+const (
+	maxLeaseScopes    = 64
+	maxHolderIDLength = 32
+	// readLeaseHorizon is the catalog time after which a lease has certainly ended. A tick can add time that passed before the grant.
+	readLeaseHorizon = readlease.Duration + maxTickIntervals*time.Second
+)
+
+// leaseDirectories checks a request and leaves it for updateReadLeases.
+func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
+	if count, length := len(request.GetScopes()), len(request.GetHolderId()); count > maxLeaseScopes || length > maxHolderIDLength {
+		return reject(connect.CodeInvalidArgument, "the request has %d scopes and a holder_id of %d bytes, the limits are %d and %d",
+			count, length, maxLeaseScopes, maxHolderIDLength)
+	}
+	for _, scope := range request.GetScopes() {
+		if err := ValidatePath(string(scope.GetPath())); err != nil {
+			return err
+		}
+	}
+	if t.leaseRequest = request; len(request.GetScopes()) > 0 {
+		t.setRow(newKey(tableReadLease), appendInt64(nil, int64(t.time)))
+	}
+	return nil
+}
+
+// updateReadLeases is called for each committed transaction, before any view shows it.
+func (s *Store) updateReadLeases(t *transaction) {
+	if request := t.leaseRequest; request != nil {
+		holder := readlease.Holder{User: t.caller.GetName(), ID: string(request.GetHolderId())}
+		scopes := make([]readlease.Scope, len(request.GetScopes()))
+		for index, scope := range request.GetScopes() {
+			scopes[index] = readlease.Scope{Path: string(scope.GetPath()), IsTree: scope.GetIsTree()}
+		}
+		s.readLeases.Acknowledge(holder, request.GetAfterRevision())
+		if s.readLeases.Grant(holder, scopes); request.GetRelease() {
+			s.readLeases.Release(holder)
+		}
+	}
+	var changes []readlease.Change
+	for _, change := range t.changes {
+		if change.AffectsEntries() {
+			changes = append(changes, readlease.Change{Path: change.Path, IsTree: change.Kind != EntryWritten})
+		}
+	}
+	s.readLeases.Recall(uint64(t.revision), changes)
+}
+
+// AffectsEntries reports whether a cached listing may be out of date after the change.
+func (c Change) AffectsEntries() bool {
+	return c.Kind == EntryWritten || c.Kind == EntryRemoved || c.Kind == TreeExposed
+}
+
+// loadReadLeases is called when the state has been read from the database.
+func (s *Store) loadReadLeases(loaded *reader) error {
+	grantedAt, found, err := getRow(loaded, newKey(tableReadLease), func(_, value []byte) (Time, error) { return Time(decodeInt64(value)), nil })
+	if found && loaded.time.Sub(grantedAt) < readLeaseHorizon {
+		s.readLeases.AssumeUnknownLeases()
+	}
+	return err
+}
+
+// waitForLeaseHolders delays the result of a command until no client's cache can hide its changes.
+func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, result *pb.CommandResult) error {
+	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
+		return nil
+	}
+	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision()); err != nil {
+		return wrapUnavailable(err)
+	}
+	return nil
+}
+
+// GetOldestRecall returns the earliest revision that is waiting for a lease holder of the caller of ctx, or zero.
+func (c *Catalog) GetOldestRecall(ctx context.Context, holderID []byte) Revision {
+	return Revision(c.store.readLeases.GetOldestRecall(readlease.Holder{User: GetCaller(ctx).GetName(), ID: string(holderID)}))
+}

@@ -1,0 +1,110 @@
+package fileservice
+
+import (
+	"context"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// maxOutdatedScopes bounds a response. Beyond it, the whole tree is reported as outdated.
+const maxOutdatedScopes = 1024
+
+// Revalidate grants and acknowledges read leases, and says which cached directories are out of date.
+func (s *Service) Revalidate(ctx context.Context, request *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
+	root, after := string(request.GetPath()), catalog.Revision(request.GetAfterRevision())
+	if err := catalog.ValidatePath(root); err != nil {
+		return nil, err
+	}
+	if err := s.submitLeaseRequest(ctx, request); err != nil {
+		return nil, err
+	}
+	s.waitForRecall(ctx, request.GetHolderId(), min(time.Duration(request.GetWaitNanos()), maxChangeWait))
+	view, err := s.Catalog.OpenStaleView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	response := &pb.RevalidateResponse{Revision: uint64(view.Revision()), LeaseNanos: int64(readlease.Duration)}
+	changes, isKnown := view.ListChanges(after)
+	if isKnown = isKnown && after != 0; isKnown {
+		response.Outdated = listOutdatedScopes(view.NewAccess(catalog.GetCaller(ctx)), root, changes)
+	}
+	if !isKnown || len(response.GetOutdated()) > maxOutdatedScopes {
+		response.Outdated = []*pb.CacheScope{{Path: request.GetPath(), IsTree: true}}
+	}
+	return response, nil
+}
+
+// submitLeaseRequest proposes the request if it changes a lease. Either way, this manager's next view is linearizable.
+func (s *Service) submitLeaseRequest(ctx context.Context, request *pb.RevalidateRequest) error {
+	recall := s.Catalog.GetOldestRecall(ctx, request.GetHolderId())
+	if len(request.GetScopes()) > 0 || request.GetRelease() || recall != 0 && uint64(recall) <= request.GetAfterRevision() {
+		_, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_Revalidate{Revalidate: request}})
+		return err
+	}
+	view, err := s.Catalog.OpenView(ctx)
+	if err == nil {
+		view.Close()
+	}
+	return err
+}
+
+// waitForRecall returns once a change that waits for the holder is in this manager's view.
+func (s *Service) waitForRecall(ctx context.Context, holderID []byte, timeout time.Duration) {
+	for expired := time.After(timeout); timeout > 0; {
+		view := s.Catalog.OpenLocalView()
+		revision, superseded := view.Revision(), view.Superseded()
+		view.Close()
+		if recall := s.Catalog.GetOldestRecall(ctx, holderID); recall != 0 && recall <= revision {
+			return
+		}
+		select {
+		case <-superseded:
+			continue
+		case <-expired:
+		case <-ctx.Done():
+		case <-s.Stopping:
+		}
+		return
+	}
+}
+
+// listOutdatedScopes returns what changes make a cache of root drop, and stops once that exceeds maxOutdatedScopes.
+// It names nothing in a directory that the caller may not list: whatever hid that directory is a change too.
+func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.Change) (outdated []*pb.CacheScope) {
+	isListed := map[readlease.Scope]bool{}
+	addScope := func(scopePath string, isTree bool) {
+		if scope := (readlease.Scope{Path: scopePath, IsTree: isTree}); !isListed[scope] {
+			if isListed[scope] = true; scopePath == root || !isHidden(access, path.Dir(scopePath)) {
+				outdated = append(outdated, &pb.CacheScope{Path: []byte(scopePath), IsTree: isTree})
+			}
+		}
+	}
+	for _, change := range changes {
+		switch isTree := change.Kind != catalog.EntryWritten; {
+		case len(outdated) > maxOutdatedScopes:
+			return outdated
+		case !change.AffectsEntries():
+		case change.Path == root || isTree && exnode.IsWithin(root, change.Path):
+			addScope(root, isTree)
+		case exnode.IsWithin(change.Path, root):
+			if addScope(path.Dir(change.Path), false); isTree {
+				addScope(change.Path, true)
+			}
+		}
+	}
+	return outdated
+}
+
+// isHidden is false after a storage failure, because a report that is left out could make a cache wrong.
+func isHidden(access *catalog.Access, directory string) bool {
+	entry, found, err := access.GetEntry(directory)
+	return connect.CodeOf(err) == connect.CodePermissionDenied || err == nil && (!found || !access.MayRead(entry))
+}

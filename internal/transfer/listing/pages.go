@@ -1,0 +1,90 @@
+package listing
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+const (
+	// firstPrefetchPageSize lets a caller start work while the rest is being streamed.
+	firstPrefetchPageSize = 1024
+	// streamTimeout ends a stream whose reader is slow, because the manager holds a snapshot for it.
+	streamTimeout = 30 * time.Second
+	// streamStallTimeout is how long a stream may be silent before a unary call, which can fail over, takes its place.
+	streamStallTimeout = 3 * time.Second
+)
+
+type entryPage struct {
+	*pb.ListResponse
+	sentAt time.Time
+}
+
+// readPages yields the pages of a listing in order. An error ends the sequence.
+func (r Reader) readPages(ctx context.Context, request *pb.ListRequest, options Options) iter.Seq2[entryPage, error] {
+	isStreamed := options.Prefetch && options.PageSize == 0
+	return func(yield func(entryPage, error) bool) {
+		if isStreamed {
+			request.Limit = firstPrefetchPageSize
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for {
+			page, err := entryPage{sentAt: time.Now()}, error(nil)
+			if page.ListResponse, err = r.Files.List(ctx, request); err != nil {
+				yield(entryPage{}, err)
+				return
+			}
+			if options.FailOnMove && request.ContinuesRevision == 0 {
+				request.ContinuesRevision = page.GetRevision()
+			}
+			request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize)
+			var streamed <-chan entryPage
+			if isStreamed && len(request.StartAfter) > 0 {
+				streamed = r.streamPages(ctx, proto.CloneOf(request))
+			}
+			for hasPage := true; hasPage; page, hasPage = receivePage(streamed) {
+				if request.StartAfter = page.GetNextStartAfter(); !yield(page, nil) || len(request.StartAfter) == 0 {
+					return
+				}
+			}
+		}
+	}
+}
+
+func receivePage(pages <-chan entryPage) (page entryPage, ok bool) {
+	if pages != nil {
+		page, ok = <-pages
+	}
+	return page, ok
+}
+
+// streamPages closes the channel when the stream ends for any reason. The unary call that continues the listing reports a lasting failure.
+func (r Reader) streamPages(ctx context.Context, request *pb.ListRequest) <-chan entryPage {
+	pages := make(chan entryPage, 1)
+	go func() {
+		defer close(pages)
+		ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+		defer cancel()
+		sentAt, watchdog := time.Now(), time.AfterFunc(streamStallTimeout, cancel)
+		defer watchdog.Stop()
+		stream, err := r.Files.StreamList(ctx, request)
+		if err != nil {
+			return
+		}
+		defer stream.Close()
+		for stream.Receive() && watchdog.Stop() {
+			select {
+			case pages <- entryPage{stream.Msg(), sentAt}:
+				watchdog.Reset(streamStallTimeout)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return pages
+}

@@ -1,0 +1,93 @@
+package namecache
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// directory is one complete listing. Only usedAt changes once it is cached.
+type directory struct {
+	self     exnode.File
+	children []exnode.File // in listing order
+	indexes  map[string]int
+	// scope is the lease under which the listing is current.
+	scope  scope
+	usedAt time.Time
+}
+
+func (d *directory) addChild(file exnode.File) {
+	file.SourceFingerprint = nil // only an upload uses it
+	d.indexes[file.Path] = len(d.children)
+	d.children = append(d.children, file)
+}
+
+func (d *directory) findChild(remotePath string) (exnode.File, bool) {
+	if index, found := d.indexes[remotePath]; found {
+		return d.children[index], true
+	}
+	return exnode.File{}, false
+}
+
+func (d *directory) countEntries() int { return 1 + len(d.children) }
+
+// directoryTable holds the cached directories, up to about maxEntries entries.
+type directoryTable struct {
+	byPath                 map[string]*directory
+	entryCount, maxEntries int
+}
+
+func (t *directoryTable) add(added *directory) {
+	t.remove(added.self.Path)
+	t.byPath[added.self.Path] = added
+	t.entryCount += added.countEntries()
+}
+
+func (t *directoryTable) remove(remotePath string) {
+	if removed := t.byPath[remotePath]; removed != nil {
+		delete(t.byPath, remotePath)
+		t.entryCount -= removed.countEntries()
+	}
+}
+
+// removeOutdated visits every directory only if a whole tree is outdated.
+func (t *directoryTable) removeOutdated(outdated scopeSet) {
+	hasTree := false
+	for s := range outdated {
+		t.remove(s.path)
+		hasTree = hasTree || s.isTree
+	}
+	if hasTree {
+		for remotePath := range t.byPath {
+			if outdated.contains(remotePath) {
+				t.remove(remotePath)
+			}
+		}
+	}
+}
+
+// evictUnused frees a quarter of a full table at once, so that it is seldom sorted.
+func (t *directoryTable) evictUnused() {
+	if t.entryCount <= t.maxEntries {
+		return
+	}
+	for _, evicted := range slices.SortedFunc(maps.Values(t.byPath), func(a, b *directory) int { return a.usedAt.Compare(b.usedAt) }) {
+		if t.remove(evicted.self.Path); t.entryCount <= t.maxEntries*3/4 {
+			return
+		}
+	}
+}
+
+// estimateTreeSize returns the number of entries below a directory, as it was when the directory or its parent was listed.
+func (t *directoryTable) estimateTreeSize(remotePath string) (entryCount int, isKnown bool) {
+	var file exnode.File
+	if cached := t.byPath[remotePath]; cached != nil {
+		file = cached.self
+	} else if parent := t.byPath[path.Dir(remotePath)]; parent != nil {
+		file, _ = parent.findChild(remotePath)
+	}
+	return int(file.Tree.Files + file.Tree.Directories), file.Type == exnode.TypeDirectory && !file.Unreadable
+}
