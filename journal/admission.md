@@ -53,6 +53,10 @@ seeds. These causes were found in its logs and fixed together, so what each gain
 | Each group of copies read a depot's index from the start, so one pass over 30 sites took 7.8 s on a loaded machine | The searches of a pass share one scan of each depot |
 | Corrupt replicas stayed until k was met, and filled the only site that could take their replacements | They are delisted first in that case |
 
+**Open.** Seed 15 (30 sites, a full pool with surplus replicas, one large site cut off and the leader's site half cut off) still misses
+W on a 32-core machine with a load average above 100: by 35 of 17,992 checks in the last run, and by 99 to 954 in three before it. A
+pass took up to 4.5 s there. It was not run on an idle machine after these changes.
+
 ## Found on the way
 
 - A drain never ended if a file had as many replicas as there were sites, or if only an excluded site could take the copy.
