@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/admission"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -37,7 +38,7 @@ func (a account) getUsage() int64 { return a.dataBytes + max(0, a.catalogBytes-c
 func encodeAccountKey(user string) key { return newKey(tableUsage).withString(user) }
 
 func (r *reader) getAccount(user string) (account, error) {
-	stored, _, err := getRow(r, encodeAccountKey(user), func(_, value []byte) (account, error) {
+	stored, _, err := rowstore.Get(&r.rows, encodeAccountKey(user), func(_, value []byte) (account, error) {
 		return account{decodeInt64(value), decodeInt64(value[8:])}, nil
 	})
 	return stored, err

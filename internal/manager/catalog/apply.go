@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -153,7 +154,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	if result, err = t.executeCommand(command); err == nil {
 		err = s.checkCallerQuota(t)
 	}
-	if errors.Is(err, errStorage) || errors.Is(err, errUnknownCommand) {
+	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err
 	}
 	if err != nil {
@@ -191,7 +192,7 @@ func (s *Store) checkCallerQuota(t *transaction) error {
 		return err
 	}
 	if t.isFormat1Command {
-		return t.checkFormat1Growth(&reader{source: s.db, state: s.state})
+		return t.checkFormat1Growth(&reader{rows: rowstore.Reader{Source: s.db}, state: s.state})
 	}
 	return t.checkQuota(t.caller.GetName(), t.charges.accounts[t.caller.GetName()])
 }

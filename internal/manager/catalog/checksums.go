@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -35,7 +36,7 @@ func (t *transaction) setChecksums(request *pb.SetChecksumsRequest) (*pb.SetChec
 		if err == nil && !content.IsPending() {
 			entry, err = t.access.requireEntryOf(content)
 		}
-		if errors.Is(err, errStorage) {
+		if errors.Is(err, rowstore.ErrStorage) {
 			return nil, err
 		}
 		if !entry.IsFile() || !t.access.MayWrite(entry) {

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -39,7 +40,7 @@ type Content struct {
 func (c Content) IsPending() bool { return c.Upload != 0 }
 
 func decodeContent(suffix, value []byte) (Content, error) {
-	record, err := decodeMessage[pb.ContentRecord](suffix, value)
+	record, err := rowstore.DecodeMessage[pb.ContentRecord](suffix, value)
 	content := Content{
 		ID:            decodeContentID(suffix),
 		Path:          string(record.GetPath()),
@@ -63,7 +64,7 @@ func decodeContent(suffix, value []byte) (Content, error) {
 
 // GetContent returns a saved or pending content. It is found until its file has been purged.
 func (r *reader) GetContent(id exnode.ContentID) (Content, bool, error) {
-	return getRow(r, newKey(tableContent).withContent(id), decodeContent)
+	return rowstore.Get(&r.rows, newKey(tableContent).withContent(id), decodeContent)
 }
 
 // RequireContent is GetContent with CodeNotFound for a content that does not exist.

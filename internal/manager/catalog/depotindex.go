@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // IndexRow is one replica in the depot index.
@@ -18,8 +19,8 @@ func encodeIndexKey(depot DepotNumber, row IndexRow) key {
 // extent, starting after the given row. The zero row starts at the first. It
 // includes replicas of pending contents and of removed ones not yet collected.
 func (r *reader) ScanDepotIndex(depot DepotNumber, after IndexRow) Scan[IndexRow] {
-	keys := withPrefix(newKey(tableDepotIndex).withDepot(depot)).startAfter(encodeIndexKey(depot, after))
-	return scanRows(r, keys, func(suffix, _ []byte) (IndexRow, error) {
+	keys := rowstore.WithPrefix(newKey(tableDepotIndex).withDepot(depot)).StartAfter(encodeIndexKey(depot, after))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) (IndexRow, error) {
 		row := suffix[depotNumberSize:]
 		return IndexRow{ExtentID: decodeExtentID(row), Key: exnode.ManageKey(row[extentIDSize:])}, nil
 	})

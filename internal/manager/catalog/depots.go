@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -92,7 +93,7 @@ func (t *DepotTable) EncodeReferenced(extents []*pb.Extent) []*pb.Depot {
 }
 
 func (r *reader) loadDepots() error {
-	for record, err := range scanRows(r, withPrefix(newKey(tableDepot)), decodeMessage[pb.DepotRecord]) {
+	for record, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableDepot)), rowstore.DecodeMessage[pb.DepotRecord]) {
 		if err != nil {
 			return err
 		}
@@ -100,7 +101,7 @@ func (r *reader) loadDepots() error {
 		if err != nil {
 			return err
 		}
-		usage, _, err := getRow(r, newKey(tableDepotUsage).withDepot(depot.Number), decodeDepotUsage)
+		usage, _, err := rowstore.Get(&r.rows, newKey(tableDepotUsage).withDepot(depot.Number), decodeDepotUsage)
 		if err != nil {
 			return err
 		}
@@ -140,8 +141,8 @@ func (t *transaction) forgetDepots(command *pb.ForgetDepotsCommand) {
 		if depot, found := t.depots.Get(DepotNumber(number)); found && t.GetDepotUsage(depot.Number).Replicas == 0 {
 			depot.Forgotten = true
 			t.writeDepot(depot)
-			t.deleteRange(withPrefix(newKey(tableFreeQueue).withDepot(depot.Number)))
-			t.deleteRange(withPrefix(newKey(tableOrphanQueue).withDepot(depot.Number)))
+			t.deleteRange(rowstore.WithPrefix(newKey(tableFreeQueue).withDepot(depot.Number)))
+			t.deleteRange(rowstore.WithPrefix(newKey(tableOrphanQueue).withDepot(depot.Number)))
 		}
 	}
 }

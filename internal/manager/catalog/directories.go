@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -46,7 +47,7 @@ type Directory struct {
 func encodeDirectoryKey(id DirectoryID) key { return newKey(tableDirectory).withUint64(uint64(id)) }
 
 func decodeDirectory(suffix, value []byte) (*Directory, error) {
-	record, err := decodeMessage[pb.DirectoryRecord](suffix, value)
+	record, err := rowstore.DecodeMessage[pb.DirectoryRecord](suffix, value)
 	directory := &Directory{
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
 		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()),
@@ -75,14 +76,14 @@ func (r *reader) getDirectory(id DirectoryID) (*Directory, error) {
 	if directory, isChanged := r.changedDirectories[id]; isChanged {
 		return directory, nil
 	}
-	directory, found, err := getRow(r, encodeDirectoryKey(id), decodeDirectory)
+	directory, found, err := rowstore.Get(&r.rows, encodeDirectoryKey(id), decodeDirectory)
 	switch {
 	case found || err != nil:
 		return directory, err
 	case id <= lastReservedDirectory:
 		return &Directory{}, nil
 	default:
-		return nil, wrapStorageError(fmt.Errorf("directory %d has no record", id))
+		return nil, rowstore.WrapError(fmt.Errorf("directory %d has no record", id))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -104,7 +105,7 @@ func decodeEntry(suffix, value []byte) (Entry, error) {
 }
 
 func decodeEntryRecord(value []byte) (Entry, error) {
-	record, err := decodeMessage[pb.EntryRecord](nil, value)
+	record, err := rowstore.DecodeMessage[pb.EntryRecord](nil, value)
 	return Entry{
 		Attributes:   record.GetAttributes(),
 		Owner:        record.GetOwner(),
@@ -141,9 +142,9 @@ func (r *reader) getChild(parent Entry, name string, expectsDirectory bool) (Ent
 	if expectsDirectory {
 		first, second = second, first
 	}
-	child, found, err := getRow(r, first, decodeEntry)
+	child, found, err := rowstore.Get(&r.rows, first, decodeEntry)
 	if !found && err == nil {
-		child, found, err = getRow(r, second, decodeEntry)
+		child, found, err = rowstore.Get(&r.rows, second, decodeEntry)
 	}
 	if !found {
 		return Entry{}, false, err
@@ -166,8 +167,8 @@ func (r *reader) getDescendant(root Entry, relativePath string) (entry Entry, fo
 
 // scanChildren iterates over the children of a directory, from the given sort name on.
 func (r *reader) scanChildren(parent Entry, firstSortName string) Scan[Entry] {
-	keys := withPrefix(encodeEntryKey(parent.Directory, "")).startAt(encodeEntryKey(parent.Directory, firstSortName))
-	return scanRows(r, keys, func(suffix, value []byte) (Entry, error) {
+	keys := rowstore.WithPrefix(encodeEntryKey(parent.Directory, "")).StartAt(encodeEntryKey(parent.Directory, firstSortName))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, value []byte) (Entry, error) {
 		child, err := decodeEntry(suffix, value)
 		return child.placeBelow(parent), err
 	})

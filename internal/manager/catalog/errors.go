@@ -8,17 +8,6 @@ import (
 	"connectrpc.com/connect"
 )
 
-// errStorage marks a failure of this manager's database. Other managers do not
-// share it, so it stops the manager instead of becoming a command's result.
-var errStorage = errors.New("catalog storage")
-
-func wrapStorageError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", errStorage, err)
-}
-
 // reject returns the error with which the catalog refuses a request.
 func reject(code connect.Code, format string, args ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, args...))

@@ -11,12 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // ScanContents iterates over the saved and pending contents whose ID is above after.
 func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
-	return scanRows(r, withPrefix(newKey(tableContent)).startAfter(newKey(tableContent).withContent(after)), decodeContent)
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableContent)).StartAfter(newKey(tableContent).withContent(after)), decodeContent)
 }
 
 // ListHiddenEntries returns all that is in the trash or awaits deletion, each below a path of its own.
@@ -39,11 +40,11 @@ func (r *reader) CheckDirectories() error {
 		}
 	}
 	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
-		keys := withPrefix(newKey(table))
+		keys := rowstore.WithPrefix(newKey(table))
 		if table == tableDirectory {
-			keys = keys.startAfter(encodeDirectoryKey(lastReservedDirectory))
+			keys = keys.StartAfter(encodeDirectoryKey(lastReservedDirectory))
 		}
-		if rows, _, err := Collect(scanRows(r, keys, decodeKeySuffix), math.MaxInt); err != nil || len(rows) != rowCounts[table] {
+		if rows, _, err := Collect(rowstore.ScanRange(&r.rows, keys, rowstore.DecodeKeySuffix), math.MaxInt); err != nil || len(rows) != rowCounts[table] {
 			return cmp.Or(err, fmt.Errorf("table %c has %d rows, expected %d", table, len(rows), rowCounts[table]))
 		}
 	}
@@ -112,7 +113,7 @@ func WriteRows(config StoreConfig, snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	err = readSnapshot(bytes.NewReader(snapshot), func(rowKey, value []byte) error { return db.Set(rowKey, value, pebble.NoSync) })
+	err = rowstore.ReadSnapshot(bytes.NewReader(snapshot), func(rowKey, value []byte) error { return db.Set(rowKey, value, pebble.NoSync) })
 	return cmp.Or(err, db.Flush(), db.Close())
 }
 

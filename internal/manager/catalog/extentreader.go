@@ -1,30 +1,34 @@
 package catalog
 
+import (
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+)
+
 // ExtentReader looks up many extents in one view. It keeps its last content and
 // its position, so lookups in ascending order cost little more than a scan.
 // It is not safe for concurrent use.
 type ExtentReader struct {
 	content  Content
-	contents rowCursor[Content]
-	extents  rowCursor[Extent]
+	contents *rowstore.Cursor[Content]
+	extents  *rowstore.Cursor[Extent]
 }
 
 // NewExtentReader returns a reader, which must be closed before the view.
 func (r *reader) NewExtentReader() *ExtentReader {
 	return &ExtentReader{
-		contents: rowCursor[Content]{source: r.source, decode: decodeContent},
-		extents:  rowCursor[Extent]{source: r.source, decode: decodeExtent},
+		contents: rowstore.NewCursor(&r.rows, decodeContent),
+		extents:  rowstore.NewCursor(&r.rows, decodeExtent),
 	}
 }
 
 // GetLiveExtent is like [View.GetLiveExtent].
 func (r *ExtentReader) GetLiveExtent(id ExtentID) (content Content, extent Extent, found bool, err error) {
 	if r.content.ID != id.Content {
-		if r.content, found, err = r.contents.getRow(newKey(tableContent).withContent(id.Content)); !found {
+		if r.content, found, err = r.contents.Get(newKey(tableContent).withContent(id.Content)); !found {
 			return content, extent, false, err
 		}
 	}
-	extent, found, err = r.extents.getRow(newKey(tableExtent).withExtent(id))
+	extent, found, err = r.extents.Get(newKey(tableExtent).withExtent(id))
 	return r.content, extent, found, err
 }
 
@@ -34,7 +38,7 @@ func (r *ExtentReader) ScanSavedExtents(content Content, offset int64) Scan[Exte
 	return func(yield func(Extent, error) bool) {
 		prefix := newKey(tableExtent).withContent(content.ID)
 		for next := offset; next < content.Size || content.IsPending(); {
-			extent, found, err := r.extents.seekRow(newKey(tableExtent).withExtent(ExtentID{content.ID, next}), prefix)
+			extent, found, err := r.extents.Seek(newKey(tableExtent).withExtent(ExtentID{content.ID, next}), prefix)
 			if err != nil {
 				yield(extent, err)
 			}
@@ -48,6 +52,6 @@ func (r *ExtentReader) ScanSavedExtents(content Content, offset int64) Scan[Exte
 
 // Close releases the reader.
 func (r *ExtentReader) Close() {
-	r.contents.close()
-	r.extents.close()
+	r.contents.Close()
+	r.extents.Close()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // ExtentID names an extent.
@@ -89,19 +90,19 @@ func decodeExtent(suffix, value []byte) (Extent, error) {
 // GetExtent returns an extent. Extents outlive their content until they are
 // collected, so only GetContent tells whether the file still exists.
 func (r *reader) GetExtent(id ExtentID) (Extent, bool, error) {
-	return getRow(r, newKey(tableExtent).withExtent(id), decodeExtent)
+	return rowstore.Get(&r.rows, newKey(tableExtent).withExtent(id), decodeExtent)
 }
 
 // ScanExtents iterates in order over the extents of a content that start at or after offset.
 func (r *reader) ScanExtents(content exnode.ContentID, offset int64) Scan[Extent] {
 	start := newKey(tableExtent).withExtent(ExtentID{content, offset})
-	return scanRows(r, withPrefix(newKey(tableExtent).withContent(content)).startAt(start), decodeExtent)
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableExtent).withContent(content)).StartAt(start), decodeExtent)
 }
 
 // GetExtentBefore returns the last extent of a content that starts before offset.
 func (r *reader) GetExtentBefore(content exnode.ContentID, offset int64) (Extent, bool, error) {
 	end := newKey(tableExtent).withExtent(ExtentID{content, offset})
-	return getFirstRow(r, withPrefix(newKey(tableExtent).withContent(content)).endBefore(end).inReverse(), decodeExtent)
+	return rowstore.GetFirst(&r.rows, rowstore.WithPrefix(newKey(tableExtent).withContent(content)).EndBefore(end).InReverse(), decodeExtent)
 }
 
 // writeReplicas gives a stored extent a new replica list, which must not share

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -37,7 +38,7 @@ func (r *reader) appendLastEntries(entries []Entry, root Entry, cursor string) (
 		return entries, nil
 	}
 	if root.IsDirectory() {
-		for child, err := range scanRows(r, withPrefix(encodeEntryKey(root.Directory, "")).inReverse(), decodeEntry) {
+		for child, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodeEntryKey(root.Directory, "")).InReverse(), decodeEntry) {
 			if err == nil {
 				entries, err = r.appendLastEntries(entries, child.placeBelow(root), cursor)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -29,7 +30,7 @@ func decodeFreeBatch(suffix, value []byte) (FreeBatch, error) {
 
 // ScanFreeQueue iterates over the batches that wait to be freed on a depot, oldest first.
 func (r *reader) ScanFreeQueue(depot DepotNumber) Scan[FreeBatch] {
-	return scanRows(r, withPrefix(newKey(tableFreeQueue).withDepot(depot)), decodeFreeBatch)
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableFreeQueue).withDepot(depot)), decodeFreeBatch)
 }
 
 // ListDepotsWithFrees returns the depots whose free queue is not empty, or none while IsHeld.
@@ -43,8 +44,8 @@ func (r *reader) listQueuedDepots(table byte) ([]DepotNumber, error) {
 	}
 	var depots []DepotNumber
 	for next := DepotNumber(0); ; {
-		keys := withPrefix(newKey(table)).startAt(newKey(table).withDepot(next))
-		depot, found, err := getFirstRow(r, keys, func(suffix, _ []byte) (DepotNumber, error) { return decodeDepotNumber(suffix), nil })
+		keys := rowstore.WithPrefix(newKey(table)).StartAt(newKey(table).withDepot(next))
+		depot, found, err := rowstore.GetFirst(&r.rows, keys, func(suffix, _ []byte) (DepotNumber, error) { return decodeDepotNumber(suffix), nil })
 		if !found {
 			return depots, err
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -11,13 +12,13 @@ const BatchLimit = 1024
 
 // ScanGarbage iterates over the removed contents that still have extents.
 func (r *reader) ScanGarbage() Scan[exnode.ContentID] {
-	return scanRows(r, withPrefix(newKey(tableGarbage)), func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix), nil })
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableGarbage)), func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix), nil })
 }
 
 // ScanExpired iterates over the saved contents whose retention has ended.
 func (r *reader) ScanExpired() Scan[exnode.ContentID] {
-	keys := withPrefix(newKey(tableExpiry)).endBefore(encodeExpiryKey(Content{ExpiresAt: r.time + 1}))
-	return scanRows(r, keys, func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix[8:]), nil })
+	keys := rowstore.WithPrefix(newKey(tableExpiry)).EndBefore(encodeExpiryKey(Content{ExpiresAt: r.time + 1}))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) (exnode.ContentID, error) { return decodeContentID(suffix[8:]), nil })
 }
 
 func (t *transaction) collectGarbage(command *pb.CollectGarbageCommand) (*pb.CollectGarbageResult, error) {
@@ -36,7 +37,7 @@ func (t *transaction) collectGarbage(command *pb.CollectGarbageCommand) (*pb.Col
 // collectContent deletes up to limit extents of a content, if it is garbage, and queues their allocations to be freed.
 func (t *transaction) collectContent(id exnode.ContentID, limit int) (extentCount int, more bool, err error) {
 	garbageKey := newKey(tableGarbage).withContent(id)
-	offset, isGarbage, err := getRow(&t.reader, garbageKey, decodeInt64Value)
+	offset, isGarbage, err := rowstore.Get(&t.rows, garbageKey, decodeInt64Value)
 	if !isGarbage {
 		return 0, false, err
 	}

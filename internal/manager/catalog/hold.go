@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -13,7 +14,7 @@ func (r *reader) IsHeld() (bool, error) {
 	if epochStart == 0 {
 		return false, nil
 	}
-	acceptedRevision, _, err := getRow(r, newKey(tableHold), decodeInt64Value)
+	acceptedRevision, _, err := rowstore.Get(&r.rows, newKey(tableHold), decodeInt64Value)
 	return uint64(acceptedRevision) < epochStart, err
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/suvela/depotfs/exnode"
@@ -85,48 +84,3 @@ func appendInt64(data []byte, value int64) []byte {
 }
 
 func decodeInt64(data []byte) int64 { return int64(binary.BigEndian.Uint64(data)) }
-
-// keyRange is the keys from start up to but excluding end.
-type keyRange struct {
-	start, end key
-	descending bool
-}
-
-// withPrefix returns the range of the keys that start with prefix.
-func withPrefix(prefix key) keyRange {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff { // no table is 0xff
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return keyRange{start: prefix, end: end}
-}
-
-// startAt excludes the keys below start.
-func (r keyRange) startAt(start key) keyRange {
-	if bytes.Compare(start, r.start) > 0 {
-		r.start = start
-	}
-	return r
-}
-
-// startAfter excludes the keys up to and including previous.
-func (r keyRange) startAfter(previous key) keyRange {
-	return r.startAt(append(bytes.Clone(previous), 0))
-}
-
-// endBefore excludes the keys from end on.
-func (r keyRange) endBefore(end key) keyRange {
-	if bytes.Compare(end, r.end) < 0 {
-		r.end = end
-	}
-	return r
-}
-
-// inReverse makes a scan of the range start at its last key.
-func (r keyRange) inReverse() keyRange {
-	r.descending = true
-	return r
-}
-
-func (r keyRange) isEmpty() bool { return bytes.Compare(r.start, r.end) >= 0 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -37,7 +38,7 @@ type Mark struct {
 
 // getMark describes an upload that has at least one mark.
 func (r *reader) getMark(id UploadID) (Mark, error) {
-	record, _, err := getFirstRow(r, withPrefix(encodeMarkPrefix(id)), decodeMessage[pb.MarkRecord])
+	record, _, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(encodeMarkPrefix(id)), rowstore.DecodeMessage[pb.MarkRecord])
 	mark := Mark{Upload: id, Owner: record.GetOwner(), OpenedAt: Time(record.GetOpenTime()), State: pb.UploadState_UPLOAD_STATE_ENDED, record: record}
 	upload, isOpen, uploadErr := r.GetUpload(id)
 	if isOpen {
@@ -111,7 +112,7 @@ type markedDirectory struct {
 }
 
 func (r *reader) scanMarkedDirectories(upload UploadID) Scan[markedDirectory] {
-	return scanRows(r, withPrefix(encodeMarkPrefix(upload)), func(suffix, _ []byte) (markedDirectory, error) {
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodeMarkPrefix(upload)), func(suffix, _ []byte) (markedDirectory, error) {
 		id, _ := decodeMarkedDirectoryID(suffix, nil)
 		top, path, err := r.getDirectoryPath(id)
 		if top != rootDirectory {

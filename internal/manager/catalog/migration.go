@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -27,9 +28,9 @@ var migrationBatchSize = 8192
 // beginMigration is the first step. From here on, a release that reads only format 1 refuses the catalog.
 func (t *transaction) beginMigration() error {
 	t.format = FormatVersion
-	t.deleteRange(withPrefix(newKey(tableFormat1LastMove)))
+	t.deleteRange(rowstore.WithPrefix(newKey(tableFormat1LastMove)))
 	// The accounts are built anew: here for the pending files, and in later steps for the others.
-	t.deleteRange(withPrefix(newKey(tableUsage)))
+	t.deleteRange(rowstore.WithPrefix(newKey(tableUsage)))
 	t.ledger = ledger{}
 	for upload, err := range t.ScanUploads() {
 		if err != nil {
@@ -53,9 +54,9 @@ func decodeFormat1Entry(sortKey, value []byte) (Entry, error) {
 
 // migrateBatch converts the next entries. In order of sort key, each comes after its parent.
 func (t *transaction) migrateBatch() error {
-	table := withPrefix(newKey(tableFormat1Entry))
-	keys := table.startAfter(newKey(tableFormat1Entry).withString(t.migrationCursor))
-	entries, more, err := Collect(scanRows(&t.reader, keys, decodeFormat1Entry), migrationBatchSize)
+	table := rowstore.WithPrefix(newKey(tableFormat1Entry))
+	keys := table.StartAfter(newKey(tableFormat1Entry).withString(t.migrationCursor))
+	entries, more, err := Collect(rowstore.ScanRange(&t.rows, keys, decodeFormat1Entry), migrationBatchSize)
 	if err != nil {
 		return err
 	}

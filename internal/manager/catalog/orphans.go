@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // An orphan is an allocation that an upload stored, and that is not listed after
@@ -45,7 +46,7 @@ func (r *reader) ListDepotsWithOrphans() ([]DepotNumber, error) {
 
 // ScanOrphanQueue iterates over the ended epochs that may have left orphans on a depot.
 func (r *reader) ScanOrphanQueue(depot DepotNumber) Scan[uint64] {
-	return scanRows(r, withPrefix(newKey(tableOrphanQueue).withDepot(depot)), func(suffix, _ []byte) (uint64, error) {
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableOrphanQueue).withDepot(depot)), func(suffix, _ []byte) (uint64, error) {
 		return uint64(decodeInt64(suffix[depotNumberSize:])), nil
 	})
 }
@@ -58,7 +59,7 @@ func (r *reader) FindOrphans(depot DepotNumber, epochs []uint64, tagged []exnode
 		return nil, err
 	}
 	for _, epoch := range epochs {
-		if _, isQueued, err := getRow(r, encodeOrphanKey(depot, epoch), decodeKeySuffix); !isQueued {
+		if _, isQueued, err := rowstore.Get(&r.rows, encodeOrphanKey(depot, epoch), rowstore.DecodeKeySuffix); !isQueued {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -19,51 +20,13 @@ const (
 	prefetchRowsPerLookup = 4
 )
 
-// keySet lists every key that may exist in a range.
-type keySet struct {
-	keyRange
-	suffixes map[string]bool
-}
-
-func (s keySet) covers(rowKey key) bool {
-	return rowKey[0] == s.start[0] && bytes.Compare(s.start, rowKey) <= 0 && bytes.Compare(rowKey, s.end) < 0
-}
-
 // prefetchKeys prepares for lookupCount lookups of keys from first up to those
 // that start with last. It changes only their speed, never their results.
 func (t *transaction) prefetchKeys(first, last key, lookupCount int) error {
 	if lookupCount < minPrefetchLookups {
 		return nil
 	}
-	keys := keyRange{start: first, end: withPrefix(last).end}
-	suffixes, more, err := Collect(scanRows(&t.reader, keys, decodeKeySuffix), prefetchRowsPerLookup*lookupCount)
-	if more || err != nil {
-		return err
-	}
-	result := keySet{keyRange: keys, suffixes: make(map[string]bool, len(suffixes)+lookupCount)}
-	for _, suffix := range suffixes {
-		result.suffixes[suffix] = true
-	}
-	t.keySets = append(t.keySets, result)
-	return nil
-}
-
-func (r *reader) isKnownAbsent(rowKey key) bool {
-	for _, set := range r.keySets {
-		if set.covers(rowKey) {
-			return !set.suffixes[string(rowKey[1:])]
-		}
-	}
-	return false
-}
-
-// addToKeySets keeps the key sets complete when a key is written.
-func (t *transaction) addToKeySets(rowKey key) {
-	for _, set := range t.keySets {
-		if set.covers(rowKey) {
-			set.suffixes[string(rowKey[1:])] = true
-		}
-	}
+	return t.rows.Prefetch(rowstore.Range{Start: first, End: rowstore.WithPrefix(last).End}, prefetchRowsPerLookup*lookupCount)
 }
 
 // prefetchFileKeys prefetches the keys that saving the updates looks up.
@@ -109,8 +72,8 @@ func (t *transaction) prefetchEntryKeys(updates []*pb.FileUpdate) error {
 			keys = append(keys, encodeEntryKey(parent.Directory, name))
 		}
 	}
-	newKeys := withPrefix(newKey(tableEntry)).startAt(encodeEntryKey(max(t.lastDirectory, lastReservedDirectory)+1, ""))
-	t.keySets = append(t.keySets, keySet{keyRange: newKeys, suffixes: map[string]bool{}})
+	newKeys := rowstore.WithPrefix(newKey(tableEntry)).StartAt(encodeEntryKey(max(t.lastDirectory, lastReservedDirectory)+1, ""))
+	t.rows.AssumeEmpty(newKeys)
 	if len(keys) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -18,7 +19,7 @@ func encodePrincipalKey(name string) key { return newKey(tablePrincipal).withStr
 
 // GetPrincipal returns the user or node with the given name.
 func (r *reader) GetPrincipal(name string) (*pb.Principal, bool, error) {
-	return getRow(r, encodePrincipalKey(name), decodeMessage[pb.Principal])
+	return rowstore.Get(&r.rows, encodePrincipalKey(name), rowstore.DecodeMessage[pb.Principal])
 }
 
 // RequirePrincipal fails with CodeNotFound unless the name belongs to a principal with one of the roles.
@@ -32,7 +33,7 @@ func (r *reader) RequirePrincipal(name string, roles ...string) (*pb.Principal, 
 
 // ScanPrincipals iterates over the users and nodes in name order.
 func (r *reader) ScanPrincipals() Scan[*pb.Principal] {
-	return scanRows(r, withPrefix(newKey(tablePrincipal)), decodeMessage[pb.Principal])
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tablePrincipal)), rowstore.DecodeMessage[pb.Principal])
 }
 
 // checkNotRevoked orders a caller's requests with their revocation. The check of each
@@ -50,7 +51,7 @@ func (r *reader) checkNotRevoked(name string) error {
 
 // ScanRevokedNames iterates over the names of the revoked principals.
 func (r *reader) ScanRevokedNames() Scan[string] {
-	return scanRows(r, withPrefix(newKey(tableRevoked)), func(suffix, _ []byte) (string, error) { return string(suffix), nil })
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableRevoked)), func(suffix, _ []byte) (string, error) { return string(suffix), nil })
 }
 
 func (t *transaction) writePrincipal(principal *pb.Principal) {

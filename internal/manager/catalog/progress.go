@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -165,7 +166,7 @@ func (t *transaction) completeUpload(upload Upload) error {
 	if !upload.isTree() {
 		return nil
 	}
-	for id, err := range scanRows(&t.reader, withPrefix(encodeMarkPrefix(upload.ID)), decodeMarkedDirectoryID) {
+	for id, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload.ID)), decodeMarkedDirectoryID) {
 		if err == nil {
 			err = t.finishDirectory(upload.ID, id, "")
 		}

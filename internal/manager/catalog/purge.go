@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -29,8 +30,8 @@ func (r *reader) scanOldestTrash() Scan[TrashItem] {
 			yield(TrashItem{}, err)
 			return
 		}
-		keys := withPrefix(newKey(tableTrash)).startAt(encodeTrashKey(trash.firstSortName))
-		scanRows(r, keys, func(name, _ []byte) (TrashItem, error) { return r.requireTrashItem(string(name)) })(yield)
+		keys := rowstore.WithPrefix(newKey(tableTrash)).StartAt(encodeTrashKey(trash.firstSortName))
+		rowstore.ScanRange(&r.rows, keys, func(name, _ []byte) (TrashItem, error) { return r.requireTrashItem(string(name)) })(yield)
 	}
 }
 

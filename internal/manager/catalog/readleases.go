@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -66,7 +67,7 @@ func (c Change) AffectsEntries() bool {
 
 // loadReadLeases is called when the state has been read from the database.
 func (s *Store) loadReadLeases(loaded *reader) error {
-	grantedAt, found, err := getRow(loaded, newKey(tableReadLease), func(_, value []byte) (Time, error) { return Time(decodeInt64(value)), nil })
+	grantedAt, found, err := rowstore.Get(&loaded.rows, newKey(tableReadLease), func(_, value []byte) (Time, error) { return Time(decodeInt64(value)), nil })
 	if found && loaded.time.Sub(grantedAt) < readLeaseHorizon {
 		s.readLeases.AssumeUnknownLeases()
 	}

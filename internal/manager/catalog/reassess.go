@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -13,7 +14,7 @@ func (t *transaction) setReassessOffset(next ExtentID) {
 }
 
 func (r *reader) scanReassessOffsets() Scan[ExtentID] {
-	return scanRows(r, withPrefix(newKey(tableReassess)), func(suffix, value []byte) (ExtentID, error) {
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableReassess)), func(suffix, value []byte) (ExtentID, error) {
 		return ExtentID{Content: decodeContentID(suffix), Offset: decodeInt64(value)}, nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // An allocation may be listed only once: if it were listed again after being
@@ -26,8 +27,8 @@ func encodeRegistrationPrefix(epoch uint64, path string, offset int64) key {
 
 // deleteRegistrations deletes the records of an epoch that has ended.
 func (t *transaction) deleteRegistrations(epoch uint64) error {
-	keys := withPrefix(encodeEpochKey(epoch))
-	suffixes, more, err := Collect(scanRows(&t.reader, keys, decodeKeySuffix), BatchLimit)
+	keys := rowstore.WithPrefix(encodeEpochKey(epoch))
+	suffixes, more, err := Collect(rowstore.ScanRange(&t.rows, keys, rowstore.DecodeKeySuffix), BatchLimit)
 	if more {
 		t.deleteRange(keys)
 		return nil
@@ -82,7 +83,7 @@ func (t *transaction) prepareRegistrations(epoch uint64, content *Content, exten
 // One on a silent depot is listed as unknown, so that it is renewed and can
 // count once the depot confirms it.
 func (t *transaction) mergeReplicas(change *registration, extent Extent, confirmed *confirmation) (err error) {
-	change.record, _, err = getRow(&t.reader, change.recordKey, func(_, value []byte) ([]byte, error) { return bytes.Clone(value), nil })
+	change.record, _, err = rowstore.Get(&t.rows, change.recordKey, func(_, value []byte) ([]byte, error) { return bytes.Clone(value), nil })
 	if err != nil {
 		return err
 	}

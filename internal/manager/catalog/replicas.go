@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -45,7 +46,7 @@ func (r *reader) GetLiveExtent(id ExtentID) (content Content, extent Extent, fou
 
 // GetLapsedLeaseCount returns how many listed replicas have ever been lost to an expired lease.
 func (r *reader) GetLapsedLeaseCount() (int64, error) {
-	count, _, err := getRow(r, newKey(tableLapsedLeases), decodeInt64Value)
+	count, _, err := rowstore.Get(&r.rows, newKey(tableLapsedLeases), decodeInt64Value)
 	return count, err
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -11,16 +12,16 @@ func encodeResultKey(at Time, command *pb.Command) key {
 }
 
 func (r *reader) getResult(command *pb.Command) (*pb.CommandResult, bool, error) {
-	result, found, err := getRow(r, encodeResultKey(r.time, command), decodeMessage[pb.CommandResult])
+	result, found, err := rowstore.Get(&r.rows, encodeResultKey(r.time, command), rowstore.DecodeMessage[pb.CommandResult])
 	if found || err != nil || r.time < resultPeriod {
 		return result, found, err
 	}
-	return getRow(r, encodeResultKey(r.time-resultPeriod, command), decodeMessage[pb.CommandResult])
+	return rowstore.Get(&r.rows, encodeResultKey(r.time-resultPeriod, command), rowstore.DecodeMessage[pb.CommandResult])
 }
 
 // expireResults deletes the results that became too old when the time advanced from previous.
 func (t *transaction) expireResults(previous Time) {
 	if t.time/resultPeriod > previous/resultPeriod {
-		t.deleteRange(withPrefix(newKey(tableResult)).endBefore(encodePeriodKey(t.time - resultPeriod)))
+		t.deleteRange(rowstore.WithPrefix(newKey(tableResult)).EndBefore(encodePeriodKey(t.time - resultPeriod)))
 	}
 }

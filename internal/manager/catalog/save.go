@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -67,7 +68,7 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
 		result := &pb.FileResult{}
-		if err := saver.saveFile(update, result); errors.Is(err, errStorage) {
+		if err := saver.saveFile(update, result); errors.Is(err, rowstore.ErrStorage) {
 			return nil, err
 		} else if err != nil {
 			result.ErrorCode, result.ErrorMessage = encodeRejection(err)

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -42,7 +43,7 @@ func (r *reader) listSites() (nodeSites, userSites []string, err error) {
 			userSites = append(userSites, principal.GetSite())
 		}
 	}
-	for token, err := range scanRows(r, withPrefix(newKey(tableToken)), decodeMessage[pb.TokenRecord]) {
+	for token, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableToken)), rowstore.DecodeMessage[pb.TokenRecord]) {
 		if err != nil {
 			return nil, nil, err
 		}

@@ -1,37 +1,14 @@
 package catalog
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-)
-
-// A snapshot is snapshotMagic followed by chunks. A chunk is a 4-byte length,
-// a 4-byte CRC-32C of all payloads so far, and a payload of length-prefixed
-// keys and values in key order. An empty chunk ends the snapshot.
-const (
-	snapshotMagic = "depotfs catalog snapshot 2\n"
-	// format1SnapshotMagic starts a snapshot with the same chunks, whose rows have format 1.
-	format1SnapshotMagic = "depotfs catalog snapshot 1\n"
-	chunkHeaderSize      = 8
-	targetChunkLength    = 1 << 20
-	maxChunkLength       = 256 << 20
-)
-
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	allKeys    = keyRange{start: key{0}, end: key{0xff}}
 )
 
 type snapshot struct{ view *View }
@@ -47,70 +24,21 @@ func (s snapshot) Close() error {
 }
 
 func (s snapshot) WriteTo(destination io.Writer) (int64, error) {
-	writer := snapshotWriter{destination: destination}
-	writer.write([]byte(snapshotMagic))
-	err := s.view.withIterator(allKeys, func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid && writer.err == nil; valid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			writer.writeRow(iterator.Key(), value)
-		}
-		return iterator.Error()
-	})
-	if err != nil {
-		return writer.byteCount, err
-	}
-	if len(writer.payload) > 0 {
-		writer.flushChunk()
-	}
-	writer.flushChunk()
-	return writer.byteCount, writer.err
-}
-
-// snapshotWriter encodes chunks. After a failed write it does nothing.
-type snapshotWriter struct {
-	destination io.Writer
-	payload     []byte
-	checksum    uint32
-	byteCount   int64
-	err         error
-}
-
-func (w *snapshotWriter) writeRow(rowKey, value []byte) {
-	w.payload = protowire.AppendBytes(protowire.AppendBytes(w.payload, rowKey), value)
-	if len(w.payload) >= targetChunkLength {
-		w.flushChunk()
-	}
-}
-
-func (w *snapshotWriter) flushChunk() {
-	w.checksum = crc32.Update(w.checksum, castagnoli, w.payload)
-	w.write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(w.payload))), w.checksum))
-	w.write(w.payload)
-	w.payload = w.payload[:0]
-}
-
-func (w *snapshotWriter) write(data []byte) {
-	if w.err == nil && len(data) > 0 {
-		count, err := w.destination.Write(data)
-		w.byteCount, w.err = w.byteCount+int64(count), err
-	}
+	return rowstore.WriteSnapshot(&s.view.rows, destination)
 }
 
 // VerifySnapshot fails if a snapshot is truncated or damaged.
 func VerifySnapshot(source io.Reader) error {
-	return readSnapshot(source, func(_, _ []byte) error { return nil })
+	return rowstore.ReadSnapshot(source, func(_, _ []byte) error { return nil })
 }
 
 // ListSnapshotDepots returns the IDs of the depots in a snapshot.
 func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
-	err = readSnapshot(source, func(rowKey, value []byte) error {
+	err = rowstore.ReadSnapshot(source, func(rowKey, value []byte) error {
 		if !bytes.HasPrefix(rowKey, newKey(tableDepot)) {
 			return nil
 		}
-		record, err := decodeMessage[pb.DepotRecord](rowKey[1:], value)
+		record, err := rowstore.DecodeMessage[pb.DepotRecord](rowKey[1:], value)
 		if err != nil {
 			return err
 		}
@@ -121,65 +49,11 @@ func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
 	return ids, err
 }
 
-// readSnapshot calls visit with each row of a snapshot. It fails if the
-// snapshot is truncated or damaged. visit must not retain its arguments.
-func readSnapshot(source io.Reader, visit func(rowKey, value []byte) error) error {
-	chunks := chunkReader{source: bufio.NewReader(source)}
-	magic := make([]byte, len(snapshotMagic))
-	if _, err := io.ReadFull(chunks.source, magic); err != nil {
-		return fmt.Errorf("read snapshot header: %w", err)
+// Restore implements [consensus.StateMachine].
+func (s *Store) Restore(source io.Reader) error {
+	temporaryDirectory := s.config.FileSystem.PathJoin(s.config.Directory, "restore")
+	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopMigration); err != nil {
+		return fmt.Errorf("restore catalog: %w", err)
 	}
-	if string(magic) != snapshotMagic && string(magic) != format1SnapshotMagic {
-		return fmt.Errorf("snapshot starts with %q, expected %q", magic, snapshotMagic)
-	}
-	for {
-		payload, err := chunks.readChunk()
-		if err != nil || len(payload) == 0 {
-			return err
-		}
-		if err := visitRows(payload, visit); err != nil {
-			return err
-		}
-	}
-}
-
-func visitRows(payload []byte, visit func(rowKey, value []byte) error) error {
-	for len(payload) > 0 {
-		var fields [2][]byte
-		for index := range fields {
-			field, length := protowire.ConsumeBytes(payload)
-			if length < 0 {
-				return fmt.Errorf("decode snapshot row: %w", protowire.ParseError(length))
-			}
-			fields[index], payload = field, payload[length:]
-		}
-		if err := visit(fields[0], fields[1]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type chunkReader struct {
-	source   io.Reader
-	checksum uint32
-}
-
-func (r *chunkReader) readChunk() ([]byte, error) {
-	var header [chunkHeaderSize]byte
-	if _, err := io.ReadFull(r.source, header[:]); err != nil {
-		return nil, fmt.Errorf("snapshot is truncated: %w", err)
-	}
-	length := binary.BigEndian.Uint32(header[:])
-	if length > maxChunkLength {
-		return nil, fmt.Errorf("snapshot chunk has %d bytes, the limit is %d", length, maxChunkLength)
-	}
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(r.source, payload); err != nil {
-		return nil, fmt.Errorf("snapshot is truncated: %w", err)
-	}
-	if r.checksum = crc32.Update(r.checksum, castagnoli, payload); r.checksum != binary.BigEndian.Uint32(header[4:]) {
-		return nil, errors.New("snapshot chunk does not match its checksum")
-	}
-	return payload, nil
+	return s.reloadState()
 }

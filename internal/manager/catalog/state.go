@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -120,10 +121,10 @@ func (s *state) encodeRecord() *pb.StateRecord {
 	}
 }
 
-// loadState reads r.state from r.source.
+// loadState reads r.state from r.rows.
 func (r *reader) loadState() error {
 	r.state = state{settings: DefaultSettings, depots: newDepotTable(), format: FormatVersion}
-	record, found, err := getRow(r, newKey(tableState), decodeMessage[pb.StateRecord])
+	record, found, err := rowstore.Get(&r.rows, newKey(tableState), rowstore.DecodeMessage[pb.StateRecord])
 	if !found {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 )
 
@@ -117,11 +118,11 @@ func (s *Store) Apply(entries []consensus.Entry) ([]any, error) {
 }
 
 // Sync implements [consensus.StateMachine].
-func (s *Store) Sync() error { return wrapStorageError(s.db.LogData(nil, pebble.Sync)) }
+func (s *Store) Sync() error { return rowstore.WrapError(s.db.LogData(nil, pebble.Sync)) }
 
 // reloadState reads the in-memory state from the database and publishes it.
 func (s *Store) reloadState() error {
-	loader := reader{source: s.db}
+	loader := reader{rows: rowstore.Reader{Source: s.db}}
 	if err := loader.loadState(); err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (s *Store) publishView() {
 	if s.config.OnRevisionReached != nil {
 		s.config.OnRevisionReached(s.state.revision)
 	}
-	view := &View{reader: reader{source: s.db.NewSnapshot(), state: s.state}, changeLog: s.changeLog, superseded: make(chan struct{})}
+	view := &View{reader: reader{rows: rowstore.Reader{Source: s.db.NewSnapshot()}, state: s.state}, changeLog: s.changeLog, superseded: make(chan struct{})}
 	view.references.Store(1)
 	s.mutex.Lock()
 	previous := s.latest

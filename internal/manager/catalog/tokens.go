@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -20,7 +21,7 @@ func encodeTokenKey(secretHash []byte) key { return newKey(tableToken).withBytes
 
 // RequireToken returns an unexpired token, which may have no uses left.
 func (r *reader) RequireToken(secretHash []byte) (*pb.TokenRecord, error) {
-	token, found, err := getRow(r, encodeTokenKey(secretHash), decodeMessage[pb.TokenRecord])
+	token, found, err := rowstore.Get(&r.rows, encodeTokenKey(secretHash), rowstore.DecodeMessage[pb.TokenRecord])
 	if err == nil && (!found || r.isTokenExpired(token)) {
 		err = reject(connect.CodeUnauthenticated, "the token has expired or was never issued")
 	}
@@ -97,12 +98,12 @@ func (t *transaction) expireTokens(previous Time) error {
 		return nil
 	}
 	decodeKeyIfExpired := func(secretHash, value []byte) (key, error) {
-		if token, err := decodeMessage[pb.TokenRecord](secretHash, value); err != nil || !t.isTokenExpired(token) {
+		if token, err := rowstore.DecodeMessage[pb.TokenRecord](secretHash, value); err != nil || !t.isTokenExpired(token) {
 			return nil, err
 		}
 		return encodeTokenKey(secretHash), nil
 	}
-	for expired, err := range scanRows(&t.reader, withPrefix(newKey(tableToken)), decodeKeyIfExpired) {
+	for expired, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(newKey(tableToken)), decodeKeyIfExpired) {
 		if err != nil {
 			return err
 		}

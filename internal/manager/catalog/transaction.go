@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -41,7 +42,7 @@ type transaction struct {
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
 	batch := s.db.NewIndexedBatch()
 	t := &transaction{
-		reader:            reader{source: batch, state: s.state, changedDirectories: map[DirectoryID]*Directory{}},
+		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
 		treeChanges:       map[DirectoryID]*treeChange{},
@@ -60,11 +61,11 @@ func (s *Store) commitTransaction(t *transaction) error {
 	t.recordDiscardedRevisions(s.state.revision)
 	chargeErr := cmp.Or(t.flushDirectories(), t.flushCharges())
 	t.setMessage(newKey(tableState), t.encodeRecord())
-	if err := cmp.Or(chargeErr, wrapStorageError(t.writeErr)); err != nil {
+	if err := cmp.Or(chargeErr, rowstore.WrapError(t.writeErr)); err != nil {
 		return err
 	}
 	if err := t.batch.Commit(pebble.NoSync); err != nil {
-		return wrapStorageError(err)
+		return rowstore.WrapError(err)
 	}
 	s.state = t.state
 	s.changeLog.append(t.changes)
@@ -81,7 +82,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
 
 func (t *transaction) setRow(rowKey key, value []byte) {
-	t.addToKeySets(rowKey)
+	t.rows.RecordWrite(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
 }
 
@@ -101,6 +102,6 @@ func (t *transaction) mayModify(owner string) bool {
 }
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
-func (t *transaction) deleteRange(keys keyRange) {
-	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.start, keys.end, nil))
+func (t *transaction) deleteRange(keys rowstore.Range) {
+	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.Start, keys.End, nil))
 }

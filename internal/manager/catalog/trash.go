@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -66,10 +67,10 @@ func (t *transaction) forgetTrashItem(item TrashItem) {
 
 // requireTrashItem returns the item whose entry has the given name.
 func (r *reader) requireTrashItem(name string) (TrashItem, error) {
-	record, hasRecord, recordErr := getRow(r, encodeTrashKey(name), decodeMessage[pb.TrashRecord])
+	record, hasRecord, recordErr := rowstore.Get(&r.rows, encodeTrashKey(name), rowstore.DecodeMessage[pb.TrashRecord])
 	entry, hasEntry, err := r.getChild(newRootEntry(trashDirectory), name, false)
 	if err = cmp.Or(recordErr, err); err == nil && (!hasRecord || !hasEntry) {
-		err = wrapStorageError(fmt.Errorf("trash item %s lacks its record or its entry", name))
+		err = rowstore.WrapError(fmt.Errorf("trash item %s lacks its record or its entry", name))
 	}
 	entry.Path = string(record.GetPath())
 	return TrashItem{
@@ -82,8 +83,8 @@ func (i TrashItem) GetCursor() string {
 	return string(encodeTrashPathKey(i.Entry.Path, i.ID.getName())[1:])
 }
 
-func (r *reader) scanTrashKeys(keys keyRange) Scan[TrashItem] {
-	return scanRows(r, keys, func(suffix, _ []byte) (TrashItem, error) {
+func (r *reader) scanTrashKeys(keys rowstore.Range) Scan[TrashItem] {
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) (TrashItem, error) {
 		_, name, _ := strings.Cut(string(suffix), "\x00")
 		return r.requireTrashItem(name)
 	})
@@ -94,7 +95,7 @@ func (r *reader) scanTrashKeys(keys keyRange) Scan[TrashItem] {
 func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
 	return func(yield func(TrashItem, error) bool) {
 		for _, prefix := range []key{encodeTrashPathKey(path, ""), newKey(tableTrashPath).withString(exnode.DirectoryPrefix(path))} {
-			for item, err := range r.scanTrashKeys(withPrefix(prefix).startAfter(newKey(tableTrashPath).withString(cursor))) {
+			for item, err := range r.scanTrashKeys(rowstore.WithPrefix(prefix).StartAfter(newKey(tableTrashPath).withString(cursor))) {
 				if !yield(item, err) || err != nil {
 					return
 				}
@@ -113,7 +114,7 @@ func (a *Access) MayRestore(item TrashItem) bool {
 func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
 	return func(yield func(TrashItem, error) bool) {
 		for ancestor, _ := splitPath(path); ancestor != rootPath; ancestor, _ = splitPath(ancestor) {
-			for item, err := range a.reader.scanTrashKeys(withPrefix(encodeTrashPathKey(ancestor, ""))) {
+			for item, err := range a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(ancestor, ""))) {
 				found := false
 				if err == nil {
 					item.Entry, found, err = a.reader.getDescendant(item.Entry, path[len(ancestor)+1:])
@@ -128,7 +129,7 @@ func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
 
 // findLatestTrashItem returns the caller's latest item for a path, or the one with the given ID unless that is zero.
 func (a *Access) findLatestTrashItem(path string, id TrashID) (latest TrashItem, err error) {
-	direct := a.reader.scanTrashKeys(withPrefix(encodeTrashPathKey(path, "")).inReverse())
+	direct := a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(path, "")).InReverse())
 	for _, scan := range []Scan[TrashItem]{direct, a.ScanNestedTrash(path)} {
 		for item, err := range scan {
 			if err != nil {

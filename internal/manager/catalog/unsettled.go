@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // IsSettled reports whether an extent's committed replicas are exactly what a
@@ -28,8 +29,8 @@ func IsSettled(extent Extent, policy exnode.Policy, depots *DepotTable) bool {
 // IsSettled, starting after the given one. The zero ID starts at the first.
 // An extent of a removed content stays in the set until it is collected.
 func (r *reader) ScanUnsettled(after ExtentID) Scan[ExtentID] {
-	keys := withPrefix(newKey(tableUnsettled)).startAfter(newKey(tableUnsettled).withExtent(after))
-	return scanRows(r, keys, func(suffix, _ []byte) (ExtentID, error) { return decodeExtentID(suffix), nil })
+	keys := rowstore.WithPrefix(newKey(tableUnsettled)).StartAfter(newKey(tableUnsettled).withExtent(after))
+	return rowstore.ScanRange(&r.rows, keys, func(suffix, _ []byte) (ExtentID, error) { return decodeExtentID(suffix), nil })
 }
 
 // GetLastUnsettledRevision returns a revision after which no extent has been added to the unsettled set, or changed in it.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -15,7 +16,7 @@ import (
 type uploadRow struct{ keySuffix, value []byte }
 
 func (r *reader) loadUploadRows() (err error) {
-	r.uploadRows, _, err = Collect(scanRows(r, withPrefix(newKey(tableUpload)), func(suffix, value []byte) (uploadRow, error) {
+	r.uploadRows, _, err = Collect(rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableUpload)), func(suffix, value []byte) (uploadRow, error) {
 		return uploadRow{bytes.Clone(suffix), bytes.Clone(value)}, nil
 	}), -1)
 	return err
@@ -26,7 +27,7 @@ func (r *reader) ScanUploads() Scan[Upload] {
 	return func(yield func(Upload, error) bool) {
 		for _, row := range r.uploadRows {
 			upload, err := decodeUpload(row.keySuffix, row.value)
-			if !yield(upload, wrapStorageError(err)) || err != nil {
+			if !yield(upload, rowstore.WrapError(err)) || err != nil {
 				return
 			}
 		}

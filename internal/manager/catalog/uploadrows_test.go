@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -30,7 +31,7 @@ func TestUploadRowsInMemoryMatchTheDatabase(t *testing.T) {
 		}
 		change.close()
 
-		stored := reader{source: store.db}
+		stored := reader{rows: rowstore.Reader{Source: store.db}}
 		require.NoError(t, stored.loadUploadRows())
 		require.Equal(t, append([]uploadRow{}, stored.uploadRows...), append([]uploadRow{}, store.state.uploadRows...))
 		require.Equal(t, previousCopy, previous, "older views share these rows")

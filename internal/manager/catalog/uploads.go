@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
@@ -69,7 +70,7 @@ func encodePendingKey(upload UploadID, path string) key {
 }
 
 func decodeUpload(suffix, value []byte) (Upload, error) {
-	record, err := decodeMessage[pb.UploadRecord](suffix, value)
+	record, err := rowstore.DecodeMessage[pb.UploadRecord](suffix, value)
 	return Upload{
 		ID:             UploadID(record.GetToken().GetId()),
 		Epoch:          record.GetToken().GetEpoch(),
@@ -110,7 +111,7 @@ func (t *transaction) writeUpload(upload Upload) {
 
 // GetUpload returns an active or interrupted upload.
 func (r *reader) GetUpload(id UploadID) (Upload, bool, error) {
-	return getRow(r, encodeUploadKey(id), decodeUpload)
+	return rowstore.Get(&r.rows, encodeUploadKey(id), decodeUpload)
 }
 
 // RequireUpload returns the upload of a user's token. It fails with
@@ -136,11 +137,11 @@ func (r *reader) decodePendingRow(_, value []byte) (Content, error) {
 // ScanPending iterates over the pending contents of an upload in order of
 // path, starting after the given path, which may be empty.
 func (r *reader) ScanPending(upload UploadID, after string) Scan[Content] {
-	return scanRows(r, withPrefix(encodePendingKey(upload, "")).startAfter(encodePendingKey(upload, after)), r.decodePendingRow)
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodePendingKey(upload, "")).StartAfter(encodePendingKey(upload, after)), r.decodePendingRow)
 }
 
 func (r *reader) getPendingContent(upload UploadID, path string) (Content, bool, error) {
-	return getRow(r, encodePendingKey(upload, path), r.decodePendingRow)
+	return rowstore.Get(&r.rows, encodePendingKey(upload, path), r.decodePendingRow)
 }
 
 func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 )
 
@@ -23,8 +24,8 @@ func (r *reader) checkVersionCondition(path string, changed, expected exnode.Ver
 	if uint64(expected) >= consensus.GetEpochStart(uint64(r.revision)) {
 		return nil
 	}
-	keys := withPrefix(newKey(tableDiscarded)).startAfter(newKey(tableDiscarded).withUint64(uint64(expected)))
-	lastKept, found, err := getFirstRow(r, keys, decodeInt64Value)
+	keys := rowstore.WithPrefix(newKey(tableDiscarded)).StartAfter(newKey(tableDiscarded).withUint64(uint64(expected)))
+	lastKept, found, err := rowstore.GetFirst(&r.rows, keys, decodeInt64Value)
 	if found && expected > exnode.Version(lastKept) {
 		return reject(connect.CodeAborted, "version %d of %q was discarded when the catalog went back to version %d", expected, path, lastKept)
 	}

@@ -18,6 +18,6 @@ func (v *View) Superseded() <-chan struct{} { return v.superseded }
 // Close releases the view. Call it exactly once for each time the view was opened.
 func (v *View) Close() {
 	if v.references.Add(-1) == 0 {
-		_ = v.source.Close() // closing a Pebble snapshot cannot fail
+		_ = v.rows.Source.Close() // closing a Pebble snapshot cannot fail
 	}
 }

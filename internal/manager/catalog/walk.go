@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 )
 
 // Walk selects a part of a tree.
@@ -23,7 +25,7 @@ type Walk struct {
 func (r *reader) ScanDescendants(root Entry, walk Walk) Scan[Entry] {
 	return func(yield func(Entry, error) bool) {
 		var walkErr error
-		err := r.withIterator(withPrefix(newKey(tableEntry)), func(iterator *pebble.Iterator) error {
+		err := r.rows.WithIterator(rowstore.WithPrefix(newKey(tableEntry)), func(iterator *pebble.Iterator) error {
 			_, walkErr = treeWalker{Walk: walk, iterator: iterator, yield: yield}.visitDirectory(root)
 			return nil
 		})
@@ -55,9 +57,9 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 	keyPrefix := encodeEntryKey(directory.Directory, "")
 	isValid := w.seekChild(directory, max(prefix, w.Start))
 	for isValid && bytes.HasPrefix(w.iterator.Key(), keyPrefix) {
-		child, err := decodeCurrentRow(w.iterator, decodeEntry)
+		child, err := rowstore.DecodeCurrent(w.iterator, decodeEntry)
 		if err != nil {
-			return false, wrapStorageError(err)
+			return false, rowstore.WrapError(err)
 		}
 		child = child.placeBelow(directory)
 		sortKey := child.SortKey()
@@ -79,7 +81,7 @@ func (w treeWalker) visitDirectory(directory Entry) (bool, error) {
 		}
 		isValid = w.iterator.SeekGE(encodeEntryKey(directory.Directory, child.getSortName()+"\x00"))
 	}
-	err := wrapStorageError(w.iterator.Error())
+	err := rowstore.WrapError(w.iterator.Error())
 	return err == nil, err
 }
 
@@ -153,16 +155,16 @@ func (a *Access) ScanFiles(root Entry, firstPath string) Scan[File] {
 
 // ContentReader looks up the contents of many entries. Files that were saved together have
 // consecutive IDs, so it costs little more than a scan. It must be closed before its view.
-type ContentReader struct{ cursor rowCursor[Content] }
+type ContentReader struct{ cursor *rowstore.Cursor[Content] }
 
 // NewContentReader returns a reader, which does not see later writes.
 func (r *reader) NewContentReader() *ContentReader {
-	return &ContentReader{rowCursor[Content]{source: r.source, decode: decodeContent}}
+	return &ContentReader{rowstore.NewCursor(&r.rows, decodeContent)}
 }
 
 // RequireFile returns the file of an entry that is a regular file.
 func (r *ContentReader) RequireFile(entry Entry) (File, error) {
-	content, found, err := r.cursor.getRow(newKey(tableContent).withContent(entry.Content))
+	content, found, err := r.cursor.Get(newKey(tableContent).withContent(entry.Content))
 	if err == nil && !found {
 		err = reject(connect.CodeNotFound, "content %d of %q does not exist", entry.Content, entry.Path)
 	}
@@ -170,4 +172,4 @@ func (r *ContentReader) RequireFile(entry Entry) (File, error) {
 }
 
 // Close releases the reader.
-func (r *ContentReader) Close() { r.cursor.close() }
+func (r *ContentReader) Close() { r.cursor.Close() }

@@ -1,4 +1,4 @@
-package catalog
+package rowstore
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,26 +15,17 @@ import (
 
 const restoredTableSize = 32 << 20
 
-// Restore implements [consensus.StateMachine]. It converts the snapshot to
-// sorted tables that also delete every older key, and ingests them in one
-// atomic step. Until then, and in views opened before, the old state stays whole.
-func (s *Store) Restore(source io.Reader) error {
-	fileSystem := s.config.FileSystem
-	builder := tableBuilder{
-		fileSystem: fileSystem,
-		directory:  fileSystem.PathJoin(s.config.Directory, "restore"),
-		options:    s.options.MakeWriterOptions(0, s.db.TableFormat()),
-		start:      allKeys.start,
-	}
+// Restore replaces all rows of db, which was opened with options, by those of a snapshot. It converts them to sorted
+// tables in temporaryDirectory that also delete every older key, calls beforeReplacing, and ingests them in
+// one atomic step. Until then, and in Pebble snapshots that were opened before, the old state stays whole.
+func Restore(db *pebble.DB, options *pebble.Options, temporaryDirectory string, source io.Reader, beforeReplacing func()) error {
+	builder := tableBuilder{fileSystem: options.FS, directory: temporaryDirectory, options: options.MakeWriterOptions(0, db.TableFormat()), start: allKeys.Start}
 	defer builder.removeTables()
 	if err := builder.buildTables(source); err != nil {
-		return fmt.Errorf("restore catalog: %w", err)
+		return err
 	}
-	s.stopMigration()
-	if err := s.db.Ingest(context.Background(), builder.paths); err != nil {
-		return fmt.Errorf("ingest restored catalog: %w", err)
-	}
-	return s.reloadState()
+	beforeReplacing()
+	return db.Ingest(context.Background(), builder.paths)
 }
 
 // tableBuilder writes rows to tables whose key ranges partition allKeys.
@@ -43,7 +35,7 @@ type tableBuilder struct {
 	options    sstable.WriterOptions
 	paths      []string
 	writer     *sstable.Writer
-	start      key // of the current table's range
+	start      []byte // of the current table's range
 }
 
 func (b *tableBuilder) buildTables(source io.Reader) error {
@@ -57,10 +49,10 @@ func (b *tableBuilder) buildTables(source io.Reader) error {
 	if err := b.startTable(); err != nil {
 		return err
 	}
-	if err := readSnapshot(source, b.addRow); err != nil {
+	if err := ReadSnapshot(source, b.addRow); err != nil {
 		return err
 	}
-	return b.finishTable(allKeys.end)
+	return b.finishTable(allKeys.End)
 }
 
 func (b *tableBuilder) addRow(rowKey, value []byte) error {
@@ -87,7 +79,7 @@ func (b *tableBuilder) startTable() error {
 }
 
 // finishTable adds a tombstone over the table's range, which does not apply to rows of the same table.
-func (b *tableBuilder) finishTable(end key) error {
+func (b *tableBuilder) finishTable(end []byte) error {
 	err := errors.Join(b.writer.DeleteRange(b.start, end), b.writer.Close())
 	b.writer, b.start = nil, end
 	return err

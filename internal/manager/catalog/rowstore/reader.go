@@ -1,0 +1,114 @@
+// Package rowstore reads and copies the rows of a Pebble database. The first byte of
+// a key selects a table. The package knows nothing else about keys or values.
+package rowstore
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+// ErrStorage marks a failure of this manager's database. Other managers do not
+// share it, so it stops the manager instead of becoming a command's result.
+var ErrStorage = errors.New("catalog storage")
+
+// WrapError marks err, unless it is nil, as an ErrStorage.
+func WrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrStorage, err)
+}
+
+// Reader reads a database, a snapshot of one, or a batch with its own writes.
+type Reader struct {
+	Source  pebble.Reader
+	keySets []keySet
+}
+
+// Decoder converts a row to a value. It receives the key without its table
+// byte, and must not retain either argument.
+type Decoder[T any] func(suffix, value []byte) (T, error)
+
+// Get looks up one row.
+func Get[T any](r *Reader, rowKey []byte, decode Decoder[T]) (row T, found bool, err error) {
+	if r.isKnownAbsent(rowKey) {
+		return row, false, nil
+	}
+	value, closer, err := r.Source.Get(rowKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return row, false, nil
+	}
+	if err == nil {
+		defer closer.Close()
+		row, err = decode(rowKey[1:], value)
+	}
+	return row, err == nil, WrapError(err)
+}
+
+// ScanRange iterates over the rows in a range. It does not see writes made after it starts.
+func ScanRange[T any](r *Reader, keys Range, decode Decoder[T]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		err := r.WithIterator(keys, func(iterator *pebble.Iterator) error {
+			first, next := iterator.First, iterator.Next
+			if keys.descending {
+				first, next = iterator.Last, iterator.Prev
+			}
+			for valid := first(); valid; valid = next() {
+				row, err := DecodeCurrent(iterator, decode)
+				if err != nil || !yield(row, nil) {
+					return err
+				}
+			}
+			return iterator.Error()
+		})
+		if err != nil {
+			yield(*new(T), err)
+		}
+	}
+}
+
+// GetFirst returns the first row that a scan of the range would yield.
+func GetFirst[T any](r *Reader, keys Range, decode Decoder[T]) (row T, found bool, err error) {
+	for row, err := range ScanRange(r, keys, decode) {
+		return row, err == nil, err
+	}
+	return row, false, nil
+}
+
+// WithIterator calls use with an iterator over a range, unless that is empty.
+func (r *Reader) WithIterator(keys Range, use func(*pebble.Iterator) error) error {
+	if keys.isEmpty() {
+		return nil
+	}
+	iterator, err := r.Source.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
+	if err == nil {
+		defer iterator.Close()
+		err = use(iterator)
+	}
+	return WrapError(err)
+}
+
+// DecodeCurrent decodes the row at which an iterator is.
+func DecodeCurrent[T any](iterator *pebble.Iterator, decode Decoder[T]) (row T, err error) {
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return row, err
+	}
+	return decode(iterator.Key()[1:], value)
+}
+
+// DecodeMessage is the decoder of a table whose values are messages of type M.
+func DecodeMessage[M any, P interface {
+	*M
+	proto.Message
+}](_, value []byte) (P, error) {
+	message := P(new(M))
+	return message, proto.Unmarshal(value, message)
+}
+
+// DecodeKeySuffix is the decoder that ignores values.
+func DecodeKeySuffix(suffix, _ []byte) (string, error) { return string(suffix), nil }
