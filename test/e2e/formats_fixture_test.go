@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"bytes"
 	"errors"
 	"flag"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/groupclient"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/test/harness"
@@ -98,8 +100,9 @@ func reissueCertificates(t *testing.T, directory string) *identity.Authority {
 		bundle, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if filepath.Base(path) == "authority.pem" {
-			_, err = identity.ParseAuthority(bundle)
-			require.NoError(t, err)
+			stored, parseErr := identity.ParseAuthority(bundle)
+			require.NoError(t, parseErr)
+			renameBackupCluster(t, directory, stored, authority)
 			bundle, err = authority.EncodePEM()
 		} else {
 			stored, parseErr := identity.ParseCredentials(bundle)
@@ -109,4 +112,11 @@ func reissueCertificates(t *testing.T, directory string) *identity.Authority {
 		require.NoError(t, errors.Join(err, os.WriteFile(path, bundle, 0o600)))
 	}
 	return authority
+}
+
+// renameBackupCluster updates the header of the fixture's backup, which names its cluster by the authority.
+func renameBackupCluster(t *testing.T, directory string, stored, reissued *identity.Authority) {
+	storedID, reissuedID := groupclient.DeriveClusterID(stored.Certificate), groupclient.DeriveClusterID(reissued.Certificate)
+	backup := bytes.Replace(readFixtureFile(t, directory, "catalog.snapshot"), []byte(storedID), []byte(reissuedID), 1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "catalog.snapshot"), backup, 0o600))
 }

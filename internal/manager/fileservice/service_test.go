@@ -168,12 +168,13 @@ func TestBriefListingIdentifiesContents(t *testing.T) {
 	require.Nil(t, file.GetPolicy())
 }
 
-func TestGetUsage(t *testing.T) {
+func TestDirectoryHasTheTotalsOfItsTree(t *testing.T) {
 	f := newFixture(t)
 	f.SaveFiles(f.ctx, f.token, catalogtest.NewFile("/run/a", 1), catalogtest.NewFile("/run/ab/c", 2), catalogtest.NewFile("/run2", 4))
-	for root, expected := range map[string][]int64{"/": {3, 2, 700}, "/run": {2, 1, 300}, "/run/a": {1, 0, 100}} {
-		usage, err := f.service.GetUsage(f.ctx, &pb.GetUsageRequest{Path: []byte(root)})
+	for root, expected := range map[string][]int64{"/": {3, 2, 700}, "/run": {2, 1, 300}} {
+		response, err := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte(root)})
 		require.NoError(t, err)
+		usage := response.GetFile().GetTree()
 		require.Equal(t, expected, []int64{usage.GetFiles(), usage.GetDirectories(), usage.GetBytes()}, root)
 	}
 }

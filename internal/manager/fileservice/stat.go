@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -59,26 +58,4 @@ func (s *Service) ListExtents(ctx context.Context, request *pb.ListExtentsReques
 	}
 	response.Depots = page.encodeExtents()
 	return response, nil
-}
-
-// GetUsage returns the totals of a tree. Symlinks count as files, and a directory does not count itself.
-func (s *Service) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
-	view, err := s.Catalog.OpenView(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	access := view.NewAccess(catalog.GetCaller(ctx))
-	root, err := access.RequireEntry(string(request.GetPath()))
-	if err != nil {
-		return nil, err
-	}
-	if !root.IsDirectory() {
-		return &pb.GetUsageResponse{Files: 1, Bytes: root.Size}, nil
-	}
-	if err := access.CheckRead(root); err != nil {
-		return nil, err
-	}
-	tree, err := view.GetTree(root)
-	return &pb.GetUsageResponse{Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes}, err
 }

@@ -919,127 +919,6 @@ func (x *ListChangesResponse) GetRemovedPaths() [][]byte {
 	return nil
 }
 
-type GetUsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetUsageRequest) Reset() {
-	*x = GetUsageRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetUsageRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetUsageRequest) ProtoMessage() {}
-
-func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
-func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *GetUsageRequest) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
-func (x *GetUsageRequest) GetCursor() []byte {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-// GetUsageResponse has the totals of one page.
-type GetUsageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         int64                  `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
-	Directories   int64                  `protobuf:"varint,2,opt,name=directories,proto3" json:"directories,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	NextCursor    []byte                 `protobuf:"bytes,4,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetUsageResponse) Reset() {
-	*x = GetUsageResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetUsageResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetUsageResponse) ProtoMessage() {}
-
-func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
-func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *GetUsageResponse) GetFiles() int64 {
-	if x != nil {
-		return x.Files
-	}
-	return 0
-}
-
-func (x *GetUsageResponse) GetDirectories() int64 {
-	if x != nil {
-		return x.Directories
-	}
-	return 0
-}
-
-func (x *GetUsageResponse) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *GetUsageResponse) GetNextCursor() []byte {
-	if x != nil {
-		return x.NextCursor
-	}
-	return nil
-}
-
 // CacheScope is the entries of a directory, or with is_tree those of all its descendants too.
 type CacheScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +930,7 @@ type CacheScope struct {
 
 func (x *CacheScope) Reset() {
 	*x = CacheScope{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +942,7 @@ func (x *CacheScope) String() string {
 func (*CacheScope) ProtoMessage() {}
 
 func (x *CacheScope) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +955,7 @@ func (x *CacheScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheScope.ProtoReflect.Descriptor instead.
 func (*CacheScope) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CacheScope) GetPath() []byte {
@@ -1111,7 +990,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1002,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1015,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevalidateRequest) GetPath() []byte {
@@ -1192,7 +1071,7 @@ type RevalidateResponse struct {
 
 func (x *RevalidateResponse) Reset() {
 	*x = RevalidateResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1083,7 @@ func (x *RevalidateResponse) String() string {
 func (*RevalidateResponse) ProtoMessage() {}
 
 func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1096,7 @@ func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateResponse.ProtoReflect.Descriptor instead.
 func (*RevalidateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevalidateResponse) GetRevision() uint64 {
@@ -1255,7 +1134,7 @@ type MakeDirectoryRequest struct {
 
 func (x *MakeDirectoryRequest) Reset() {
 	*x = MakeDirectoryRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1146,7 @@ func (x *MakeDirectoryRequest) String() string {
 func (*MakeDirectoryRequest) ProtoMessage() {}
 
 func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1159,7 @@ func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MakeDirectoryRequest) GetRequestId() []byte {
@@ -1327,7 +1206,7 @@ type MakeDirectoryResponse struct {
 
 func (x *MakeDirectoryResponse) Reset() {
 	*x = MakeDirectoryResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1218,7 @@ func (x *MakeDirectoryResponse) String() string {
 func (*MakeDirectoryResponse) ProtoMessage() {}
 
 func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1231,7 @@ func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MakeDirectoryResponse) GetCreated() bool {
@@ -1370,14 +1249,14 @@ type MoveRequest struct {
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Destination   []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"` // only in log entries of catalog format 1, which moved a tree in batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1268,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1281,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveRequest) GetRequestId() []byte {
@@ -1436,7 +1315,7 @@ func (x *MoveRequest) GetCursor() []byte {
 type MoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id and next_cursor
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // this and next_cursor are only in results of format 1
 	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1444,7 +1323,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1335,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1348,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveResponse) GetEntries() int64 {
@@ -1500,17 +1379,17 @@ type RemoveRequest struct {
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Recursive     bool                   `protobuf:"varint,3,opt,name=recursive,proto3" json:"recursive,omitempty"`                                                    // otherwise a directory must be empty
 	ExpectedType  FileType               `protobuf:"varint,4,opt,name=expected_type,json=expectedType,proto3,enum=depotfs.v1.FileType" json:"expected_type,omitempty"` // if set, an entry of another type is not_found
-	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"` // if set, the request is aborted if the entry at path changed after this version
-	Purge         bool                   `protobuf:"varint,7,opt,name=purge,proto3" json:"purge,omitempty"`                          // bypass the trash
-	DryRun        bool                   `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`          // check and count, but remove nothing
+	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                           // as in MoveRequest
+	IfVersion     uint64                 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`                                   // if set, the request is aborted if the entry at path changed after this version
+	Purge         bool                   `protobuf:"varint,7,opt,name=purge,proto3" json:"purge,omitempty"`                                                            // bypass the trash
+	DryRun        bool                   `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`                                            // check and count, but remove nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1401,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1414,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveRequest) GetRequestId() []byte {
@@ -1598,7 +1477,7 @@ type RemoveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // repeat the request, with a new request_id and next_cursor
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // as in MoveResponse
 	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1606,7 +1485,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1497,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1510,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveResponse) GetEntries() int64 {
@@ -1680,7 +1559,7 @@ type ChangeAccessRequest struct {
 
 func (x *ChangeAccessRequest) Reset() {
 	*x = ChangeAccessRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1571,7 @@ func (x *ChangeAccessRequest) String() string {
 func (*ChangeAccessRequest) ProtoMessage() {}
 
 func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1584,7 @@ func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessRequest.ProtoReflect.Descriptor instead.
 func (*ChangeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeAccessRequest) GetRequestId() []byte {
@@ -1769,7 +1648,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1660,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1673,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ModeChange) GetClearBits() uint32 {
@@ -1830,7 +1709,7 @@ type ChangeAccessResponse struct {
 
 func (x *ChangeAccessResponse) Reset() {
 	*x = ChangeAccessResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1721,7 @@ func (x *ChangeAccessResponse) String() string {
 func (*ChangeAccessResponse) ProtoMessage() {}
 
 func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1734,7 @@ func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessResponse.ProtoReflect.Descriptor instead.
 func (*ChangeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeAccessResponse) GetEntries() int64 {
@@ -1898,7 +1777,7 @@ type SetChecksumsRequest struct {
 
 func (x *SetChecksumsRequest) Reset() {
 	*x = SetChecksumsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1789,7 @@ func (x *SetChecksumsRequest) String() string {
 func (*SetChecksumsRequest) ProtoMessage() {}
 
 func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1802,7 @@ func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetChecksumsRequest) GetRequestId() []byte {
@@ -1949,7 +1828,7 @@ type SetChecksumsResponse struct {
 
 func (x *SetChecksumsResponse) Reset() {
 	*x = SetChecksumsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +1840,7 @@ func (x *SetChecksumsResponse) String() string {
 func (*SetChecksumsResponse) ProtoMessage() {}
 
 func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +1853,7 @@ func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*SetChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetChecksumsResponse) GetStoredItems() int64 {
@@ -2000,7 +1879,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +1891,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +1904,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrashItem) GetId() uint64 {
@@ -2082,7 +1961,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +1973,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +1986,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTrashRequest) GetPath() []byte {
@@ -2134,7 +2013,7 @@ type ListTrashResponse struct {
 
 func (x *ListTrashResponse) Reset() {
 	*x = ListTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2025,7 @@ func (x *ListTrashResponse) String() string {
 func (*ListTrashResponse) ProtoMessage() {}
 
 func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2038,7 @@ func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashResponse.ProtoReflect.Descriptor instead.
 func (*ListTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTrashResponse) GetItems() []*TrashItem {
@@ -2190,7 +2069,7 @@ type RestoreTrashRequest struct {
 
 func (x *RestoreTrashRequest) Reset() {
 	*x = RestoreTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2081,7 @@ func (x *RestoreTrashRequest) String() string {
 func (*RestoreTrashRequest) ProtoMessage() {}
 
 func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2094,7 @@ func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreTrashRequest) GetRequestId() []byte {
@@ -2256,7 +2135,7 @@ type RestoreTrashResponse struct {
 
 func (x *RestoreTrashResponse) Reset() {
 	*x = RestoreTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2147,7 @@ func (x *RestoreTrashResponse) String() string {
 func (*RestoreTrashResponse) ProtoMessage() {}
 
 func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2160,7 @@ func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreTrashResponse) GetEntries() int64 {
@@ -2298,7 +2177,7 @@ func (x *RestoreTrashResponse) GetBytes() int64 {
 	return 0
 }
 
-// EmptyTrashRequest purges one batch of the caller's items that were at or below path. An admin purges everyone's.
+// EmptyTrashRequest purges one batch of the items that the caller owns and that were at or below path. An admin purges everyone's.
 type EmptyTrashRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -2310,7 +2189,7 @@ type EmptyTrashRequest struct {
 
 func (x *EmptyTrashRequest) Reset() {
 	*x = EmptyTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2201,7 @@ func (x *EmptyTrashRequest) String() string {
 func (*EmptyTrashRequest) ProtoMessage() {}
 
 func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2214,7 @@ func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
 func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EmptyTrashRequest) GetRequestId() []byte {
@@ -2370,7 +2249,7 @@ type EmptyTrashResponse struct {
 
 func (x *EmptyTrashResponse) Reset() {
 	*x = EmptyTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2261,7 @@ func (x *EmptyTrashResponse) String() string {
 func (*EmptyTrashResponse) ProtoMessage() {}
 
 func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2274,7 @@ func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
 func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{34}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EmptyTrashResponse) GetEntries() int64 {
@@ -2429,7 +2308,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2320,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[35]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2360,7 @@ type SetChecksumsRequest_Item struct {
 
 func (x *SetChecksumsRequest_Item) Reset() {
 	*x = SetChecksumsRequest_Item{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2372,7 @@ func (x *SetChecksumsRequest_Item) String() string {
 func (*SetChecksumsRequest_Item) ProtoMessage() {}
 
 func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[36]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2385,7 @@ func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest_Item.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26, 0}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *SetChecksumsRequest_Item) GetContentId() uint64 {
@@ -2605,16 +2484,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\b \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
 	"unfinished\x12#\n" +
-	"\rremoved_paths\x18\t \x03(\fR\fremovedPaths\"=\n" +
-	"\x0fGetUsageRequest\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x81\x01\n" +
-	"\x10GetUsageResponse\x12\x14\n" +
-	"\x05files\x18\x01 \x01(\x03R\x05files\x12 \n" +
-	"\vdirectories\x18\x02 \x01(\x03R\vdirectories\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1f\n" +
-	"\vnext_cursor\x18\x04 \x01(\fR\n" +
-	"nextCursor\"9\n" +
+	"\rremoved_paths\x18\t \x03(\fR\fremovedPaths\"9\n" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +
@@ -2737,7 +2607,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor2\xf6\t\n" +
+	"nextCursor2\xaf\t\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +
@@ -2748,8 +2618,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
 	"\vListChanges\x12\x1e.depotfs.v1.ListChangesRequest\x1a\x1f.depotfs.v1.ListChangesResponse\x12K\n" +
 	"\n" +
-	"Revalidate\x12\x1d.depotfs.v1.RevalidateRequest\x1a\x1e.depotfs.v1.RevalidateResponse\x12E\n" +
-	"\bGetUsage\x12\x1b.depotfs.v1.GetUsageRequest\x1a\x1c.depotfs.v1.GetUsageResponse\x12T\n" +
+	"Revalidate\x12\x1d.depotfs.v1.RevalidateRequest\x1a\x1e.depotfs.v1.RevalidateResponse\x12T\n" +
 	"\rMakeDirectory\x12 .depotfs.v1.MakeDirectoryRequest\x1a!.depotfs.v1.MakeDirectoryResponse\x129\n" +
 	"\x04Move\x12\x17.depotfs.v1.MoveRequest\x1a\x18.depotfs.v1.MoveResponse\x12?\n" +
 	"\x06Remove\x12\x19.depotfs.v1.RemoveRequest\x1a\x1a.depotfs.v1.RemoveResponse\x12Q\n" +
@@ -2772,7 +2641,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -2786,64 +2655,62 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*ListPendingResponse)(nil),        // 9: depotfs.v1.ListPendingResponse
 	(*ListChangesRequest)(nil),         // 10: depotfs.v1.ListChangesRequest
 	(*ListChangesResponse)(nil),        // 11: depotfs.v1.ListChangesResponse
-	(*GetUsageRequest)(nil),            // 12: depotfs.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),           // 13: depotfs.v1.GetUsageResponse
-	(*CacheScope)(nil),                 // 14: depotfs.v1.CacheScope
-	(*RevalidateRequest)(nil),          // 15: depotfs.v1.RevalidateRequest
-	(*RevalidateResponse)(nil),         // 16: depotfs.v1.RevalidateResponse
-	(*MakeDirectoryRequest)(nil),       // 17: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil),      // 18: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),                // 19: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),               // 20: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),              // 21: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),             // 22: depotfs.v1.RemoveResponse
-	(*ChangeAccessRequest)(nil),        // 23: depotfs.v1.ChangeAccessRequest
-	(*ModeChange)(nil),                 // 24: depotfs.v1.ModeChange
-	(*ChangeAccessResponse)(nil),       // 25: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsRequest)(nil),        // 26: depotfs.v1.SetChecksumsRequest
-	(*SetChecksumsResponse)(nil),       // 27: depotfs.v1.SetChecksumsResponse
-	(*TrashItem)(nil),                  // 28: depotfs.v1.TrashItem
-	(*ListTrashRequest)(nil),           // 29: depotfs.v1.ListTrashRequest
-	(*ListTrashResponse)(nil),          // 30: depotfs.v1.ListTrashResponse
-	(*RestoreTrashRequest)(nil),        // 31: depotfs.v1.RestoreTrashRequest
-	(*RestoreTrashResponse)(nil),       // 32: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashRequest)(nil),          // 33: depotfs.v1.EmptyTrashRequest
-	(*EmptyTrashResponse)(nil),         // 34: depotfs.v1.EmptyTrashResponse
-	(*StatBatchRequest_ByteRange)(nil), // 35: depotfs.v1.StatBatchRequest.ByteRange
-	(*SetChecksumsRequest_Item)(nil),   // 36: depotfs.v1.SetChecksumsRequest.Item
-	(*File)(nil),                       // 37: depotfs.v1.File
-	(*Depot)(nil),                      // 38: depotfs.v1.Depot
-	(*Extent)(nil),                     // 39: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 40: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 41: depotfs.v1.Attributes
-	(FileType)(0),                      // 42: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 43: depotfs.v1.Checksums
+	(*CacheScope)(nil),                 // 12: depotfs.v1.CacheScope
+	(*RevalidateRequest)(nil),          // 13: depotfs.v1.RevalidateRequest
+	(*RevalidateResponse)(nil),         // 14: depotfs.v1.RevalidateResponse
+	(*MakeDirectoryRequest)(nil),       // 15: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil),      // 16: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),                // 17: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),               // 18: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),              // 19: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),             // 20: depotfs.v1.RemoveResponse
+	(*ChangeAccessRequest)(nil),        // 21: depotfs.v1.ChangeAccessRequest
+	(*ModeChange)(nil),                 // 22: depotfs.v1.ModeChange
+	(*ChangeAccessResponse)(nil),       // 23: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsRequest)(nil),        // 24: depotfs.v1.SetChecksumsRequest
+	(*SetChecksumsResponse)(nil),       // 25: depotfs.v1.SetChecksumsResponse
+	(*TrashItem)(nil),                  // 26: depotfs.v1.TrashItem
+	(*ListTrashRequest)(nil),           // 27: depotfs.v1.ListTrashRequest
+	(*ListTrashResponse)(nil),          // 28: depotfs.v1.ListTrashResponse
+	(*RestoreTrashRequest)(nil),        // 29: depotfs.v1.RestoreTrashRequest
+	(*RestoreTrashResponse)(nil),       // 30: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 31: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 32: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 33: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 34: depotfs.v1.SetChecksumsRequest.Item
+	(*File)(nil),                       // 35: depotfs.v1.File
+	(*Depot)(nil),                      // 36: depotfs.v1.Depot
+	(*Extent)(nil),                     // 37: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 38: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 39: depotfs.v1.Attributes
+	(FileType)(0),                      // 40: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 41: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	37, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	38, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	35, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	37, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	38, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	37, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	38, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	39, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	38, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	38, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	38, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	40, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	14, // 15: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
-	14, // 16: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	41, // 17: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	42, // 18: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	24, // 19: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	36, // 20: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	37, // 21: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	28, // 22: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	43, // 23: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	35, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	36, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	33, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	35, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	36, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	35, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	35, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	36, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	36, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	35, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	36, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	35, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
+	36, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
+	38, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	12, // 15: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
+	12, // 16: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
+	39, // 17: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	40, // 18: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	22, // 19: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	34, // 20: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	35, // 21: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	26, // 22: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	41, // 23: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
 	0,  // 24: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
 	2,  // 25: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
 	4,  // 26: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
@@ -2851,35 +2718,33 @@ var file_depotfs_v1_files_proto_depIdxs = []int32{
 	6,  // 28: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
 	8,  // 29: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
 	10, // 30: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	15, // 31: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	12, // 32: depotfs.v1.FileService.GetUsage:input_type -> depotfs.v1.GetUsageRequest
-	17, // 33: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	19, // 34: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	21, // 35: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	23, // 36: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	26, // 37: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	29, // 38: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	31, // 39: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	33, // 40: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 41: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 42: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 43: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 44: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 45: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 46: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 47: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	16, // 48: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	13, // 49: depotfs.v1.FileService.GetUsage:output_type -> depotfs.v1.GetUsageResponse
-	18, // 50: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	20, // 51: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	22, // 52: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	25, // 53: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	27, // 54: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	30, // 55: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	32, // 56: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	34, // 57: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	41, // [41:58] is the sub-list for method output_type
-	24, // [24:41] is the sub-list for method input_type
+	13, // 31: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	15, // 32: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	17, // 33: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	19, // 34: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	21, // 35: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	24, // 36: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	27, // 37: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	29, // 38: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	31, // 39: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 40: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 41: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 42: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 43: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 44: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 45: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 46: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
+	14, // 47: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	16, // 48: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	18, // 49: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	20, // 50: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	23, // 51: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	25, // 52: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	28, // 53: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	30, // 54: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	32, // 55: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2891,14 +2756,14 @@ func file_depotfs_v1_files_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_files_proto_msgTypes[23].OneofWrappers = []any{}
+	file_depotfs_v1_files_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,8 +49,6 @@ const (
 	FileServiceListChangesProcedure = "/depotfs.v1.FileService/ListChanges"
 	// FileServiceRevalidateProcedure is the fully-qualified name of the FileService's Revalidate RPC.
 	FileServiceRevalidateProcedure = "/depotfs.v1.FileService/Revalidate"
-	// FileServiceGetUsageProcedure is the fully-qualified name of the FileService's GetUsage RPC.
-	FileServiceGetUsageProcedure = "/depotfs.v1.FileService/GetUsage"
 	// FileServiceMakeDirectoryProcedure is the fully-qualified name of the FileService's MakeDirectory
 	// RPC.
 	FileServiceMakeDirectoryProcedure = "/depotfs.v1.FileService/MakeDirectory"
@@ -86,7 +84,6 @@ type FileServiceClient interface {
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
-	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
 	Remove(context.Context, *pb.RemoveRequest) (*pb.RemoveResponse, error)
@@ -156,12 +153,6 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(fileServiceMethods.ByName("Revalidate")),
 			connect.WithClientOptions(opts...),
 		),
-		getUsage: connect.NewClient[pb.GetUsageRequest, pb.GetUsageResponse](
-			httpClient,
-			baseURL+FileServiceGetUsageProcedure,
-			connect.WithSchema(fileServiceMethods.ByName("GetUsage")),
-			connect.WithClientOptions(opts...),
-		),
 		makeDirectory: connect.NewClient[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse](
 			httpClient,
 			baseURL+FileServiceMakeDirectoryProcedure,
@@ -223,7 +214,6 @@ type fileServiceClient struct {
 	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
 	listChanges   *connect.Client[pb.ListChangesRequest, pb.ListChangesResponse]
 	revalidate    *connect.Client[pb.RevalidateRequest, pb.RevalidateResponse]
-	getUsage      *connect.Client[pb.GetUsageRequest, pb.GetUsageResponse]
 	makeDirectory *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
 	move          *connect.Client[pb.MoveRequest, pb.MoveResponse]
 	remove        *connect.Client[pb.RemoveRequest, pb.RemoveResponse]
@@ -296,15 +286,6 @@ func (c *fileServiceClient) ListChanges(ctx context.Context, req *pb.ListChanges
 // Revalidate calls depotfs.v1.FileService.Revalidate.
 func (c *fileServiceClient) Revalidate(ctx context.Context, req *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
 	response, err := c.revalidate.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// GetUsage calls depotfs.v1.FileService.GetUsage.
-func (c *fileServiceClient) GetUsage(ctx context.Context, req *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
-	response, err := c.getUsage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -396,7 +377,6 @@ type FileServiceHandler interface {
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
-	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
 	Remove(context.Context, *pb.RemoveRequest) (*pb.RemoveResponse, error)
@@ -460,12 +440,6 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		FileServiceRevalidateProcedure,
 		svc.Revalidate,
 		connect.WithSchema(fileServiceMethods.ByName("Revalidate")),
-		connect.WithHandlerOptions(opts...),
-	)
-	fileServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
-		FileServiceGetUsageProcedure,
-		svc.GetUsage,
-		connect.WithSchema(fileServiceMethods.ByName("GetUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServiceMakeDirectoryHandler := connect.NewUnaryHandlerSimple(
@@ -534,8 +508,6 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceListChangesHandler.ServeHTTP(w, r)
 		case FileServiceRevalidateProcedure:
 			fileServiceRevalidateHandler.ServeHTTP(w, r)
-		case FileServiceGetUsageProcedure:
-			fileServiceGetUsageHandler.ServeHTTP(w, r)
 		case FileServiceMakeDirectoryProcedure:
 			fileServiceMakeDirectoryHandler.ServeHTTP(w, r)
 		case FileServiceMoveProcedure:
@@ -591,10 +563,6 @@ func (UnimplementedFileServiceHandler) ListChanges(context.Context, *pb.ListChan
 
 func (UnimplementedFileServiceHandler) Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.Revalidate is not implemented"))
-}
-
-func (UnimplementedFileServiceHandler) GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.GetUsage is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error) {
