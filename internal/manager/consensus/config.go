@@ -125,3 +125,6 @@ func (c Config) openLogOrSubstitute() (*raftlog.Log, *pb.RaftCheckpoint, error) 
 	c.LogFileSystem, c.StorageFault = vfs.NewMem(), ""
 	return c.openLog()
 }
+
+// GetPolicy returns the cluster's current settings.
+func (n *Node) GetPolicy() Policy { return n.config.GetPolicy() }

@@ -28,6 +28,7 @@ const (
 	intervalPerProbe = 50 * time.Millisecond
 	// minTransferInterval limits how often one manager gives up leadership on an
 	// unstable network, because each transfer cancels the copies in progress.
+	// Half of a short repair window replaces it, so that it cannot stop repair for a whole window.
 	minTransferInterval = time.Minute
 )
 
@@ -35,6 +36,7 @@ const (
 type Group interface {
 	IsLeader() bool
 	Status() consensus.Status
+	GetPolicy() consensus.Policy
 	TransferLeadership(name string)
 }
 
@@ -53,7 +55,7 @@ func (m Monitor) Run(ctx context.Context) {
 		successor, probeCount := m.findSuccessor(ctx)
 		delay = time.Duration(probeCount) * intervalPerProbe
 		if successor != "" && m.transferLeadership(ctx, successor) {
-			delay = minTransferInterval
+			delay = min(minTransferInterval, m.Group.GetPolicy().RepairWindow/2)
 		}
 	}
 }

@@ -27,8 +27,9 @@ const otherManager = testSiteCount * testDepotsPerSite
 
 // simulation has the voters "a" (the first leader), "b" and "c", and the standby "d".
 type simulation struct {
-	isBlocked func(manager string, depot uint32, elapsed time.Duration) bool
-	startedAt time.Time
+	isBlocked    func(manager string, depot uint32, elapsed time.Duration) bool
+	repairWindow time.Duration
+	startedAt    time.Time
 
 	mutex      sync.Mutex
 	leaders    []string
@@ -37,7 +38,11 @@ type simulation struct {
 
 // runSimulation runs every manager's Monitor for ten minutes of simulated time.
 func runSimulation(t *testing.T, isBlocked func(manager string, depot uint32, elapsed time.Duration) bool) *simulation {
-	s := &simulation{isBlocked: isBlocked, leaders: []string{"a"}}
+	return runSimulationWithWindow(t, catalog.DefaultSettings.RepairWindow, isBlocked)
+}
+
+func runSimulationWithWindow(t *testing.T, repairWindow time.Duration, isBlocked func(manager string, depot uint32, elapsed time.Duration) bool) *simulation {
+	s := &simulation{isBlocked: isBlocked, repairWindow: repairWindow, leaders: []string{"a"}}
 	depots := make([]catalog.Depot, testSiteCount*testDepotsPerSite)
 	for index := range depots {
 		depots[index].Number, depots[index].Site = catalog.DepotNumber(index), exnode.Site(fmt.Sprint(index/testDepotsPerSite))
@@ -75,6 +80,10 @@ func (m simulatedManager) Status() consensus.Status {
 		status.Members = append(status.Members, consensus.MemberStatus{Member: consensus.Member{Name: name, Site: exnode.Site(name), Voter: name != "d"}, CaughtUp: true})
 	}
 	return status
+}
+
+func (m simulatedManager) GetPolicy() consensus.Policy {
+	return consensus.Policy{RepairWindow: m.repairWindow}
 }
 
 func (m simulatedManager) TransferLeadership(name string) {
@@ -150,6 +159,14 @@ func TestUnstableNetworkCausesAtMostOneTransferAMinutePerVoter(t *testing.T) {
 	})
 	require.Greater(t, len(s.leaders), 2)
 	require.LessOrEqual(t, len(s.leaders)-1, 2*10)
+}
+
+func TestLeaderHandsOverAgainWithinAShortRepairWindow(t *testing.T) {
+	const repairWindow = 20 * time.Second
+	s := runSimulationWithWindow(t, repairWindow, func(manager string, _ uint32, elapsed time.Duration) bool {
+		return elapsed < 3*repairWindow && manager != []string{"b", "a"}[elapsed/repairWindow%2]
+	})
+	require.Equal(t, []string{"a", "b", "a", "b"}, s.leaders)
 }
 
 func TestDeadSiteCausesOnlySampleProbes(t *testing.T) {
