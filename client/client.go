@@ -24,7 +24,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -46,7 +45,7 @@ type Client struct {
 	uploadService    pbconnect.UploadServiceClient
 	access           pbconnect.AccessServiceClient
 	entries, exNodes *listing.StatBatcher // without and with extents
-	depots           *depotclient.Client
+	depots           depotLinks
 	downloads        *download.Engine
 	uploads          *upload.Engine
 }
@@ -63,7 +62,7 @@ func New(config Config) (*Client, error) {
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
-	c := &Client{config: config, dialer: config.newDialer(credentials)}
+	c := &Client{config: config, dialer: config.newManagerDialer(credentials)}
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
@@ -71,16 +70,16 @@ func New(config Config) (*Client, error) {
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
-	c.depots = depotclient.New(c.dialer)
-	streamOptions := config.newStreamOptions(c.dialer)
+	c.depots = config.newDepotLinks(credentials)
 	c.downloads = download.NewEngine(download.Config{
-		Streams: streamOptions,
+		Network: c.depots.network,
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	c.uploads = upload.NewEngine(session.Cluster{
 		Uploads: c.uploadService,
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
-	}, streamOptions)
+		Network: c.depots.network,
+	})
 	return c, nil
 }
 

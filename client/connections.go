@@ -2,21 +2,52 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"time"
 
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// connectionsPerStream leaves connections for retries, probes and the managers.
-const connectionsPerStream = 2
+const (
+	// Managers have 1/managerConnectionDivisor of the connections to themselves, so that transfers cannot starve them.
+	managerConnectionDivisor = 8
+	// connectionsPerStream leaves connections for retries and probes.
+	connectionsPerStream = 2
+	maxProbeBackoff      = 10 * time.Second
+)
 
-func (c Config) newDialer(credentials *identity.Credentials) transport.Dialer {
-	return transport.Dialer{Credentials: credentials, SourceAddress: c.SourceAddress, Limit: transport.NewConnectionLimit(budget.Get().Connections)}
+func (c Config) newDialer(credentials *identity.Credentials, maxConnections int) transport.Dialer {
+	return transport.Dialer{Credentials: credentials, SourceAddress: c.SourceAddress, Limit: transport.NewConnectionLimit(max(2, maxConnections))}
 }
 
-func (c Config) newStreamOptions(dialer transport.Dialer) streams.Options {
-	affordable := max(1, budget.Get().Connections/connectionsPerStream)
-	return streams.Options{MaxStreams: min(cmp.Or(c.MaxStreams, affordable), affordable), MeasureRoundTrip: dialer.MeasureRoundTrip}
+func (c Config) newManagerDialer(credentials *identity.Credentials) transport.Dialer {
+	return c.newDialer(credentials, budget.Get().Connections/managerConnectionDivisor)
+}
+
+// depotLinks is a client's connections to depots, and its model of the network between them.
+type depotLinks struct {
+	*depotclient.Client
+	network    *link.Network
+	stopProbes context.CancelFunc
+}
+
+// newDepotLinks requires c.Timeout to be set. The caller must call Close.
+func (c Config) newDepotLinks(credentials *identity.Credentials) depotLinks {
+	connectionCount := budget.Get().Connections - budget.Get().Connections/managerConnectionDivisor
+	dialer, affordableStreams := c.newDialer(credentials, connectionCount), max(1, connectionCount/connectionsPerStream)
+	depots := depotclient.New(dialer)
+	ctx, stopProbes := context.WithCancel(context.Background())
+	return depotLinks{depots, link.NewNetwork(ctx, link.Config{
+		Site: c.Site, MaxStreams: min(cmp.Or(c.MaxStreams, affordableStreams), affordableStreams),
+		MeasureRoundTrip: dialer.MeasureRoundTrip, ProbeDepot: depots.Ping, MaxProbeBackoff: min(c.Timeout/4, maxProbeBackoff),
+	}), stopProbes}
+}
+
+func (d depotLinks) Close() {
+	d.stopProbes()
+	d.Client.Close()
 }

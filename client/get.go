@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/transfer/download"
 )
@@ -110,12 +109,11 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 	if err != nil {
 		return GetResult{}, fmt.Errorf(`invalid exNode file: "authority": %w`, err)
 	}
-	dialer := config.newDialer(identity.NewAnonymousCredentials(authority))
-	depots := depotclient.New(dialer)
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	depots := config.newDepotLinks(identity.NewAnonymousCredentials(authority))
 	defer depots.Close()
 	engine := download.NewEngine(download.Config{
-		Depots: depots, Site: config.Site, Timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		Streams: config.newStreamOptions(dialer),
+		Depots: depots, Site: config.Site, Timeout: config.Timeout, Network: depots.network,
 	})
 	defer engine.Close()
 	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())

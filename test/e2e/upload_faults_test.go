@@ -20,7 +20,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
@@ -64,14 +64,16 @@ func newInterceptedEngine(t *testing.T, cluster *harness.Cluster, onCommit func(
 func newUploadEngine(t *testing.T, cluster *harness.Cluster, wrapServices func(*session.Cluster)) *upload.Engine {
 	connection, err := cluster.Connect("site-01")
 	require.NoError(t, err)
+	depots := depotclient.New(connection.Dialer)
 	services := session.Cluster{
 		Uploads:     managerclient.NewService(connection.Managers, pbconnect.NewUploadServiceClient),
 		Files:       managerclient.NewService(connection.Managers, pbconnect.NewFileServiceClient),
 		Maintenance: managerclient.NewService(connection.Managers, pbconnect.NewMaintenanceServiceClient),
-		Depots:      depotclient.New(connection.Dialer), Site: "site-01", Timeout: 5 * time.Second,
+		Depots:      depots, Site: "site-01", Timeout: 5 * time.Second,
+		Network: link.NewNetwork(t.Context(), link.Config{Site: "site-01", ProbeDepot: depots.Ping, MaxProbeBackoff: time.Second}),
 	}
 	wrapServices(&services)
-	engine := upload.NewEngine(services, streams.Options{})
+	engine := upload.NewEngine(services)
 	t.Cleanup(engine.Close)
 	return engine
 }

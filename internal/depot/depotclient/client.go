@@ -26,6 +26,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -168,3 +169,15 @@ func checkStatus(response *http.Response) error {
 
 // callerError marks a failure of the caller's argument, reader or callback, which is not charged to a depot.
 type callerError struct{ error }
+
+// ClassifyFailure says what the error of a request shows about its depot.
+func ClassifyFailure(err error) link.Failure {
+	switch {
+	case errors.Is(err, ErrStalled):
+		return link.FailureStalled
+	case errors.Is(err, ErrUnreachable):
+		return link.FailureUnreachable
+	default:
+		return link.FailureRefused
+	}
+}

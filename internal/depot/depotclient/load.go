@@ -55,6 +55,12 @@ func (c *Client) LoadInBackground(ctx context.Context, depot exnode.Depot, items
 	return c.loadFromPath(ctx, depot, wire.LoadPath+"?background=true", items, deliver)
 }
 
+// Ping returns nil if depot answers an empty load, for which the caller needs no certificate.
+func (c *Client) Ping(ctx context.Context, depot exnode.Depot) error {
+	_, err := c.LoadInBackground(ctx, depot, nil, nil)
+	return err
+}
+
 func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path string, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
 	call := loadCall{items: items, deliver: deliver, results: make([]LoadResult, len(items))}
 	err := call.run(ctx, addressedClient{c.loads, depot.ID}, "https://"+depot.Address+path)

@@ -21,7 +21,7 @@ const (
 	clientIdleTimeout = 60 * time.Second
 	serverIdleTimeout = 2 * clientIdleTimeout
 	// maxIdleConnectionsPerHost keeps every stream of a fast wide-area transfer warm.
-	maxIdleConnectionsPerHost = 64
+	maxIdleConnectionsPerHost = 256
 )
 
 // Dialer describes the local end of outgoing connections.

@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
-// batchDelay is how long an incomplete batch waits for another piece.
-const batchDelay = time.Millisecond
+const (
+	// batchDelay is how long an incomplete batch waits for another piece.
+	batchDelay       = time.Millisecond
+	queuedPieceCount = 16
+)
 
 // piece is a range whose buffer the batcher supplies.
 type piece struct {
@@ -24,16 +28,16 @@ type piece struct {
 // batcher packs pieces into batches of one buffer, so that small files share
 // requests, and keeps as many batches in flight as the link needs.
 type batcher struct {
-	fetcher *fetch.Fetcher
-	pieces  chan *piece
+	*Engine
+	pieces chan *piece
 	// overflow is the piece that did not fit in the last batch.
 	overflow  *piece
 	workers   sync.WaitGroup
 	heldBytes atomic.Int64 // in the buffers of running batches
 }
 
-func startBatcher(ctx context.Context, fetcher *fetch.Fetcher) *batcher {
-	b := &batcher{fetcher: fetcher, pieces: make(chan *piece, fetch.MinStreams)}
+func startBatcher(ctx context.Context, engine *Engine) *batcher {
+	b := &batcher{Engine: engine, pieces: make(chan *piece, queuedPieceCount)}
 	b.workers.Go(func() { b.dispatchBatches(ctx) })
 	return b
 }
@@ -47,12 +51,12 @@ func (b *batcher) stop() {
 }
 
 func (b *batcher) dispatchBatches(ctx context.Context) {
-	finished, runningCount := make(chan struct{}, fetch.MaxStreams), 0
+	finished := make(chan struct{}, 1)
+	var runningCount atomic.Int64
 	for {
-		if limit, raised := b.fetcher.WatchStreamLimit(); runningCount >= limit || !b.hasMemoryForBatch() {
+		if limit, raised := b.flow.WatchLimit(); int(runningCount.Load()) >= limit || !b.hasMemoryForBatch() {
 			select {
 			case <-finished:
-				runningCount--
 			case <-raised:
 			}
 			continue
@@ -61,7 +65,7 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 		if len(batch) == 0 {
 			return
 		}
-		runningCount++
+		runningCount.Add(1)
 		capacity := getBufferCapacity(size)
 		b.heldBytes.Add(capacity)
 		budget.Get().Buffers.Charge(capacity)
@@ -69,7 +73,8 @@ func (b *batcher) dispatchBatches(ctx context.Context) {
 			b.fetchBatch(ctx, batch, size)
 			budget.Get().Buffers.Release(capacity)
 			b.heldBytes.Add(-capacity)
-			finished <- struct{}{}
+			runningCount.Add(-1)
+			wait.Notify(finished)
 		})
 	}
 }

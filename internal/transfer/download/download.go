@@ -12,7 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
@@ -27,13 +27,14 @@ type Config struct {
 	Site exnode.Site
 	// Timeout limits how long a download waits without progress.
 	Timeout time.Duration
-	Streams streams.Options
+	Network *link.Network
 }
 
 // Engine downloads files. It is safe for concurrent use, and its downloads
 // share what they learn about depots.
 type Engine struct {
 	fetcher *fetch.Fetcher
+	flow    *link.Flow
 	catalog *catalog
 	timeout time.Duration
 	buffers *budget.Memory
@@ -44,10 +45,10 @@ type Engine struct {
 // NewEngine returns an Engine, which the caller must close.
 func NewEngine(config Config) *Engine {
 	engine := &Engine{
-		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout,
+		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive,
 		buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
 	}
-	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Streams: config.Streams}
+	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}

@@ -16,7 +16,7 @@ import (
 const (
 	extentPageSize = 1024
 	// maxExtentPages covers the extents of every segment in flight.
-	maxExtentPages = fetch.MaxStreams
+	maxExtentPages = maxWindowSegments
 )
 
 // extentIndex finds the extents of one content, keeping a bounded number of

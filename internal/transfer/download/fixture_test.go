@@ -67,7 +67,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 			Network: fetchtest.NewNetwork(3), t: t, localRoot: filepath.Join(t.TempDir(), "output"),
 			files: map[string]*fakeFile{}, contents: map[exnode.ContentID]*fakeFile{},
 		}
-		f.engine = NewEngine(Config{Depots: f.Network, Files: f, Maintenance: fakeMaintenance{}, Timeout: testTimeout})
+		f.engine = NewEngine(Config{Depots: f.Network, Files: f, Maintenance: fakeMaintenance{}, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")})
 		test(t, f)
 		f.engine.Close()
 		time.Sleep(time.Second) // lets cancelled read-ahead end, on the fake clock

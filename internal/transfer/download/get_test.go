@@ -203,7 +203,7 @@ func TestExportedTreeDownloadsWithoutACatalog(t *testing.T) {
 		portable, err := exnode.OpenPortable(bytes.NewReader(exported.Bytes()))
 		require.NoError(t, err)
 		f.SetBehavior(fetchtest.Behavior{IsUnreachable: true}, f.Depots[:2]...)
-		_, err = NewEngine(Config{Depots: f.Network, Timeout: testTimeout}).GetPortable(t.Context(), portable, f.localRoot, Options{})
+		_, err = NewEngine(Config{Depots: f.Network, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")}).GetPortable(t.Context(), portable, f.localRoot, Options{})
 		require.NoError(t, err)
 		f.requireLocalFiles(map[string][]byte{"sub/a": data})
 	})

@@ -15,7 +15,7 @@ const (
 	// maxCachedReadSegments is the longest read that goes through the cache. A longer one is parallel by itself.
 	maxCachedReadSegments = 4
 	// maxCachedSegments holds a full read-ahead window, and some blocks for small random reads.
-	maxCachedSegments = fetch.MaxStreams + 16
+	maxCachedSegments = maxWindowSegments + 16
 	// maxDemandedBytes is what a Reader keeps of the segments that were not read ahead.
 	maxDemandedBytes = 3 * fetch.MaxRequestBytes
 	// idleTimeout is how long an unused Reader keeps its segments while memory is scarce.
@@ -146,7 +146,7 @@ func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
 // readAhead starts the whole segments that fit between next and the run's distance past readEnd.
 func (c *segmentCache) readAhead(run *sequentialRun, readEnd, next int64) {
 	segmentSize := c.reader.segmentSize
-	distance := min(run.getReadAheadDistance(readEnd), int64(c.reader.engine.fetcher.GetStreamLimit())*segmentSize)
+	distance := min(run.getReadAheadDistance(readEnd), int64(c.reader.engine.flow.GetLimit())*segmentSize)
 	step := min(alignUp(distance/4), segmentSize)
 	for distance > 0 && next < c.reader.file.Size && next+step <= readEnd+distance {
 		entry := c.ensureEntry(next, next+step, run, true)

@@ -50,8 +50,8 @@ func (r *Reader) copyInOrder(ctx context.Context, output io.Writer, offset, end 
 	defer func() { releaseSegments(pipeline) }()
 	var window streamWindow
 	for next, waitStart := offset, time.Now(); offset+written < end; {
-		limit, raised := r.engine.fetcher.WatchStreamLimit()
-		windowBytes, segmentBytes := window.getLimits(r.engine.fetcher.GetRoundTrip())
+		limit, raised := r.engine.flow.WatchLimit()
+		windowBytes, segmentBytes := window.getLimits(r.engine.flow.GetRoundTrip())
 		for next < min(end, offset+written+windowBytes) && len(pipeline) < limit {
 			segment := r.startSegment(ctx, next, limitSegmentEnd(offset, next, end, segmentBytes), len(pipeline) >= minPipelineDepth)
 			if segment == nil {
@@ -90,7 +90,7 @@ func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExte
 		missing[extent], offset = known.Cause, extent.Offset+extent.Length
 	}
 	var mutex sync.Mutex
-	probes := startBatcher(ctx, r.engine.fetcher)
+	probes := startBatcher(ctx, r.engine)
 	for offset < end {
 		extent, err := r.extents.findExtent(ctx, offset)
 		if err != nil {

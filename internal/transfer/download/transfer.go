@@ -62,7 +62,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 		tally: newTally(options.OnProgress, options.OnNotice), slots: newFileSlots(),
 	}
 	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.tally.reportNotice(FormatWaitNotice(reason)) })
-	t.batcher = startBatcher(ctx, e.fetcher)
+	t.batcher = startBatcher(ctx, e)
 	t.planners.SetLimit(min(plannerCount, destination.GetSyncLimit()))
 	t.publishers.SetLimit(destination.GetSyncLimit())
 

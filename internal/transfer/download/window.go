@@ -9,8 +9,9 @@ import (
 
 // The measurements behind these values are in journal/s3-gateway.md.
 const (
-	minWindowBytes = fetch.MaxRequestBytes
-	maxWindowBytes = fetch.MaxStreams * fetch.MaxRequestBytes
+	minWindowBytes    = fetch.MaxRequestBytes
+	maxWindowSegments = 64
+	maxWindowBytes    = maxWindowSegments * fetch.MaxRequestBytes
 	// A window covers one round trip at windowRate bytes per second without having to grow. From about
 	// 20 ms, that is more than the stream limit allows at first.
 	windowRate = 4 << 30

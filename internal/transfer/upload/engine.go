@@ -15,11 +15,9 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/link/streams"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/listing"
-	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -93,12 +91,9 @@ type Engine struct {
 	shared  *sessionPool
 }
 
-// NewEngine returns an engine, which supplies cluster.Detector and cluster.Streams itself.
-// The caller must call Close.
-func NewEngine(cluster session.Cluster, streamOptions streams.Options) *Engine {
+// NewEngine returns an engine, which the caller must close.
+func NewEngine(cluster session.Cluster) *Engine {
 	ctx, cancel := context.WithCancel(context.Background())
-	cluster.Detector = replicate.NewFailureDetector(ctx, cluster.Depots, min(cluster.Timeout/4, 10*time.Second))
-	cluster.Streams = replicate.NewStreamController(streamOptions, cluster.Site)
 	return &Engine{
 		RereadBytes: defaultRereadBytes, cluster: cluster, reader: listing.Reader{Files: cluster.Files}, cancel: cancel,
 		shared: newSessionPool(ctx, cluster),

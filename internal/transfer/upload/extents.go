@@ -25,12 +25,17 @@ const (
 	catalogBytesPerExtent = 490
 )
 
-// chooseExtentSize returns the extent size for a file of fileSize bytes, given the free space of the best depots.
+// chooseExtentSize returns one extent size for a stream or a snapshot of fileSize bytes, given the free space of the best depots.
 func (o Options) chooseExtentSize(fileSize, depotFreeBytes int64) int64 {
 	if o.ExtentSize != 0 {
 		return o.ExtentSize
 	}
-	size := min(max(fileSize/targetExtentCount, minAutomaticExtentSize), depotFreeBytes/minExtentsPerDepot)
+	return fitExtentSize(max(fileSize/targetExtentCount, minAutomaticExtentSize), fileSize, depotFreeBytes)
+}
+
+// fitExtentSize returns a power of two near size that fits the depots, and bounds the file's rows in the catalog.
+func fitExtentSize(size, fileSize, depotFreeBytes int64) int64 {
+	size = min(size, depotFreeBytes/minExtentsPerDepot)
 	size = min(max(size, fileSize/(targetExtentCount*minExtentsPerDepot), 1<<10), exnode.MaxExtentSize)
 	return 1 << (bits.Len64(uint64(size)) - 1)
 }
@@ -56,11 +61,26 @@ func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*repl
 	}
 }
 
-func listLocalExtents(data io.ReaderAt, ranges []byteRange, extentSize int64) iter.Seq[*replicate.Extent] {
+// listLocalExtents cuts ranges of a file of fileSize bytes into extents. Each is cut just before it can
+// be sent, so that its size suits the path and what remains of the upload.
+func (o *operation) listLocalExtents(data io.ReaderAt, fileSize int64, ranges []byteRange) iter.Seq[*replicate.Extent] {
+	depotFreeBytes := o.session.GetDepotFreeBytes()
+	findEnd := func(offset, end int64) int64 {
+		if o.options.ExtentSize != 0 {
+			return min(end, offset+o.options.ExtentSize)
+		}
+		size := int64(exnode.BlockSize)
+		if end-offset > size {
+			size = o.session.ChooseExtentSize(o.ctx)
+		}
+		size = fitExtentSize(size, fileSize, depotFreeBytes)
+		return min(end, offset-offset%size+size)
+	}
 	return func(yield func(*replicate.Extent) bool) {
 		for _, r := range ranges {
-			for extent := range r.cutExtents(data, extentSize) {
-				if !yield(extent) {
+			for offset := r.start; offset < r.end; {
+				extent := &replicate.Extent{Offset: offset, Length: findEnd(offset, r.end) - offset, Data: data}
+				if offset += extent.Length; !yield(extent) {
 					return
 				}
 			}

@@ -124,11 +124,10 @@ func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.E
 
 // setExtents makes source send the parts of entry that resumed lacks.
 func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) {
-	extentSize := u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes())
 	var sent []*replicate.Extent // only if the file's times do not show a change
 	source.data, source.skippedBytes = entry, entry.Size()-resumed.getUnsentBytes()
 	source.extents = func(yield func(*replicate.Extent, error) bool) {
-		for extent := range concatenateExtents(resumed.damaged, listLocalExtents(entry, resumed.missing, extentSize)) {
+		for extent := range concatenateExtents(resumed.damaged, u.listLocalExtents(entry, entry.Size(), resumed.missing)) {
 			if !entry.HasReliableTimes() {
 				sent = append(sent, extent)
 			}

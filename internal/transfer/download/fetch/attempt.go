@@ -7,61 +7,55 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
 
-// maxDuplicateBytes is how much an attempt may repeat of another before it is cancelled.
-const maxDuplicateBytes = 8 * exnode.BlockSize
+// lateAvoidance applies to the depot of a request that was replaced. It is short, because chance makes some requests late.
+const lateAvoidance = 2 * time.Second
 
-// minCatchUpRatio is how many times faster than the leading attempt another must be to repeat more.
-const minCatchUpRatio = 1.5
-
-// errRedundant ends an attempt whose bytes are not needed any more.
-var errRedundant = errors.New("another replica was faster")
+// errReplaced ends a late attempt whose remaining bytes come from other replicas.
+var errReplaced = errors.New("another replica was faster")
 
 // Loader is the part of [depotclient.Client] that a Fetcher uses.
 type Loader interface {
 	Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
 }
 
-// attempt is one request to one depot. The job's mutex guards it.
+// attempt is one request to one depot. A late one runs on until its replacements have begun to
+// deliver, and those continue from its last verified block. The job's mutex guards it.
 type attempt struct {
 	job      *job
 	depot    exnode.Depot
 	requests []*replicaRequest
+	stream   *link.Stream
 	cancel   context.CancelCauseFunc
 
-	startedAt, firstBlockAt, lastBlockAt time.Time
-	longestSilence                       time.Duration
-	expectedBlocks, receivedBlocks       int
-	receivedBytes                        int64
-	duplicateBytes                       int
-
-	pace          pace
-	needsHedge    bool
-	isCancelled   bool
-	hasHedgeToken bool // from scoreboard.slowHedges
+	lastBlockAt                  time.Time
+	expectedBytes, receivedBytes int64
+	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
+	replacedCount                 int
+	isLate, isSilent, isCancelled bool
 
 	// Set when the attempt is sent to job.finishedAttempts.
 	results []depotclient.LoadResult
 	err     error
 }
 
-// start requires the depot to have been acquired from the scoreboard.
 func (a *attempt) start(ctx context.Context, now time.Time) {
 	items := make([]depotclient.LoadItem, len(a.requests))
 	for index, request := range a.requests {
 		extent := request.task.Extent
 		start, end := request.task.getRemainingRange()
-		firstBlock := int(start / exnode.BlockSize)
+		firstBlock, endBlock := int(start/exnode.BlockSize), exnode.CountBlocks(end)
 		items[index] = depotclient.LoadItem{
 			Key: request.replica.ReadKey, Length: extent.Length, Digest: extent.Digest,
-			FirstBlock: firstBlock, BlockCount: exnode.CountBlocks(end) - firstBlock, Hashes: a.job.hashes.get(extent),
+			FirstBlock: firstBlock, BlockCount: endBlock - firstBlock, Hashes: a.job.hashes.get(extent),
 		}
-		a.expectedBlocks += items[index].BlockCount
+		a.expectedBytes += min(int64(endBlock)*exnode.BlockSize, extent.Length) - int64(firstBlock)*exnode.BlockSize
+		a.replacedCount = max(a.replacedCount, request.task.replacedCount)
 	}
-	a.startedAt, a.lastBlockAt = now, now
+	a.stream, a.lastBlockAt = a.job.flow.StartStream([]exnode.Depot{a.depot}, a.expectedBytes), now
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	go func() {
 		a.results, a.err = a.job.config.Loader.Load(ctx, a.depot, items, a.receiveBlock)
@@ -72,80 +66,59 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error {
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
-	now := time.Now()
 	if a.receivedBytes == 0 {
-		a.firstBlockAt = now
-		a.job.scores.recordFirstBlock(a.depot, now.Sub(a.startedAt))
+		a.job.timeouts.times.Delete(a.depot.ID)
 	}
-	if a.pace == paceStalled {
-		a.pace = paceSlow
-		a.job.scores.recordFalseStall(a.depot, now.Sub(a.lastBlockAt))
-	}
-	a.longestSilence, a.lastBlockAt = max(a.longestSilence, now.Sub(a.lastBlockAt)), now
-	a.receivedBytes += int64(len(block))
-	a.receivedBlocks++
+	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
+	a.stream.Advance(0, a.receivedBytes)
 	if a.requests[itemIndex].task.acceptBlock(offset, block) {
-		a.duplicateBytes, a.job.idleTime = 0, 0
+		a.job.idleTime = 0
 		a.job.operation.recordBytes()
-	} else {
-		a.duplicateBytes += len(block)
 	}
 	return nil
 }
 
-// checkProgress decides whether a running attempt needs a hedge, and cancels it if it is redundant.
-func (a *attempt) checkProgress(now time.Time) {
-	scores := a.job.scores
-	if a.pace != paceStalled { // only a block ends a stall
-		a.pace = scores.getBaseline(a.depot).classifyPace(now.Sub(a.startedAt), now.Sub(a.lastBlockAt), a.receivedBlocks, a.expectedBlocks)
-	}
-	if a.pace == paceSlow && !a.hasHedgeToken {
-		a.hasHedgeToken = scores.slowHedges.TryAcquire(1)
-	}
-	// Once a hedge has beaten one request to a depot, its other slow requests need no token.
-	a.needsHedge = a.pace == paceStalled || a.pace == paceSlow && (a.hasHedgeToken || scores.hasFailedRecently(a.depot, now))
-
+// checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
+func (a *attempt) checkProgress() {
+	delay := a.stream.AssessDelay(true)
+	// Only a block ends a silence, or the lateness that it caused.
+	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
+	a.isSilent = a.isSilent || a.isLate && delay.IsSilent
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
-	if (a.receivedBlocks < a.expectedBlocks || a.pace == paceStalled) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
+	if !a.isCancelled && (a.receivedBytes < a.expectedBytes || a.isSilent) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
 		a.isCancelled = true
-		a.cancel(errRedundant)
+		a.cancel(errReplaced)
 	}
 }
 
-// getRate returns the bytes per second since the first block, which leaves out the handshakes.
-func (a *attempt) getRate() float64 {
-	return statistics.ComputeRate(a.receivedBytes, time.Since(a.firstBlockAt))
-}
-
-// isNeededFor keeps an attempt that is behind another but faster. A hedge starts behind by what the
-// slow request delivers during the hedge's handshakes.
 func (a *attempt) isNeededFor(request *replicaRequest) bool {
-	isLeading := func(other *attempt) bool {
-		return other != a && !other.isCancelled && other.pace != paceStalled &&
-			other.duplicateBytes <= a.duplicateBytes && other.getRate()*minCatchUpRatio > a.getRate()
+	isSuccessor := func(other *replicaRequest) bool {
+		return other.err == nil && !other.attempt.isCancelled && !other.attempt.isSilent && other.attempt.receivedBytes > 0
 	}
-	return !request.task.isFinished() && (a.duplicateBytes <= maxDuplicateBytes || !request.task.hasRunningAttempt(isLeading))
+	later := request.task.requests[slices.Index(request.task.requests, request)+1:]
+	return !request.task.isFinished() && !slices.ContainsFunc(later, isSuccessor)
 }
 
 // applyResults applies the results of an attempt that has ended.
-func (a *attempt) applyResults(ctx context.Context, now time.Time) {
+func (a *attempt) applyResults(ctx context.Context) {
 	a.cancel(nil)
-	scores := a.job.scores
-	switch {
+	a.stream.Finish(a.err == nil && a.receivedBytes == a.expectedBytes)
+	switch health := a.job.health; {
 	case ctx.Err() != nil:
 	case a.err == nil:
-		scores.recordSuccess(a.depot, a.receivedBytes, now.Sub(a.startedAt), a.longestSilence)
-	case errors.Is(a.err, depotclient.ErrUnreachable) || a.needsHedge:
-		scores.recordFailure(a.depot, now)
-	}
-	scores.releaseDepot(a.depot)
-	if a.hasHedgeToken {
-		scores.slowHedges.Release(1)
+		health.RecordSuccess(a.depot.ID)
+	case errors.Is(a.err, depotclient.ErrUnreachable) || a.isSilent:
+		health.RecordFailure(a.depot, link.FailureUnreachable)
+	case a.isLate:
+		health.Avoid(a.depot.ID, lateAvoidance)
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]
 		a.job.hashes.add(task.Extent, result.Hashes)
 		request.err, request.filledAtFailure = result.Err, task.filled
+		if a.isCancelled {
+			task.replacedCount++
+		}
 		if catalog := a.job.config.Catalog; catalog != nil && (isDataLoss(result.Err) || errors.Is(result.Err, depotclient.ErrIO)) {
 			catalog.ReportReplica(task.Content, task.Extent.Offset, request.replica.ReadKey.AllocationID())
 		}

@@ -1,37 +1,29 @@
 // Package fetch reads verified byte ranges of extents into memory, from
 // whichever replicas answer best. Every download path goes through it.
 //
-// One call to [Fetcher.Fetch] is a job. A job groups its ranges into one
-// request per depot, hedges a request that falls behind, moves to another
-// replica when one fails, and re-reads the exNode when none is left. What jobs
-// learn about depots is shared through a scoreboard.
+// One call to [Fetcher.Fetch] is a job. A job divides its ranges among as many requests as package
+// link allows, continues a late or failed request at another replica, and re-reads the exNode when
+// none is left.
 package fetch
 
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 // Limits on one request to a depot.
 const (
-	// MaxRequestBytes is about one bandwidth-delay product of a wide-area TCP
-	// stream. It also bounds the bytes that one hedge can duplicate.
+	// MaxRequestBytes is about one bandwidth-delay product of a fast wide-area TCP stream.
 	MaxRequestBytes = 4 << 20
 	// MaxRequestRanges bounds a request for many small extents.
 	MaxRequestRanges = 512
-)
-
-// The range of [Fetcher.GetStreamLimit] while no link is full.
-const (
-	MinStreams = 16
-	MaxStreams = 64
 )
 
 var (
@@ -59,7 +51,7 @@ type Config struct {
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
 	Timeout time.Duration
-	Streams streams.Options
+	Network *link.Network
 }
 
 // Range is a part of one extent to read, at most MaxRequestBytes long.
@@ -81,18 +73,18 @@ type Range struct {
 
 // Fetcher reads ranges. It is safe for concurrent use.
 type Fetcher struct {
-	config  Config
-	scores  *scoreboard
-	hashes  *hashCache
-	streams *streams.Controller
+	config   Config
+	flow     *link.Flow
+	health   *link.Health
+	hashes   *hashCache
+	timeouts timeoutTable
+	// unstartedBytes are those of all jobs that no request has been sent for.
+	unstartedBytes atomic.Int64
 }
 
 // New returns a Fetcher. It needs no closing.
 func New(config Config) *Fetcher {
-	return &Fetcher{
-		config: config, scores: newScoreboard(config.Site), hashes: newHashCache(),
-		streams: streams.NewController(config.Streams, config.Site, streams.Range{BaseStreams: MinStreams, MaxStreams: MaxStreams}),
-	}
+	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache()}
 }
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one
@@ -101,38 +93,8 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 	if len(ranges) == 0 {
 		return
 	}
-	finishRequest := f.streams.StartRequest(f.listLikelySources(ranges[0]))
+	if replicas := ranges[0].Extent.Replicas; len(replicas) > 0 {
+		f.flow.MeasurePath(replicas[0].Depot)
+	}
 	newJob(f, getOperation(ctx), ranges).run(ctx)
-	finishRequest(f.sumRemoteBytes(ranges))
 }
-
-func (f *Fetcher) listLikelySources(requested *Range) (depots []exnode.Depot) {
-	for _, replica := range f.scores.listBestRanked(requested.Extent.Replicas, requested.AvoidedSites, time.Now()) {
-		depots = append(depots, replica.Depot)
-	}
-	return depots
-}
-
-// sumRemoteBytes leaves out the local site, whose rate says nothing about the wide-area link.
-func (f *Fetcher) sumRemoteBytes(ranges []*Range) (byteCount int64) {
-	isLocal := func(replica exnode.Replica) bool { return replica.Depot.Site == f.config.Site }
-	for _, fetched := range ranges {
-		if fetched.Err == nil && !slices.ContainsFunc(fetched.Extent.Replicas, isLocal) {
-			byteCount += int64(len(fetched.Buffer))
-		}
-	}
-	return byteCount
-}
-
-// GetStreamLimit returns how many concurrent calls to Fetch, of
-// MaxRequestBytes each, should fill the link. It changes over time.
-func (f *Fetcher) GetStreamLimit() int { return f.streams.GetLimit() }
-
-// WatchStreamLimit is GetStreamLimit with a channel that is closed when the limit next rises.
-// The limit starts low, so a caller that it blocks should wait for the channel too.
-func (f *Fetcher) WatchStreamLimit() (limit int, raised <-chan struct{}) {
-	return f.streams.WatchLimit()
-}
-
-// GetRoundTrip is [streams.Controller.GetRoundTrip] for the depots that are being read.
-func (f *Fetcher) GetRoundTrip() time.Duration { return f.streams.GetRoundTrip() }

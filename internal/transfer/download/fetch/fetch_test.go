@@ -38,7 +38,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{Network: fetchtest.NewNetwork(4), t: t, data: fetchtest.GenerateData(1, MaxRequestBytes-7)}
 		f.extent = f.StoreExtent(0, f.data, f.Depots[:3]...)
 		f.readExtents = func(context.Context) ([]exnode.Extent, error) { return []exnode.Extent{f.extent}, nil }
-		f.fetcher = New(Config{Loader: f.Network, Catalog: f, Site: "site-0", Timeout: testTimeout})
+		f.fetcher = New(Config{Loader: f.Network, Catalog: f, Site: "site-0", Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "site-0")})
 		f.SetBehavior(wideArea, f.Depots...)
 		test(t, f)
 	})
@@ -139,30 +139,32 @@ func TestDepotThatFailsMidTransferIsReplaced(t *testing.T) {
 				require.Equal(t, before, f.GetTraffic(f.Depots[0]), "a suspect depot gets no request")
 
 				f.SetBehavior(wideArea, f.Depots[0])
-				time.Sleep(maxSuspicion)
+				time.Sleep(fetchtest.MaxProbeBackoff)
+				f.requireFetchWithin(2, time.Second) // has it probed
+				before = f.GetTraffic(f.Depots[0])
 				f.requireFetchWithin(2, time.Second)
-				require.Equal(t, before.RequestCount+1, f.GetTraffic(f.Depots[0]).RequestCount, "one request probes it")
+				require.Equal(t, before.RequestCount+2, f.GetTraffic(f.Depots[0]).RequestCount, "it is used again")
 			})
 		})
 	}
 }
 
-func TestConcurrentJobsSendOneProbeToASuspectDepot(t *testing.T) {
+func TestConcurrentJobsSendNoRequestToASuspectDepot(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.data = f.data[:100]
 		f.extent = f.StoreExtent(0, f.data, f.Depots[:3]...)
 		f.SetBehavior(fetchtest.Behavior{Latency: time.Millisecond, IsUnreachable: true}, f.Depots[0])
 		f.requireFetchWithin(1, time.Second)
 		for range 200 {
-			time.Sleep(maxSuspicion)
+			time.Sleep(fetchtest.MaxProbeBackoff)
 			before := f.GetTraffic(f.Depots[0])
-			f.requireFetchWithin(MaxStreams, time.Second)
-			require.Equal(t, before.RequestCount+1, f.GetTraffic(f.Depots[0]).RequestCount)
+			f.requireFetchWithin(64, time.Second)
+			require.Equal(t, before.RequestCount, f.GetTraffic(f.Depots[0]).RequestCount)
 		}
 	})
 }
 
-func TestHedgeThatStartsBehindASlowRequestCatchesUp(t *testing.T) {
+func TestReplacementThatStartsBehindASlowRequestCatchesUp(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.extent.Replicas = f.extent.Replicas[:2]
 		f.requireFetchWithin(1, time.Second)
@@ -172,7 +174,7 @@ func TestHedgeThatStartsBehindASlowRequestCatchesUp(t *testing.T) {
 	})
 }
 
-func TestSlowLinkIsNotAFailureAndCausesLittleHedging(t *testing.T) {
+func TestSlowLinkIsNotAFailureAndCausesFewRepeats(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.SetBehavior(fetchtest.Behavior{BlockTime: time.Second}, f.Depots...)
 		f.requireFetchWithin(2, 3*testTimeout)
@@ -289,7 +291,7 @@ func TestRangeIsExactOrMissing(t *testing.T) {
 					network.SetBehavior(behavior, depot)
 					isReachable[depot] = !behavior.IsPaused && !behavior.IsUnreachable
 				}
-				fetcher := New(Config{Loader: network, Timeout: 10 * time.Second})
+				fetcher := New(Config{Loader: network, Timeout: 10 * time.Second, Network: network.NewLinkNetwork(t.Context(), "")})
 				for range 2 {
 					checkRandomRanges(t, random, network, fetcher, isReachable)
 				}
@@ -329,12 +331,12 @@ func TestOperationThatTimedOutDoesNotWaitAgainForOtherDepots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[:2]...)
 		f.SetBehavior(fetchtest.Behavior{IsUnreachable: true}, f.Depots[2])
-		fetcher, ctx, startedAt := New(Config{Loader: f.Network, Timeout: testTimeout}), StartOperation(t.Context()), time.Now()
+		fetcher, ctx, startedAt := New(Config{Loader: f.Network, Timeout: testTimeout, Network: f.NewLinkNetwork(t.Context(), "")}), StartOperation(t.Context()), time.Now()
 		for index, depot := range f.Depots {
 			requested := &Range{Extent: f.StoreExtent(0, f.data[:10], depot), Buffer: make([]byte, 10)}
 			fetcher.Fetch(ctx, []*Range{requested})
 			require.Equal(t, index == 3, requested.Err == nil)
 		}
-		require.Less(t, time.Since(startedAt), testTimeout+2*maxStallTimeout)
+		require.Less(t, time.Since(startedAt), testTimeout+2*maxSilenceAfterTimeout)
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	reviewInterval = 50 * time.Millisecond
-	// maxAttemptsPerJob bounds the connections of a job whose ranges are on many depots.
+	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
 )
 
@@ -38,7 +38,8 @@ type job struct {
 func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
 	for _, requested := range ranges {
-		j.tasks = append(j.tasks, &task{Range: requested})
+		j.tasks = append(j.tasks, &task{Range: *requested, origin: requested})
+		j.unstartedBytes.Add(int64(len(requested.Buffer)))
 	}
 	return j
 }
@@ -50,12 +51,15 @@ func (j *job) run(ctx context.Context) {
 	defer ticker.Stop()
 	// The end of ctx needs no case: it ends every attempt, and the next tick notices it otherwise.
 	for isRunning := j.handleEvent(ctx, func() {}); isRunning; {
+		_, limitRaised := j.flow.WatchLimit()
 		select {
+		case <-limitRaised:
+			isRunning = j.handleEvent(ctx, func() {})
 		case <-ticker.C:
 			isRunning = j.handleEvent(ctx, func() { j.idleTime += reviewInterval })
 		case finished := <-j.finishedAttempts:
 			isRunning = j.handleEvent(ctx, func() {
-				finished.applyResults(ctx, time.Now())
+				finished.applyResults(ctx)
 				j.attempts = slices.DeleteFunc(j.attempts, func(a *attempt) bool { return a == finished })
 			})
 		case lookups := <-j.finishedLookups:
@@ -69,19 +73,13 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	applyEvent()
-	j.tasks = slices.DeleteFunc(j.tasks, (*task).isFinished)
-	if err := ctx.Err(); err != nil {
-		for _, task := range j.tasks {
-			task.Err = err
-		}
-		j.tasks = nil
-	}
+	j.removeFinishedTasks(ctx.Err())
 	now := time.Now()
 	for _, attempt := range j.attempts {
-		attempt.checkProgress(now)
+		attempt.checkProgress()
 	}
 	choices, exhausted := j.listChoices(now)
-	for len(choices) > 0 && j.countHealthyAttempts() < maxAttemptsPerJob {
+	for len(choices) > 0 && j.hasRoomForAttempt() {
 		choices = j.startAttempt(ctx, choices, now)
 	}
 	if len(exhausted) > 0 {
@@ -90,21 +88,43 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 	return len(j.tasks) > 0 || len(j.attempts) > 0
 }
 
-// choice is a task that needs an attempt, its untried replicas, and the best-ranked of those.
+// removeFinishedTasks first fails the unfinished ones with err, if it is set.
+func (j *job) removeFinishedTasks(err error) {
+	j.tasks = slices.DeleteFunc(j.tasks, func(t *task) bool {
+		if !t.isFinished() {
+			t.Err = err
+		}
+		if t.isFinished() {
+			j.markStarted(t)
+			t.reportResult()
+		}
+		return t.isFinished()
+	})
+}
+
+func (j *job) markStarted(t *task) {
+	if !t.isStarted {
+		t.isStarted = true
+		j.unstartedBytes.Add(-int64(len(t.Buffer)))
+	}
+}
+
+// choice is a task that needs an attempt, and the best-ranked of its untried replicas.
 type choice struct {
-	task          *task
-	untried, best []exnode.Replica
+	task *task
+	best []exnode.Replica
 }
 
 // listChoices also returns the exhausted tasks: those whose every replica has failed or stalled.
 func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
+	slowSites := sync.OnceValue(j.flow.ListSlowSites)
 	for _, task := range j.tasks {
-		if task.hasRunningAttempt(func(a *attempt) bool { return !a.needsHedge }) {
+		if task.hasRunningAttempt(func(a *attempt) bool { return !a.isLate }) {
 			continue
 		}
 		if replicas := j.listUntriedReplicas(task, now); len(replicas) > 0 {
-			choices = append(choices, choice{task, replicas, j.scores.listBestRanked(replicas, task.AvoidedSites, now)})
-		} else if !task.hasRunningAttempt(func(a *attempt) bool { return a.pace != paceStalled }) {
+			choices = append(choices, choice{task, j.listBestRanked(replicas, task.AvoidedSites, slowSites())})
+		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
 	}
@@ -117,33 +137,40 @@ func (j *job) listUntriedReplicas(task *task, now time.Time) []exnode.Replica {
 	})
 }
 
-func (j *job) countHealthyAttempts() (count int) {
-	for _, attempt := range j.attempts {
-		if !attempt.needsHedge {
-			count++
-		}
-	}
-	return count
+func (j *job) chooseUnit() int64 {
+	return min(j.flow.ChooseUnit(j.unstartedBytes.Load()), MaxRequestBytes)
 }
 
-// startAttempt picks a depot for the first choice, adds every other choice
-// that the same depot can serve, and returns the rest.
-func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) []choice {
-	first := &choices[0]
-	first.best = []exnode.Replica{j.scores.acquireDepot(first.untried, first.task.Range, now)}
-	started := &attempt{job: j, depot: first.best[0].Depot}
-	var byteCount int
-	rest := choices[:0]
-	for _, choice := range choices {
-		index := slices.IndexFunc(choice.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
-		if index < 0 || byteCount >= MaxRequestBytes || len(started.requests) == MaxRequestRanges {
-			rest = append(rest, choice)
+// hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
+// Beyond that, jobs use the streams that are idle.
+func (j *job) hasRoomForAttempt() bool {
+	count, byteCount := 0, int64(0)
+	for _, attempt := range j.attempts {
+		if !attempt.isLate {
+			count, byteCount = count+1, byteCount+attempt.expectedBytes
+		}
+	}
+	return count == 0 || j.flow.CountStreams() < j.flow.GetLimit() || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
+}
+
+// startAttempt picks a depot for the first choice, adds other choices that the
+// same depot can serve until the request has one unit, and returns the rest.
+func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
+	roomBytes := j.chooseUnit()
+	started := &attempt{job: j, depot: j.chooseCheapest(choices[0].best, min(roomBytes, int64(len(choices[0].task.Buffer)))).Depot}
+	for _, next := range choices {
+		index := slices.IndexFunc(next.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
+		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges {
+			rest = append(rest, next)
 			continue
 		}
-		request := &replicaRequest{task: choice.task, attempt: started, replica: choice.best[index]}
-		choice.task.requests, started.requests = append(choice.task.requests, request), append(started.requests, request)
-		byteCount += len(choice.task.Buffer)
-		if !choice.task.isRetrying {
+		if remainder := next.task.splitOff(roomBytes); remainder != nil {
+			j.tasks, rest, roomBytes = slices.Insert(j.tasks, slices.Index(j.tasks, next.task)+1, remainder), append(rest, choice{remainder, next.best}), 0
+		}
+		request := &replicaRequest{task: next.task, attempt: started, replica: next.best[index]}
+		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
+		roomBytes -= int64(len(next.task.Buffer))
+		if j.markStarted(next.task); !next.task.isRetrying {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	maxConcurrentLookups = 16
 	// minReportedWait leaves time for one lookup, which finds replicas that have only moved.
 	minReportedWait = 500 * time.Millisecond
+	// maxSilenceAfterTimeout is how long a depot is waited for once another has cost the operation its timeout.
+	maxSilenceAfterTimeout = 5 * time.Second
 	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
 	minTimeoutRetention = 20 * time.Second
 )
@@ -71,14 +73,14 @@ func (j *job) isUnrecoverable(task *task, now time.Time) bool {
 		if request.hasFailedPermanently() || j.hasTimedOutSince(request.replica.Depot, time.Time{}, now) {
 			return false
 		}
-		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxStallTimeout
+		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxSilenceAfterTimeout
 	}
 	return len(j.listUntriedReplicas(task, now)) == 0 && !slices.ContainsFunc(task.requests, isWorthWaitingFor)
 }
 
 // hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
 func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
-	timedOutAt := j.scores.getLastTimeout(depot)
+	timedOutAt := j.timeouts.getLastTimeout(depot.ID)
 	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, minTimeoutRetention)
 }
 
@@ -86,7 +88,7 @@ func (j *job) failTask(task *task, now time.Time) {
 	task.Err = task.newMissingError()
 	for _, request := range task.requests {
 		if !request.hasFailedPermanently() {
-			j.scores.recordTimeout(request.replica.Depot, now)
+			j.timeouts.times.Store(request.replica.Depot.ID, now)
 		}
 	}
 }

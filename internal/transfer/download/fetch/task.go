@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,11 +11,15 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
-// task is the state of one range within a job. The job's mutex guards it.
+// task is the state of a range, or of a part of it, within a job. The job's mutex guards it.
 type task struct {
-	*Range
+	Range
+	origin *Range
+	// isStarted means that a request has been sent for it, after which it is not divided.
+	isStarted     bool
+	replacedCount int
 	// filled is the length of the prefix of Buffer that has arrived. Every
-	// attempt starts there, so a failover or a hedge repeats at most one block.
+	// attempt starts there, so a failover repeats at most one block.
 	filled int
 	// requests has one element for each replica that is being read or has failed.
 	requests []*replicaRequest
@@ -33,6 +38,24 @@ type replicaRequest struct {
 }
 
 func (t *task) isFinished() bool { return t.filled == len(t.Buffer) || t.Err != nil }
+
+// splitOff shortens an unstarted task to at most length bytes, at a block boundary, and returns a task for the rest.
+// It returns nil if that would leave either empty.
+func (t *task) splitOff(length int64) *task {
+	start, _ := t.getRemainingRange()
+	length = (start+length)/exnode.BlockSize*exnode.BlockSize - start
+	if t.isStarted || length <= 0 || length >= int64(len(t.Buffer)) {
+		return nil
+	}
+	rest := &task{Range: t.Range, origin: t.origin}
+	rest.Offset, rest.Buffer, t.Buffer = t.Offset+length, t.Buffer[length:], t.Buffer[:length]
+	return rest
+}
+
+// reportResult gives the caller's range the outcome of a finished task.
+func (t *task) reportResult() {
+	t.origin.Err, t.origin.WasRefreshed = cmp.Or(t.origin.Err, t.Err), t.origin.WasRefreshed || t.WasRefreshed
+}
 
 // getRemainingRange returns the bounds, within the extent, of the bytes that have not arrived.
 func (t *task) getRemainingRange() (start, end int64) {

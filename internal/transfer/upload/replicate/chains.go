@@ -1,14 +1,13 @@
 package replicate
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -21,11 +20,10 @@ const (
 
 // chain is the depots that receive one transfer, in forwarding order.
 type chain struct {
-	depots        []placement.Candidate
-	includesSlow  bool    // there was no alternative to a depot that is known to be slow
-	lastRate      float64 // of its last transfer, in bytes per second
-	reusableBytes int64
-	reusableUntil time.Time // zero for a chain that only completes existing replica sets
+	depots          []placement.Candidate
+	includesAvoided bool // there was no alternative to a depot that is avoided
+	reusableBytes   int64
+	reusableUntil   time.Time // zero for a chain that only completes existing replica sets
 }
 
 func (c *chain) listDepots() []exnode.Depot {
@@ -38,84 +36,48 @@ func (c *chain) listDepots() []exnode.Depot {
 
 // chainPool chooses chains and accounts for their load. It is not safe for concurrent use.
 type chainPool struct {
-	config     Config
-	probes     *probeRound // the latest, or nil
-	candidates []placement.Candidate
-	numbers    map[exnode.DepotID]uint32 // of every depot that has been a candidate
-	pool       *placement.Pool
-	siteRates  map[exnode.Site]float64 // moving averages over the chains through each site
-	idle       []*chain                // the last is reused first
+	config Config
+	known  map[exnode.DepotID]placement.Candidate // every depot that has been a candidate
+	pool   *placement.Pool
+	idle   []*chain // the last is reused first
 }
 
 func newChainPool(config Config) *chainPool {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	chains := &chainPool{config: config, numbers: map[exnode.DepotID]uint32{}, pool: placement.NewPool(nil, random)}
-	chains.siteRates = map[exnode.Site]float64{}
+	chains := &chainPool{config: config, known: map[exnode.DepotID]placement.Candidate{}, pool: placement.NewPool(nil, random)}
 	chains.updateCandidates(config.Candidates)
 	return chains
 }
 
 func (p *chainPool) updateCandidates(candidates []placement.Candidate) {
-	p.candidates = candidates
 	p.pool.Update(candidates)
 	for _, candidate := range candidates {
-		p.numbers[candidate.ID] = candidate.Number
-		p.config.Detector.recordAddress(candidate.Depot)
+		p.known[candidate.ID] = candidate
 	}
+}
+
+func (p *chainPool) getCondition(id exnode.DepotID) link.Condition {
+	return p.config.Network.Health.GetCondition(p.known[id].Depot)
 }
 
 // acquire returns a chain for byteCount bytes that already have replicas at heldSites.
 func (p *chainPool) acquire(r route, heldSites []exnode.Site, byteCount int64) (*chain, error) {
+	slowSites := p.config.Network.Send.ListSlowSites()
 	var acquired *chain
 	if r == (route{}) {
-		acquired = p.takeIdle(byteCount)
+		acquired = p.takeIdle(byteCount, slowSites)
 	}
 	if acquired == nil {
 		var err error
-		if acquired, err = p.chooseChain(r, heldSites, byteCount); err != nil {
+		if acquired, err = p.chooseChain(r, heldSites, slowSites, byteCount); err != nil {
 			return nil, err
 		}
 	}
-	p.chargeTransfer(acquired, byteCount)
-	return acquired, nil
-}
-
-// acquireFasterThan returns the fastest idle chain, or nil unless its last rate exceeds minRate.
-func (p *chainPool) acquireFasterThan(minRate float64, byteCount int64) *chain {
-	slices.SortFunc(p.idle, func(a, b *chain) int { return cmp.Compare(a.lastRate, b.lastRate) })
-	fastest := p.takeIdle(byteCount)
-	if fastest == nil {
-		return nil
-	}
-	if fastest.lastRate <= minRate {
-		p.idle = append(p.idle, fastest)
-		return nil
-	}
-	p.chargeTransfer(fastest, byteCount)
-	return fastest
-}
-
-func (p *chainPool) chargeTransfer(acquired *chain, byteCount int64) {
 	acquired.reusableBytes -= byteCount
 	for _, depot := range acquired.depots {
 		p.pool.StartTransfer(depot.ID, byteCount)
 	}
-}
-
-// recordRate takes the bytes per second of a transfer that succeeded.
-func (p *chainPool) recordRate(used *chain, rate float64) {
-	used.lastRate = rate
-	for _, depot := range used.depots {
-		p.siteRates[depot.Site] = statistics.UpdateMovingAverage(p.siteRates[depot.Site], rate)
-	}
-}
-
-// orderHops puts the slower of the sites after the writer's last. A site whose link is full, as a
-// reader's is, drops packets, and those should not have used the writer's uplink.
-func (p *chainPool) orderHops(depots []placement.Candidate) {
-	if len(depots) > 2 && depots[0].Site == p.config.WriterSite {
-		slices.SortStableFunc(depots[1:], func(a, b placement.Candidate) int { return cmp.Compare(p.siteRates[b.Site], p.siteRates[a.Site]) })
-	}
+	return acquired, nil
 }
 
 // release ends a transfer in which each depot failed to store the given number of bytes.
@@ -128,9 +90,9 @@ func (p *chainPool) release(released *chain, unusedBytes []int64) {
 	}
 }
 
-func (p *chainPool) takeIdle(byteCount int64) *chain {
+func (p *chainPool) takeIdle(byteCount int64, slowSites []exnode.Site) *chain {
 	isUnsuitable := func(depot placement.Candidate) bool {
-		return !p.pool.HasSpace(depot.ID, byteCount) || !p.config.Detector.isHealthy(depot.ID)
+		return !p.pool.HasSpace(depot.ID, byteCount) || p.getCondition(depot.ID) != link.Healthy || slices.Contains(slowSites, depot.Site)
 	}
 	for len(p.idle) > 0 {
 		last := p.idle[len(p.idle)-1]
@@ -142,22 +104,22 @@ func (p *chainPool) takeIdle(byteCount int64) *chain {
 	return nil
 }
 
-func (p *chainPool) chooseChain(r route, heldSites []exnode.Site, byteCount int64) (*chain, error) {
-	policy, detector := p.config.Policy, p.config.Detector
+func (p *chainPool) chooseChain(r route, heldSites, slowSites []exnode.Site, byteCount int64) (*chain, error) {
+	policy := p.config.Policy
 	requiredCount := policy.MinReplicas - len(heldSites)
 	request := placement.Request{
 		Count: max(policy.TargetReplicas-len(heldSites), requiredCount), Length: byteCount,
 		ExcludedSites: slices.Concat(heldSites, policy.ExcludedSites), PinnedSites: policy.PinnedSites,
-		WriterSite: p.config.WriterSite, SlowSites: detector.listSlowSites(),
-		RemainingBytes: p.config.GetRemainingBytes(), IsUsable: detector.isHealthy,
+		WriterSite: p.config.WriterSite, SlowSites: slowSites,
+		RemainingBytes: p.config.GetRemainingBytes(), IsUsable: func(id exnode.DepotID) bool { return p.getCondition(id) == link.Healthy },
 	}
 	if r.method == methodCopy {
 		request.WriterSite = ""
 	}
 	chosen := &chain{reusableBytes: math.MaxInt64}
 	var err error
-	if chosen.depots, _ = p.chooseDepots(r, request); len(chosen.depots) < request.Count {
-		request.IsUsable = detector.isUsable
+	if chosen.depots, _ = p.pool.Choose(request); len(chosen.depots) < request.Count {
+		request.IsUsable = func(id exnode.DepotID) bool { return p.getCondition(id) <= link.Avoided }
 		if chosen.depots, err = p.pool.Choose(request); len(chosen.depots) < requiredCount {
 			return nil, err
 		}
@@ -165,10 +127,9 @@ func (p *chainPool) chooseChain(r route, heldSites []exnode.Site, byteCount int6
 	if r.method == methodCopy && r.isRetry {
 		chosen.depots = chosen.depots[:1] // a copy reports no progress per hop, so a chain would hide which target is slow
 	}
-	p.orderHops(chosen.depots)
 	for _, depot := range chosen.depots {
 		chosen.reusableBytes = min(chosen.reusableBytes, depot.FreeBytes/chainSpaceDivisor)
-		chosen.includesSlow = chosen.includesSlow || detector.isSlow(depot.ID)
+		chosen.includesAvoided = chosen.includesAvoided || p.getCondition(depot.ID) != link.Healthy
 	}
 	if r == (route{}) {
 		// Jitter keeps the chains of one upload from all going cold together.

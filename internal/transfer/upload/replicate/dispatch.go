@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/statistics"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 var errSourcesUnreachable = errors.New("no depot that holds the data is reachable")
@@ -33,18 +33,17 @@ func (s *Scheduler) startTransfer(group *group) error {
 
 // runTransfer starts the request of a transfer that has its chain and extents.
 func (s *Scheduler) runTransfer(t *transfer) {
-	failureCount := 0
 	for _, extent := range t.extents {
-		failureCount = max(failureCount, extent.failureCount)
+		t.failureCount = max(t.failureCount, extent.failureCount)
 	}
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
-	stallTimeout := wait.ComputeBackoff(s.config.Detector.getStallTimeout(), max(0, failureCount-1), maxStallTimeout)
-	t.stallTimeout = max(stallTimeout, s.stragglers.getQueueingTimeout())
-	t.isReplaceable = !t.chain.includesSlow && !s.config.Detector.isSlow(t.route.source.ID)
+	t.stallTimeout = wait.ComputeBackoff(s.health.GetStallTimeout(), max(0, t.failureCount-1), link.MaxStallTimeout)
+	t.isReplaceable = !t.chain.includesAvoided && s.health.GetCondition(t.route.source) == link.Healthy
 	t.fansOut = s.shouldFanOut(t.byteCount)
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
-	t.startedAt, t.finishRequest = time.Now(), s.config.Streams.StartRequest(t.chain.listDepots())
-	t.progressedAt, s.pacer.lastStartTime = t.startedAt, t.startedAt
+	t.stream, t.progressedAt = s.flow.StartStream(t.chain.listDepots(), t.byteCount), time.Now()
+	s.pacer.lastStartTime = t.progressedAt
+	s.inFlightBytes += t.byteCount
 
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	t.cancel, s.transfers[t] = cancel, struct{}{}
@@ -60,8 +59,9 @@ func (s *Scheduler) runTransfer(t *transfer) {
 
 // placeBatch takes the largest batch from group for which some chain has space.
 func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
+	maxBytes := min(s.chooseUnit(), MaxBatchBytes)
 	for maxCount := MaxBatchExtents; ; {
-		extentCount, byteCount := group.measureBatch(maxCount)
+		extentCount, byteCount := group.measureBatch(maxCount, maxBytes)
 		chain, err := s.chains.acquire(group.route, group.extents[0].Sites, byteCount)
 		if err == nil {
 			return &transfer{route: group.route, chain: chain, extents: group.removeFirst(extentCount), byteCount: byteCount}, nil
@@ -75,30 +75,25 @@ func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
 func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	unusedBytes := s.recordDepotResults(t, outcomes)
 	s.chains.release(t.chain, unusedBytes)
-	t.outcomes, t.hasSucceeded = outcomes, slices.Max(unusedBytes) == 0
-	if t.hasSucceeded {
-		s.hedgeBudget += t.byteCount / hedgeBudgetDivisor
-		t.finishRequest(t.byteCount)
-		s.chains.recordRate(t.chain, statistics.ComputeRate(t.byteCount, time.Since(t.startedAt)))
-		s.stragglers.recordTransfer(t.byteCount, time.Since(t.startedAt))
-	} else {
-		t.finishRequest(0)
+	hasSucceeded := slices.Max(unusedBytes) == 0
+	if t.stream.Finish(hasSucceeded); hasSucceeded {
+		s.storedBytes += t.byteCount
+		s.repeatBudget += t.byteCount / repeatDivisor
 	}
+	s.inFlightBytes -= t.byteCount
 	delete(s.transfers, t)
 
-	s.reportSentBytes(t)
-	if winner := s.chooseWinner(t); winner != nil {
-		for index, extent := range winner.extents {
-			s.applyOutcome(winner, extent, &winner.outcomes[index])
-			s.advanceExtent(extent)
-		}
+	s.reportSentBytes(t, outcomes)
+	for index, extent := range t.extents {
+		s.applyOutcome(t, extent, &outcomes[index])
+		s.advanceExtent(extent)
 	}
 }
 
-func (s *Scheduler) reportSentBytes(t *transfer) {
+func (s *Scheduler) reportSentBytes(t *transfer, outcomes []outcome) {
 	var sentBytes, repeatedBytes int64
 	for index, extent := range t.extents {
-		readBytes := t.outcomes[index].readBytes
+		readBytes := outcomes[index].readBytes
 		sentBytes += readBytes
 		repeatedBytes += min(readBytes, extent.SentLength)
 		extent.SentLength = max(readBytes, extent.SentLength)
@@ -106,7 +101,7 @@ func (s *Scheduler) reportSentBytes(t *transfer) {
 	s.config.OnSent(sentBytes, repeatedBytes)
 }
 
-// recordDepotResults informs the failure detector, and returns the bytes that each hop did not store.
+// recordDepotResults updates the health of the depots, and returns the bytes that each hop did not store.
 func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedBytes []int64) {
 	unusedBytes = make([]int64, len(t.chain.depots))
 	for hop, depot := range t.chain.depots {
@@ -121,12 +116,15 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 				depotErr = err
 			}
 		}
-		if t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable) {
-			s.config.Detector.recordFailedLink(t.getSender(hop), depot.Depot)
-		} else if depotErr != nil {
+		switch {
+		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable):
+			// Either end may be the cause: a site that cannot connect outward reaches no target.
+			s.health.Avoid(t.getSender(hop).ID, failedLinkAvoidance)
+			s.health.RequireProbe(depot.Depot)
+		case depotErr != nil:
 			s.suspectDepot(depot.Depot, depotErr)
-		} else if unusedBytes[hop] == 0 {
-			s.config.Detector.recordSuccess(depot.ID)
+		case unusedBytes[hop] == 0:
+			s.health.RecordSuccess(depot.ID)
 		}
 	}
 	if index := slices.IndexFunc(outcomes, func(o outcome) bool {
@@ -137,15 +135,18 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 	return unusedBytes
 }
 
-// suspectDepot also has the other depots of an unreachable one's site probed. Sites fail as a
-// whole, and finding their depots dead one at a time would cost a stall timeout each.
 func (s *Scheduler) suspectDepot(depot exnode.Depot, cause error) {
-	if !s.config.Detector.recordFailure(depot, cause) || !errors.Is(cause, depotclient.ErrUnreachable) {
-		return
+	if failure := depotclient.ClassifyFailure(cause); s.health.RecordFailure(depot, failure) && failure != link.FailureRefused {
+		s.probeSite(depot.Site)
 	}
-	for _, candidate := range s.chains.candidates {
-		if candidate.Site == depot.Site {
-			s.config.Detector.requireProbe(candidate.Depot)
+}
+
+// probeSite has every depot of a site answer a probe before it takes more data. Sites fail as a
+// whole, and finding their depots dead one at a time would cost a timeout each.
+func (s *Scheduler) probeSite(site exnode.Site) {
+	for _, candidate := range s.chains.known {
+		if candidate.Site == site {
+			s.health.RequireProbe(candidate.Depot)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -75,9 +75,9 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 // startScheduler returns a scheduler with k = 3 for a writer at site-0.
 func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
-		Depots: f, Detector: NewFailureDetector(t.Context(), f, testTimeout/4), Candidates: f.candidates,
+		Depots: f, Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
-		Streams:           NewStreamController(streams.Options{MaxStreams: testStreamCount}, "site-0"),
+		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
 		GetRemainingBytes: func() int64 { return 0 },
 		OnSent: func(sentBytes, repeatedBytes int64) {
 			f.sentBytes.Add(sentBytes)
@@ -258,9 +258,9 @@ func (f *fakeDepots) Free(_ context.Context, _ exnode.Depot, keys []exnode.Manag
 	return nil
 }
 
-func (f *fakeDepots) GetStatus(ctx context.Context, depot exnode.Depot) (depotclient.Status, error) {
+func (f *fakeDepots) probeDepot(ctx context.Context, depot exnode.Depot) error {
 	_, err := f.connect(ctx, depot, time.Hour)
-	return depotclient.Status{}, err
+	return err
 }
 
 func newRandomJob(extentCount int, extentSize int64) *Job {

@@ -26,8 +26,8 @@ func (s *Scheduler) shouldFanOut(byteCount int64) bool {
 	if !s.config.IsLatencyBound {
 		return byteCount <= maxFanOutBytes && len(s.transfers) == 0
 	}
-	budget := min(maxFanOutBudget, fanOutBudgetPerStream*s.config.Streams.GetLimit())
-	return byteCount <= int64(budget/(1+s.config.Streams.CountRequests()))
+	budget := min(maxFanOutBudget, fanOutBudgetPerStream*s.flow.GetLimit())
+	return byteCount <= int64(budget/(1+s.flow.CountStreams()))
 }
 
 // storeInParallel has the effect of client.Store, but sends to each depot of the chain directly.

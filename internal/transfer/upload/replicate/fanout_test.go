@@ -5,7 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 func TestFanOutIsLimitedByTheRequestsOfTheWholeClient(t *testing.T) {
@@ -20,12 +21,12 @@ func TestFanOutIsLimitedByTheRequestsOfTheWholeClient(t *testing.T) {
 		{isLatencyBound: true, maxStreams: 8, requestCount: 127, expectedLimit: 2 << 10},
 		{isLatencyBound: true, maxStreams: 1, expectedLimit: 32 << 10},
 	} {
-		controller := NewStreamController(streams.Options{MaxStreams: test.maxStreams}, "site-0")
-		controller.StartRequest(nil)(0) // ends the start-up of the stream limit
+		flow := link.NewNetwork(t.Context(), link.Config{MaxStreams: test.maxStreams}).Send
+		flow.MeasurePath(exnode.Depot{}) // ends the start-up of the stream limit
 		for range test.requestCount {
-			controller.StartRequest(nil)
+			flow.StartStream([]exnode.Depot{{}}, 1)
 		}
-		scheduler := &Scheduler{config: Config{Streams: controller, IsLatencyBound: test.isLatencyBound}}
+		scheduler := &Scheduler{config: Config{IsLatencyBound: test.isLatencyBound}, flow: flow}
 		require.True(t, scheduler.shouldFanOut(test.expectedLimit), "%+v", test)
 		require.False(t, scheduler.shouldFanOut(test.expectedLimit+1), "%+v", test)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 // freeTimeout bounds a best-effort free. Lease expiry collects what it misses.
@@ -18,7 +19,7 @@ const freeTimeout = 2 * time.Second
 // It is safe for concurrent use.
 type leaseKeeper struct {
 	client   DepotClient
-	detector *FailureDetector
+	health   *link.Health
 	requests sync.WaitGroup
 
 	mutex      sync.Mutex
@@ -34,9 +35,9 @@ type heldLeases struct {
 	refreshAt time.Time
 }
 
-func newLeaseKeeper(client DepotClient, detector *FailureDetector) *leaseKeeper {
+func newLeaseKeeper(client DepotClient, health *link.Health) *leaseKeeper {
 	return &leaseKeeper{
-		client: client, detector: detector,
+		client: client, health: health,
 		held: map[exnode.Depot]*heldLeases{}, discarded: map[exnode.Depot][]exnode.ManageKey{}, hasOrphans: map[exnode.DepotID]bool{},
 	}
 }
@@ -101,7 +102,7 @@ func (k *leaseKeeper) sendDueRequests(ctx context.Context) {
 // freeDiscardedLocked leaves the keys of a suspected depot queued until it answers again.
 func (k *leaseKeeper) freeDiscardedLocked() {
 	for depot, keys := range k.discarded {
-		if k.detector.isUsable(depot.ID) {
+		if k.health.GetCondition(depot) <= link.Avoided {
 			delete(k.discarded, depot)
 			k.startRequest(context.Background(), freeTimeout, func(ctx context.Context) {
 				if k.client.Free(ctx, depot, keys) != nil {

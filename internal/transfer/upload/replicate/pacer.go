@@ -24,7 +24,7 @@ func (s *Scheduler) deferSmallBatch(group *group) bool {
 	if delay <= 0 || len(s.transfers) < maxUnpacedTransfers || len(group.extents) >= smallBatchExtents {
 		return false
 	}
-	if extentCount, byteCount := group.measureBatch(smallBatchExtents); extentCount < len(group.extents) || byteCount >= smallBatchBytes {
+	if extentCount, byteCount := group.measureBatch(smallBatchExtents, MaxBatchBytes); extentCount < len(group.extents) || byteCount >= smallBatchBytes {
 		return false
 	}
 	if !s.pacer.isTimerSet {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
@@ -36,22 +37,20 @@ type route struct {
 func (s *Scheduler) chooseRoute(extent *Extent) route {
 	var usable, preferred []exnode.Depot
 	for _, source := range extent.Sources {
-		if !s.config.Detector.isUsable(source.Depot.ID) {
+		condition := s.health.GetCondition(source.Depot)
+		if condition > link.Avoided {
 			continue
 		}
 		usable = append(usable, source.Depot)
-		if source.Depot.Site != s.config.WriterSite && !s.config.Detector.isSlow(source.Depot.ID) {
+		if source.Depot.Site != s.config.WriterSite && condition == link.Healthy {
 			preferred = append(preferred, source.Depot)
 		}
-	}
-	if extent.failureCount > 1 {
-		preferred = nil // they may be unable to reach any target
 	}
 	siteNames := pbconv.ConvertStrings[string](extent.Sites)
 	slices.Sort(siteNames)
 	chosen := route{method: methodCopy, sites: strings.Join(siteNames, "\x00"), isRetry: extent.failureCount > 0}
 	switch missingCount := s.config.Policy.MinReplicas - len(extent.Sites); {
-	case extent.Data != nil && (missingCount > 1 || len(preferred) == 0):
+	case extent.Data != nil && (missingCount > 1 || len(preferred) == 0 || extent.failureCount > 1):
 		chosen.method = methodStore
 	case len(preferred) > 0:
 		chosen.source = preferred[rand.IntN(len(preferred))]
@@ -64,7 +63,7 @@ func (s *Scheduler) chooseRoute(extent *Extent) route {
 }
 
 func (s *Scheduler) isSourceUsable(r route) bool {
-	return r.method == methodStore || r.method == methodCopy && s.config.Detector.isUsable(r.source.ID)
+	return r.method == methodStore || r.method == methodCopy && s.health.GetCondition(r.source) <= link.Avoided
 }
 
 // group is the queued extents of one route, oldest first.
@@ -74,10 +73,10 @@ type group struct {
 	blockedErr error // set if no transfer could be started; the next tick tries again
 }
 
-// measureBatch returns the size of the longest prefix of at most maxCount extents that fits one request.
-func (g *group) measureBatch(maxCount int) (extentCount int, byteCount int64) {
+// measureBatch returns the size of the longest prefix of at most maxCount extents and maxBytes, but of at least one extent.
+func (g *group) measureBatch(maxCount int, maxBytes int64) (extentCount int, byteCount int64) {
 	for _, extent := range g.extents[:min(maxCount, len(g.extents))] {
-		if extentCount > 0 && (byteCount+extent.Length > MaxBatchBytes || extent.job.err != nil) {
+		if extentCount > 0 && (byteCount+extent.Length > maxBytes || extent.job.err != nil) {
 			break
 		}
 		extentCount, byteCount = extentCount+1, byteCount+extent.Length

@@ -5,24 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
 // tickInterval is the period of the checks for slow transfers, blocked extents and due leases.
 const tickInterval = 100 * time.Millisecond
-
-// NewStreamController returns a controller for Config.Streams, which the uploads of one client share.
-func NewStreamController(options streams.Options, writerSite exnode.Site) *streams.Controller {
-	return streams.NewController(options, writerSite, streams.Range{BaseStreams: 8, MaxStreams: 256})
-}
 
 // DepotClient is the part of [depotclient.Client] that uploads use.
 type DepotClient interface {
@@ -30,14 +27,12 @@ type DepotClient interface {
 	Copy(context.Context, depotclient.CopyRequest) ([]depotclient.CopyResult, error)
 	Refresh(context.Context, exnode.Depot, []exnode.ManageKey, time.Duration) (depotclient.RefreshResult, error)
 	Free(context.Context, exnode.Depot, []exnode.ManageKey) error
-	GetStatus(context.Context, exnode.Depot) (depotclient.Status, error)
 }
 
 // Config describes the upload that a Scheduler works for.
 type Config struct {
 	Depots     DepotClient
-	Detector   *FailureDetector
-	Streams    *streams.Controller
+	Network    *link.Network
 	Candidates []placement.Candidate
 	Policy     exnode.Policy
 	WriterSite exnode.Site
@@ -61,24 +56,31 @@ type Scheduler struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	leases     *leaseKeeper
+	flow       *link.Flow
+	health     *link.Health
+	dispatched chan struct{} // has a value if the queue may have become shorter
 
-	mutex       sync.Mutex
-	queue       queue
-	chains      *chainPool
-	transfers   map[*transfer]struct{}
-	stragglers  stragglerDetector
-	pacer       pacer
-	hedgeBudget int64 // bytes
-	blockedErr  error // why some queued extents could not be dispatched at the last tick
+	mutex                      sync.Mutex
+	queue                      queue
+	chains                     *chainPool
+	transfers                  map[*transfer]struct{}
+	pacer                      pacer
+	inFlightBytes, storedBytes int64
+	repeatBudget               int64 // bytes
+	blockedErr                 error // why some queued extents could not be dispatched at the last tick
 }
 
 // Start returns a scheduler that works until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
-		config: config, leases: newLeaseKeeper(config.Depots, config.Detector), chains: newChainPool(config),
-		transfers: map[*transfer]struct{}{}, stragglers: newStragglerDetector(),
+		config: config, flow: config.Network.Send, health: config.Network.Health, dispatched: make(chan struct{}, 1),
+		leases: newLeaseKeeper(config.Depots, config.Network.Health), chains: newChainPool(config),
+		transfers: map[*transfer]struct{}{}, repeatBudget: initialRepeatBytes,
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
+	if len(config.Candidates) > 0 {
+		s.flow.MeasurePath(config.Candidates[rand.IntN(len(config.Candidates))].Depot)
+	}
 	s.goroutines.Go(s.runTicker)
 	return s
 }
@@ -97,7 +99,7 @@ func (s *Scheduler) ListOrphanDepots() (numbers []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range s.leases.listOrphanDepots() {
-		numbers = append(numbers, s.chains.numbers[id])
+		numbers = append(numbers, s.chains.known[id].Number)
 	}
 	return numbers
 }
@@ -166,19 +168,22 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 }
 
 // GetStallTimeout returns how long a depot may be silent at present before it is suspected.
-func (s *Scheduler) GetStallTimeout() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return max(s.config.Detector.getStallTimeout(), s.stragglers.getQueueingTimeout())
+func (s *Scheduler) GetStallTimeout() time.Duration { return s.health.GetStallTimeout() }
+
+// RecordUnconfirmed takes a depot that did not answer a manager. This client may well reach it,
+// so it is avoided even after a successful probe, for as long as there are alternatives.
+func (s *Scheduler) RecordUnconfirmed(depot exnode.Depot) {
+	s.health.RecordFailure(depot, link.FailureUnreachable)
+	s.health.Avoid(depot.ID, failedLinkAvoidance)
 }
 
 // ListSilentDepots returns the numbers of the depots that were unreachable and have not answered since.
 func (s *Scheduler) ListSilentDepots() (numbers []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, id := range s.config.Detector.listSilentDepots() {
-		if number, isKnown := s.chains.numbers[id]; isKnown {
-			numbers = append(numbers, number)
+	for _, id := range s.health.ListSilentDepots() {
+		if candidate, isKnown := s.chains.known[id]; isKnown {
+			numbers = append(numbers, candidate.Number)
 		}
 	}
 	return numbers
@@ -195,7 +200,7 @@ func (s *Scheduler) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
-		_, limitRaised := s.config.Streams.WatchLimit()
+		_, limitRaised := s.flow.WatchLimit()
 		s.mutex.Lock()
 		s.dispatchTransfers()
 		s.mutex.Unlock()
@@ -206,10 +211,8 @@ func (s *Scheduler) runTicker() {
 		case <-ticker.C:
 			s.leases.sendDueRequests(s.ctx)
 			s.mutex.Lock()
-			s.startHedges()
-			s.cancelStragglers()
+			s.cancelLateTransfers()
 			s.retryBlockedExtents()
-			s.checkOverdueTransfers()
 			s.mutex.Unlock()
 		}
 	}
@@ -256,7 +259,8 @@ func (s *Scheduler) failJob(job *Job, err error) {
 // dispatchTransfers starts transfers up to the stream limit. Batches are formed only here, so they
 // are small and prompt while streams are idle, and full under load.
 func (s *Scheduler) dispatchTransfers() {
-	for len(s.transfers) < s.config.Streams.GetLimit() && s.ctx.Err() == nil {
+	defer wait.Notify(s.dispatched)
+	for len(s.transfers) < s.flow.GetLimit() && s.ctx.Err() == nil {
 		group := s.queue.findReadyGroup()
 		if group == nil || s.deferSmallBatch(group) {
 			return

@@ -15,6 +15,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 type readerAtFunc func([]byte, int64) (int, error)
@@ -38,9 +39,9 @@ func TestPausedSiteCostsOneStallTimeout(t *testing.T) {
 			depots.setFault(paused, index)
 		}
 		scheduler := depots.startScheduler(t)
-		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), 2*baseStallTimeout)
+		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), 2*link.BaseStallTimeout)
 		time.Sleep(time.Hour)
-		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), baseStallTimeout)
+		require.Less(t, depots.mustRunJob(t, scheduler, newRandomJob(1, 64)), link.BaseStallTimeout)
 	})
 }
 
@@ -223,7 +224,7 @@ func TestCopyAvoidsASourceThatCannotConnectOutward(t *testing.T) {
 			elapsed += depots.mustRunJob(t, scheduler, &Job{Path: "/copy", Extents: []*Extent{extent}})
 			require.Empty(t, scheduler.ListSilentDepots(), "a healthy target is not blamed")
 		}
-		require.Less(t, elapsed, 100*3*transferTime+10*baseStallTimeout)
+		require.Less(t, elapsed, 100*3*transferTime+10*link.BaseStallTimeout)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 // transfer is one store or copy request. Its methods do the I/O and leave the extents unchanged.
@@ -19,15 +20,10 @@ type transfer struct {
 	byteCount     int64
 	fansOut       bool
 	stallTimeout  time.Duration
-	startedAt     time.Time
-	finishRequest func(byteCount int64) // from [streams.Controller.StartRequest]
+	failureCount  int // the highest among its extents
+	stream        *link.Stream
 	cancel        context.CancelCauseFunc
-
-	// The scheduler's mutex guards these.
-	isReplaceable bool
-	rival         *transfer // the other of a transfer and its hedge
-	outcomes      []outcome // set once it has ended
-	hasSucceeded  bool      // at every hop, for every extent
+	isReplaceable bool // guarded by the scheduler's mutex
 
 	progressMutex sync.Mutex
 	progress      []depotclient.HopProgress
@@ -51,6 +47,7 @@ func (t *transfer) recordProgress(progress depotclient.HopProgress) {
 		t.progressedAt = time.Now()
 	}
 	t.progress[progress.Hop] = progress
+	t.stream.Advance(progress.Hop, progress.ReceivedBytes)
 }
 
 func (t *transfer) getProgress() []depotclient.HopProgress {

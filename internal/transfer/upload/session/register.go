@@ -115,7 +115,7 @@ func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.
 		}
 		for _, replica := range listed.Replicas {
 			if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
-				f.session.cluster.Detector.RecordUnconfirmed(replica.Depot)
+				f.scheduler.RecordUnconfirmed(replica.Depot)
 			}
 		}
 		job.Extents = append(job.Extents, extent)

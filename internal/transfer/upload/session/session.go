@@ -18,7 +18,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/link/streams"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
@@ -46,8 +46,7 @@ type Cluster struct {
 	Files       pbconnect.FileServiceClient
 	Maintenance pbconnect.MaintenanceServiceClient
 	Depots      replicate.DepotClient
-	Detector    *replicate.FailureDetector
-	Streams     *streams.Controller
+	Network     *link.Network
 	// Site is where the client runs.
 	Site exnode.Site
 	// Timeout limits every wait without progress.
@@ -141,8 +140,8 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
-		Depots: cluster.Depots, Detector: cluster.Detector, Candidates: s.readDirectory(response.GetDepots()),
-		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout, Streams: cluster.Streams,
+		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(response.GetDepots()),
+		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
 		IsLatencyBound: options.IsLatencyBound, GetRemainingBytes: s.reservation.getRemainingBytes,
 		OnSent: s.addSentBytes,
 	}}

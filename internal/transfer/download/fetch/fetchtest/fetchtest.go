@@ -13,7 +13,11 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
 )
+
+// MaxProbeBackoff is that of [Network.NewLinkNetwork].
+const MaxProbeBackoff = 10 * time.Second
 
 // Behavior says how a depot answers. The zero value answers at once.
 type Behavior struct {
@@ -136,6 +140,13 @@ func (n *Network) Load(ctx context.Context, depot exnode.Depot, items []depotcli
 		}
 	}
 	return results, err
+}
+
+// NewLinkNetwork returns the model of the network for a reader at site.
+func (n *Network) NewLinkNetwork(ctx context.Context, site exnode.Site) *link.Network {
+	return link.NewNetwork(ctx, link.Config{Site: site, MaxProbeBackoff: MaxProbeBackoff, ProbeDepot: func(ctx context.Context, depot exnode.Depot) error {
+		return n.waitForDepot(ctx, depot, n.addTraffic(depot, 0, 0).Latency)
+	}})
 }
 
 func (n *Network) addTraffic(depot exnode.Depot, requestCount, byteCount int) Behavior {

@@ -1,0 +1,151 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
+)
+
+const (
+	// The range of the smallest unit that [Flow.ChooseUnit] returns.
+	minUnitBytes, maxMinUnitBytes = 256 << 10, 4 << 20
+	// A unit lasts at least this many round trips, so that waiting for its reply does not dominate it.
+	unitRoundTrips = 8
+	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
+	minWideAreaRoundTrip = 2 * time.Millisecond
+
+	// A site is slow if its streams get less than slowStreamShare of the mean stream's rate, and
+	// sharing its goodput with one more stream would leave each less than slowSiteShare.
+	slowStreamShare, slowSiteShare = 0.7, 0.5
+	// slowSiteRetention is how long an unused site stays slow before it is measured again.
+	slowSiteRetention = 15 * time.Second
+)
+
+// Flow measures the streams of one direction, and decides their number and size. It is safe for concurrent use.
+type Flow struct {
+	ctx    context.Context
+	config Config
+	paths  *pathTable
+
+	mutex   sync.Mutex
+	limit   *Limit
+	raised  chan struct{}
+	streams []*Stream
+	all     meter
+	// Local streams would make every remote one look late, so each kind has its own baseline.
+	local, remote baseline
+	sites         map[exnode.Site]*meter
+
+	intervalStart meter // f.all at the start of the interval
+	queueDelays   []time.Duration
+	isProbing     bool
+	isLocal       bool // a path has needed no probes, so a round trip of zero is true
+}
+
+func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
+	return &Flow{
+		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
+		raised: make(chan struct{}), sites: map[exnode.Site]*meter{},
+	}
+}
+
+// GetLimit returns how many streams one transfer should run at present, which is at least 1.
+func (f *Flow) GetLimit() int {
+	value, _ := f.WatchLimit()
+	return value
+}
+
+// WatchLimit is GetLimit with a channel that is closed when the limit next rises.
+// The limit starts low, so a caller that it blocks should wait for the channel too.
+func (f *Flow) WatchLimit() (value int, raised <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.limit.Get(), f.raised
+}
+
+// CountStreams returns the number of streams in flight.
+func (f *Flow) CountStreams() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.streams)
+}
+
+// GetRoundTrip returns the typical round-trip time of the paths in use. It is zero before the first probe, and on loopback.
+func (f *Flow) GetRoundTrip() time.Duration { return f.paths.getTypicalRoundTrip() }
+
+// ChooseUnit returns the size of the next request, a power of two, when workBytes should be spread over all
+// streams. A caller that passes a part of its remaining bytes gets units that shrink, so its streams end together.
+func (f *Flow) ChooseUnit(workBytes int64) int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
+	if roundTrip == 0 && !f.isLocal {
+		return minUnitBytes // the path is unknown
+	} else if roundTrip >= minWideAreaRoundTrip {
+		smallest = min(max(int64(f.remote.getStreamRate()*unitRoundTrips*roundTrip.Seconds()), minUnitBytes), smallest)
+	}
+	// A unit can outlast a low limit, and then has a smaller share of the link.
+	streamCount := max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams())
+	return 1 << (bits.Len64(uint64(max(workBytes/int64(streamCount), smallest))) - 1)
+}
+
+// ListSlowSites returns the sites that should get no further stream while another site will do. Streams thus
+// run at similar rates everywhere: a slow site takes a share that fits its link, and never the tail of a transfer.
+func (f *Flow) ListSlowSites() (sites []exnode.Site) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	for site, measured := range f.sites {
+		measured.advanceTime(now)
+		if site == f.config.Site || measured.totalActiveSeconds < f.limit.GetInterval().Seconds() || now.Sub(measured.updatedAt) > slowSiteRetention {
+			continue
+		}
+		meanRate := f.remote.getStreamRate()
+		if measured.getStreamRate() < slowStreamShare*meanRate && measured.getGoodput()/float64(measured.streamCount+1) < slowSiteShare*meanRate {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// EstimateCost orders the sites from which byteCount bytes could come. It grows with the time
+// that a stream takes there, and with the streams that share the site's link.
+func (f *Flow) EstimateCost(site exnode.Site, byteCount int64) float64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	rate, streamCount := cmp.Or(f.remote.getStreamRate(), initialResumableRate), 0
+	if measured := f.sites[site]; measured != nil {
+		if streamCount = measured.streamCount; measured.totalBytes >= maxMinUnitBytes {
+			rate = measured.getStreamRate()
+		}
+	}
+	return (f.paths.getRoundTrip(site).Seconds() + float64(byteCount)/max(rate, 1)) * float64(1+streamCount)
+}
+
+// updateLimit calls change, ends the interval if it is over, and announces a limit that has risen. It requires f.mutex.
+func (f *Flow) updateLimit(change func()) {
+	before := f.limit.Get()
+	change()
+	if seconds := f.all.totalActiveSeconds - f.intervalStart.totalActiveSeconds; seconds >= f.limit.GetInterval().Seconds() {
+		measured := Interval{
+			Goodput:     float64(f.all.totalBytes-f.intervalStart.totalBytes) / seconds,
+			MeanStreams: (f.all.totalStreamSeconds - f.intervalStart.totalStreamSeconds) / seconds,
+			// A low percentile ignores jitter, and the full links of single sites.
+			IsQueued: len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 25) > queueThreshold,
+		}
+		// Until a stream has completed, goodput shows mostly handshakes.
+		if f.remote.completedRate+f.local.completedRate > 0 {
+			f.limit.Update(measured)
+		}
+		f.intervalStart, f.queueDelays = f.all, f.queueDelays[:0]
+	}
+	if f.limit.Get() > before {
+		close(f.raised)
+		f.raised = make(chan struct{})
+	}
+}

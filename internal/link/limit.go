@@ -1,0 +1,157 @@
+package link
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// minStreams is safe for each of many clients that share one link.
+	minStreams = 2
+	// A new flow starts with one stream for each roundTripPerStream. On a long path slow start takes
+	// many round trips, and streams go through it side by side.
+	roundTripPerStream = 2 * time.Millisecond
+	// The limit stays below one stream for each minRoundTripPerStream, which at 0.1% loss is about 3 Gbit/s.
+	minRoundTripPerStream = 150 * time.Microsecond
+
+	// An interval is this long, so that it averages over TCP's own oscillation.
+	intervalRoundTrips = 8
+	minInterval        = 100 * time.Millisecond
+
+	minRaise, maxRaise = 1.15, 2.0
+	// additiveRaise, a part of the initial streams, makes the limits of clients that share a link converge.
+	additiveRaise = 0.25
+	// A raise is useful if goodput rises by this part of it.
+	usefulGain = 0.25
+	// After a useless raise, the limit decays for holdIntervals, unless goodput falls below holdTolerance of what it was.
+	holdIntervals        = 8
+	holdTolerance        = 0.9
+	decayFactor          = 0.95
+	queueMemoryIntervals = 4
+	// peakDecay is how fast the highest recent goodput is forgotten, per interval.
+	peakDecay = 0.99
+	// busyShare of the limit must be in use for an interval to say anything about the limit.
+	busyShare = 0.7
+
+	// Bytes in flight on each stream. TCP recovers badly from a loss with only a few packets in flight, and
+	// so few are a sign of congestion, whatever the probes show.
+	minClearWindow  = 8 << 10
+	minQueuedWindow = 20 << 10
+	// maxWindow is what a stream is expected to keep in flight while it competes for a full link.
+	maxWindow = 512 << 10
+)
+
+// Interval is what the streams of a link did during about [Limit.GetInterval].
+type Interval struct {
+	Goodput     float64 // bytes per second
+	MeanStreams float64
+	// IsQueued means that nearly all paths in use had a standing queue.
+	IsQueued bool
+}
+
+// Limit decides how many streams to run. It reads no clock and is not safe for concurrent use.
+//
+// Random loss and a full link both give each stream a low rate, but only a full link has a queue. So
+// the limit falls while there is a queue, and rises while there is none. A raise that gains no goodput
+// shows a bottleneck without a queue, such as a disk, a CPU or a shallow buffer, and is taken back.
+type Limit struct {
+	baseStreams, maxStreams float64
+	roundTrip               time.Duration
+	value                   float64
+
+	peakGoodput      float64
+	hasFoundCapacity bool
+	// isSettling skips the interval in which new streams shake hands and go through slow start.
+	isSettling bool
+	// raiseFactor is that of a raise that has not been judged yet, or zero.
+	raiseFactor float64
+	holdCount   int // intervals
+	// queueMemory counts down the intervals in which a recent queue explains a useless raise: other clients rose too.
+	queueMemory int
+	// referenceGoodput is the goodput before the raise, or at the start of the hold.
+	referenceGoodput float64
+}
+
+// NewLimit returns a limit that reaches baseStreams whenever there is no queue. maxStreams may be zero for no bound.
+func NewLimit(baseStreams, maxStreams int) *Limit {
+	return &Limit{baseStreams: float64(baseStreams), maxStreams: float64(cmp.Or(maxStreams, 1<<20)), value: minStreams}
+}
+
+// Get returns the number of streams, which is at least 1.
+func (l *Limit) Get() int { return int(min(l.value, l.maxStreams)) }
+
+// GetInterval returns how often Update should be called.
+func (l *Limit) GetInterval() time.Duration { return max(minInterval, intervalRoundTrips*l.roundTrip) }
+
+// SetRoundTrip takes the typical round trip without queues.
+func (l *Limit) SetRoundTrip(roundTrip time.Duration) {
+	isFirst := l.roundTrip == 0
+	if l.roundTrip = roundTrip; isFirst {
+		l.value = max(l.value, l.getInitialStreams())
+	}
+}
+
+// SkipStartup is for streams that cross no link, and so cannot congest one.
+func (l *Limit) SkipStartup() { l.value = max(l.value, l.baseStreams) }
+
+func (l *Limit) getInitialStreams() float64 {
+	return minStreams + float64(l.roundTrip)/float64(roundTripPerStream)
+}
+
+// countStreams returns the streams that carry goodput with windowBytes in flight on each.
+func (l *Limit) countStreams(goodput, windowBytes float64) float64 {
+	return minStreams + goodput*max(l.roundTrip, time.Millisecond).Seconds()/windowBytes
+}
+
+// Update adjusts the limit after an interval.
+func (l *Limit) Update(measured Interval) {
+	goodput := measured.Goodput
+	l.peakGoodput = max(goodput, peakDecay*l.peakGoodput)
+	if l.isSettling {
+		l.isSettling = false
+		return
+	}
+	raiseFactor := l.raiseFactor
+	l.raiseFactor, l.queueMemory = 0, max(0, l.queueMemory-1)
+	switch {
+	case measured.IsQueued:
+		l.yieldToQueue()
+	case measured.MeanStreams < busyShare*float64(l.Get()):
+	case maxRaise*l.value <= l.baseStreams:
+		l.value *= maxRaise
+	case raiseFactor > 0 && l.queueMemory == 0 && goodput < l.referenceGoodput*(1+usefulGain*(raiseFactor-1)):
+		if goodput >= holdTolerance*l.referenceGoodput { // otherwise the path has changed, and the raise may have been right
+			l.value = max(l.value/math.Sqrt(raiseFactor), l.baseStreams)
+		}
+		l.hasFoundCapacity, l.holdCount, l.referenceGoodput, l.peakGoodput = true, holdIntervals, goodput, goodput
+	case l.holdCount > 0 && goodput >= holdTolerance*l.referenceGoodput:
+		l.holdCount--
+		l.value = max(decayFactor*l.value, l.baseStreams)
+	default:
+		l.raise(goodput)
+	}
+}
+
+// yieldToQueue keeps a share that grows with the round trip, as the share of TCP itself does not. The share of
+// a slow flow is more than proportional to its goodput, so the clients of one link converge to equal rates.
+func (l *Limit) yieldToQueue() {
+	share := max(l.getInitialStreams(), l.countStreams(l.peakGoodput, maxWindow))
+	l.value = min(max(decayFactor*l.value, share), l.countStreams(l.peakGoodput, minQueuedWindow))
+	l.hasFoundCapacity, l.holdCount, l.queueMemory = true, 0, queueMemoryIntervals
+}
+
+// raise aims above the recent peak. New connections are faster than old ones on a lossy path, so the
+// peak shows early what the link can carry.
+func (l *Limit) raise(goodput float64) {
+	factor := maxRaise
+	if l.hasFoundCapacity {
+		factor = min(minRaise*l.peakGoodput/max(goodput, 1), maxRaise)
+	}
+	ceiling := min(l.maxStreams, 2*l.baseStreams+float64(l.roundTrip)/float64(minRoundTripPerStream))
+	raised := min(factor*l.value+additiveRaise*l.getInitialStreams(), ceiling, max(l.baseStreams, l.countStreams(goodput, minClearWindow)))
+	if raised > l.value {
+		l.raiseFactor, l.referenceGoodput, l.isSettling = raised/l.value, goodput, true
+	}
+	l.value, l.holdCount = raised, 0
+}

@@ -1,0 +1,58 @@
+package link
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
+)
+
+// pathSampleCount samples span at least several seconds, after which a longer route is the new base.
+const pathSampleCount = 256
+
+// path is the recent round-trip times to one site, oldest first.
+type path struct{ roundTrips []time.Duration }
+
+// pathTable separates the round trips to each site into distance and queueing. It is safe for concurrent use.
+type pathTable struct {
+	mutex  sync.Mutex
+	bySite map[exnode.Site]*path
+	// typicalRoundTrip is a moving average of the base round trips of the paths in use.
+	typicalRoundTrip time.Duration
+}
+
+// addSample returns how much of roundTrip was queueing. The first sample of a site cannot show that.
+func (t *pathTable) addSample(site exnode.Site, roundTrip time.Duration) (queueDelay time.Duration, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.bySite[site]
+	if isKnown = p != nil; !isKnown {
+		p = &path{}
+		t.bySite[site] = p
+	}
+	p.roundTrips = append(p.roundTrips[max(0, len(p.roundTrips)+1-pathSampleCount):], roundTrip)
+	base := slices.Min(p.roundTrips)
+	if isKnown || t.typicalRoundTrip == 0 { // a first sample may include a repeated SYN
+		t.typicalRoundTrip = statistics.UpdateMovingAverage(t.typicalRoundTrip, base)
+	}
+	return roundTrip - base, isKnown
+}
+
+// getRoundTrip returns a site's round trip without queues, or the typical one if it has no samples.
+func (t *pathTable) getRoundTrip(site exnode.Site) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.bySite[site]; p != nil {
+		return slices.Min(p.roundTrips)
+	}
+	return t.typicalRoundTrip
+}
+
+// getTypicalRoundTrip is zero before the first sample.
+func (t *pathTable) getTypicalRoundTrip() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.typicalRoundTrip
+}

@@ -1,0 +1,100 @@
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+)
+
+const (
+	// queueThreshold is the added delay that shows a full link. It exceeds the jitter of an idle one.
+	queueThreshold   = 5 * time.Millisecond
+	pathProbeTimeout = 3 * time.Second
+	// probesPerInterval is enough for a percentile on a long path. minProbeInterval bounds the load on a short one.
+	probesPerInterval = 8
+	minProbeInterval  = 50 * time.Millisecond
+)
+
+// The paths are probed with TCP handshakes. A kernel answers those, so they show the queues of the
+// network but not the load of a depot, in both directions, and with depots of any release.
+
+func isOnLoopback(depot exnode.Depot) bool {
+	address, err := netip.ParseAddrPort(depot.Address)
+	return err == nil && address.Addr().IsLoopback()
+}
+
+// MeasurePath starts to measure the path to a depot that may soon be used.
+func (f *Flow) MeasurePath(depot exnode.Depot) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updateLimit(func() {
+		if !f.skipLocalPath(depot) && f.GetRoundTrip() == 0 {
+			go f.probePath(depot)
+		}
+	})
+}
+
+// skipLocalPath reports whether the path to depot crosses no link, and so needs no probes. It requires f.mutex.
+func (f *Flow) skipLocalPath(depot exnode.Depot) bool {
+	if f.config.MeasureRoundTrip == nil || isOnLoopback(depot) {
+		f.isLocal = true
+		f.limit.SkipStartup()
+		return true
+	}
+	return false
+}
+
+// startProbes probes the sites of a new stream that have not been used before, which finds their
+// round trips before the stream adds a queue, and makes sure that sampling runs. It requires f.mutex.
+func (f *Flow) startProbes(s *Stream) {
+	if f.skipLocalPath(s.depots[0]) {
+		return
+	}
+	for _, depot := range s.depots {
+		if f.sites[depot.Site] == nil {
+			go f.probePath(depot)
+		}
+	}
+	if !f.isProbing {
+		f.isProbing = true
+		go f.sampleStreams()
+	}
+}
+
+// sampleStreams probes the path of one random stream after another, until there are none.
+func (f *Flow) sampleStreams() {
+	for interval := minProbeInterval; wait.Sleep(f.ctx, interval) == nil; {
+		f.mutex.Lock()
+		if f.isProbing = len(f.streams) > 0; !f.isProbing {
+			f.mutex.Unlock()
+			return
+		}
+		depots := f.streams[rand.IntN(len(f.streams))].depots
+		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
+		f.mutex.Unlock()
+		go f.probePath(depots[rand.IntN(len(depots))])
+	}
+}
+
+// probePath ignores a failure, which is no evidence of a queue.
+func (f *Flow) probePath(depot exnode.Depot) {
+	ctx, cancel := context.WithTimeout(f.ctx, pathProbeTimeout)
+	defer cancel()
+	roundTrip, err := f.config.MeasureRoundTrip(ctx, depot.Address)
+	if err != nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updateLimit(func() {
+		if queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip); isKnown {
+			f.queueDelays = append(f.queueDelays, queueDelay)
+		}
+		f.limit.SetRoundTrip(f.GetRoundTrip())
+		f.all.advanceTime(time.Now())
+	})
+}
