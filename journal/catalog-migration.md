@@ -32,3 +32,6 @@ points at which to crash.
 
 `-bench Migration -benchtime 10000x`, one run on a quiet machine: 10 million files in 83 s, on one goroutine. The profile is flat (reading
 contents 30%, reading entries 20%, the commit 15%), and the work is done once, so it was left at that.
+
+A cluster of the first release with 1.2 million files and leases of 12 s was killed and started with the new binary. The migration took
+17.6 s, longer than a lease, and none lapsed.

@@ -50,6 +50,7 @@ Bulk commands are now spaced to a third of the time while another user is active
 | Deleting a purged tree | 10.5; 10.7; 8.8 | 2.2; 2.2; 2.3 | 4.2; 3.8; 4.1 | 9.4; 9.4; 9.6 |
 
 The slowest request during `augment` fell from 639 to 948 ms to 171 to 301 ms. The cost falls only on work that is limited by the catalog,
-which means tiny files, and only while someone else is active. Other shares than a third were not tried. A manager sees every user's
+which means tiny files, and only while someone else is active. `augment` of one file of 450,000 extents still raised the other user's median `put` 3.3 times (one run, load 30),
+probably because its commits of new replicas are too small to count as bulk. Other shares than a third were not tried. A manager sees every user's
 commands but only its own reads, so a user who only reads, through another manager, is not protected. Letting a read skip the unapplied
 commands that cannot affect it would fix that, but needs the log's help, and was not built.
