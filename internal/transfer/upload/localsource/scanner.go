@@ -14,7 +14,7 @@ const (
 	ScanInterval = 250 * time.Millisecond
 
 	// The budgets of one Scan count calls of stat. Unlike a time, that does not shrink on a busy host.
-	directorySweepBudget = 1024
+	directorySweepBudget = 768
 	fileSweepBudget      = 128
 	pendingCheckBudget   = 1024
 	// Listing a directory costs listingCost, and one more for each namesPerCost names.

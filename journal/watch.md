@@ -1,0 +1,35 @@
+# Saving a run while it is written
+
+No site has the disk for a whole run, so outputs must leave scratch as they appear. A shell loop around `put` saved half a checkpoint,
+failed on the live log, and closed its upload after each round, which ended the followers. Current figures are in
+[Performance](../docs/performance.md#watching-a-run-and-reading-it-from-python).
+
+**Finding changes.** inotify does not see the writers on other hosts of Lustre or NFS, so the watch polls. A full walk of a million files
+takes seconds of CPU, so 5% of a core would allow one a minute. Instead each scan checks what changed last, and a fixed number of the
+other directories and files in turn. New outputs change their directory, so directories get six times the files' share.
+
+The first budget was a time: 8 ms for directories in every 500 ms. On a million new files in 10,000 directories it idled at 1.5% of a core,
+and did not find a new file in six minutes. Every directory was due to be listed once more, because a change within its timestamp's tick
+could have been missed, and each such listing checked all its files. On a loaded host the budget also went on waiting for a core. Now
+a directory is listed again only if the first listing really fell within the tick, that listing reads only names, and budgets count calls.
+With 1,024 directories a scan, an idle watch took 4.1% of a core and 5.6% at worst, so it is 768.
+
+**The end** is an ordinary `put` that skips what the scanner has saved. Whatever the sweep has not reached, and whatever lies about its
+times, is found there, so exit 0 does not depend on the scanner. An outage that ends the session starts everything again, as a kill does:
+one path to test instead of two. It costs one more comparison with the destination.
+
+**Open files.** A log that is held open and a paused checkpoint look the same. Both wait until they are closed or the run ends.
+
+**Logs that grow.** Depots could copy the old extents, with no change to the catalog, but each save would then move the whole log between
+sites. `Concatenate` moves no data, but needs the tail as a file that followers would see. So a commit may take over the extents of the
+file that it replaces. The client still hashes the old bytes, since nothing else proves that the file was only appended to.
+
+**Removal.** A check followed by `unlink` loses a file that is renamed onto the path in between, and a lease does not prevent that. So the
+file is renamed away first, and checked where no writer can find it. The test with racing writers and kills then lost 21 of 1,313 lines,
+with no fault in the removal. A writer that reopens its log for each line starts a new file, and saving that replaced the only copy of
+the old one. That case had been foreseen, and a flag in the fingerprint makes `put` rename the remote file instead. But a restarted watch
+consulted the flag only for paths that existed locally when it started. The trash alone would have delayed that loss by a day.
+
+**Python.** fsspec's block cache fetches the blocks of a large read one after another: a 64 MiB slab took 35 s at 80 ms, against 4.3 s for
+s3fs's default 50 MiB read-ahead on MinIO (one run, on a busy machine). That default makes every seek cost seconds instead. So small reads
+use 1 MiB blocks, and a read of half a block or more is one request.
