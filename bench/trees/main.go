@@ -129,7 +129,12 @@ func (t trial) timeCommand(ctx context.Context, name string, arguments ...string
 		return nil, fmt.Errorf("depotfs %q: %w", arguments, err)
 	}
 	if name != "" {
-		t.report.AddValue(name, time.Since(startedAt).Seconds())
+		t.recordTime(name, time.Since(startedAt).Seconds())
 	}
 	return output, nil
+}
+
+func (t trial) recordTime(name string, seconds float64) {
+	fmt.Fprintf(os.Stderr, "%s: %.2f s\n", name, seconds)
+	t.report.AddValue(name, seconds)
 }

@@ -63,13 +63,13 @@ func (t trial) measureTool(ctx context.Context, name, script, source string) err
 	startedAt := time.Now()
 	switch actual, err := runScript(ctx, script, mountPoint); {
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		t.report.AddValue(name, math.Inf(1))
+		t.recordTime(name, math.Inf(1))
 	case err != nil:
 		return fmt.Errorf("%s: %w", name, err)
 	case !bytes.Equal(expected, actual):
 		return fmt.Errorf("%s: the output in the mount is %.200q, expected %.200q", name, actual, expected)
 	default:
-		t.report.AddValue(name, time.Since(startedAt).Seconds())
+		t.recordTime(name, time.Since(startedAt).Seconds())
 	}
 	return nil
 }
