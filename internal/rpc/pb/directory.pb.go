@@ -36,9 +36,10 @@ type HeartbeatRequest struct {
 	ClusterDigest   []byte                 `protobuf:"bytes,10,opt,name=cluster_digest,json=clusterDigest,proto3" json:"cluster_digest,omitempty"` // from this manager's last ClusterInfo
 	UsedBytes       int64                  `protobuf:"varint,11,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// The number of allocations recently found missing, truncated, corrupt or unreadable, and the time since the last of them.
-	DamagedAllocations int64  `protobuf:"varint,12,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"`
-	LastDamageAgeNanos int64  `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
-	Version            string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"` // of the depot's program
+	DamagedAllocations int64        `protobuf:"varint,12,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"`
+	LastDamageAgeNanos int64        `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	Version            string       `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"` // of the depot's program
+	Cache              *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *HeartbeatRequest) GetVersion() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetCache() *CacheStatus {
+	if x != nil {
+		return x.Cache
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // unset if cluster_digest is current
@@ -289,7 +297,7 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\"\x9c\x04\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\xcb\x04\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -307,7 +315,8 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"used_bytes\x18\v \x01(\x03R\tusedBytes\x12/\n" +
 	"\x13damaged_allocations\x18\f \x01(\x03R\x12damagedAllocations\x121\n" +
 	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"`\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\x12-\n" +
+	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"w\n" +
@@ -335,16 +344,18 @@ var file_depotfs_v1_directory_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),  // 0: depotfs.v1.HeartbeatRequest
 	(*HeartbeatResponse)(nil), // 1: depotfs.v1.HeartbeatResponse
 	(*ClusterInfo)(nil),       // 2: depotfs.v1.ClusterInfo
+	(*CacheStatus)(nil),       // 3: depotfs.v1.CacheStatus
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
-	2, // 0: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	0, // 1: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	1, // 2: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	2, // 1: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	0, // 2: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	1, // 3: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -352,6 +363,7 @@ func file_depotfs_v1_directory_proto_init() {
 	if File_depotfs_v1_directory_proto != nil {
 		return
 	}
+	file_depotfs_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

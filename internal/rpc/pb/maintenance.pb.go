@@ -430,6 +430,7 @@ func (x *ListDamagedFilesResponse) GetIsPartial() bool {
 
 type ListDepotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"` // if set, only its depots are listed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +463,13 @@ func (x *ListDepotsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListDepotsRequest.ProtoReflect.Descriptor instead.
 func (*ListDepotsRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListDepotsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type ListDepotsResponse struct {
@@ -1768,8 +1776,9 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\vtotal_files\x18\x02 \x01(\x03R\n" +
 	"totalFiles\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x13\n" +
-	"\x11ListDepotsRequest\"u\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"'\n" +
+	"\x11ListDepotsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"u\n" +
 	"\x12ListDepotsResponse\x12-\n" +
 	"\x06depots\x18\x01 \x03(\v2\x15.depotfs.v1.DepotInfoR\x06depots\x120\n" +
 	"\bsettings\x18\x02 \x01(\v2\x14.depotfs.v1.SettingsR\bsettings\"Y\n" +

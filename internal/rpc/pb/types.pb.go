@@ -321,13 +321,14 @@ type DepotInfo struct {
 	AllocationCount int64                  `protobuf:"varint,7,opt,name=allocation_count,json=allocationCount,proto3" json:"allocation_count,omitempty"`
 	ActiveTransfers uint32                 `protobuf:"varint,8,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
 	// The least lease left on any listed replica. Unset if none is listed.
-	MinLeaseRemainingNanos *int64 `protobuf:"varint,9,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"`
-	UsedBytes              int64  `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	DamagedAllocations     int64  `protobuf:"varint,11,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"` // as in HeartbeatRequest
-	LastDamageAgeNanos     int64  `protobuf:"varint,12,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
-	NodeName               string `protobuf:"bytes,20,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	Version                string `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"` // empty if the depot has not reported one
-	Problem                string `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"` // why a running depot cannot take uploads; empty if it can
+	MinLeaseRemainingNanos *int64       `protobuf:"varint,9,opt,name=min_lease_remaining_nanos,json=minLeaseRemainingNanos,proto3,oneof" json:"min_lease_remaining_nanos,omitempty"`
+	UsedBytes              int64        `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	DamagedAllocations     int64        `protobuf:"varint,11,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"` // as in HeartbeatRequest
+	LastDamageAgeNanos     int64        `protobuf:"varint,12,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
+	NodeName               string       `protobuf:"bytes,20,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Version                string       `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"` // empty if the depot has not reported one
+	Problem                string       `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"` // why a running depot cannot take uploads; empty if it can
+	Cache                  *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`     // unset if the depot has no site cache
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -467,6 +468,74 @@ func (x *DepotInfo) GetProblem() string {
 	return ""
 }
 
+func (x *DepotInfo) GetCache() *CacheStatus {
+	if x != nil {
+		return x.Cache
+	}
+	return nil
+}
+
+// CacheStatus describes a depot's part of its site's cache. The counters start with the process.
+type CacheStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes     int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	HitBytes      int64                  `protobuf:"varint,2,opt,name=hit_bytes,json=hitBytes,proto3" json:"hit_bytes,omitempty"` // served without a fetch for that reader
+	MissBytes     int64                  `protobuf:"varint,3,opt,name=miss_bytes,json=missBytes,proto3" json:"miss_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheStatus) Reset() {
+	*x = CacheStatus{}
+	mi := &file_depotfs_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheStatus) ProtoMessage() {}
+
+func (x *CacheStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheStatus.ProtoReflect.Descriptor instead.
+func (*CacheStatus) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CacheStatus) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *CacheStatus) GetHitBytes() int64 {
+	if x != nil {
+		return x.HitBytes
+	}
+	return 0
+}
+
+func (x *CacheStatus) GetMissBytes() int64 {
+	if x != nil {
+		return x.MissBytes
+	}
+	return 0
+}
+
 type Attributes struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Type              FileType               `protobuf:"varint,1,opt,name=type,proto3,enum=depotfs.v1.FileType" json:"type,omitempty"`
@@ -482,7 +551,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[3]
+	mi := &file_depotfs_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +563,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[3]
+	mi := &file_depotfs_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +576,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attributes) GetType() FileType {
@@ -571,7 +640,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	mi := &file_depotfs_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +652,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[4]
+	mi := &file_depotfs_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +665,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MetadataEntry) GetKey() string {
@@ -626,7 +695,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[5]
+	mi := &file_depotfs_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +707,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[5]
+	mi := &file_depotfs_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +720,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Policy) GetMinReplicas() uint32 {
@@ -701,7 +770,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[6]
+	mi := &file_depotfs_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +782,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[6]
+	mi := &file_depotfs_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +795,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replica) GetDepotNumber() uint32 {
@@ -769,7 +838,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[7]
+	mi := &file_depotfs_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +850,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[7]
+	mi := &file_depotfs_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +863,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -853,7 +922,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[8]
+	mi := &file_depotfs_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +934,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[8]
+	mi := &file_depotfs_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +947,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *File) GetPath() []byte {
@@ -996,7 +1065,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[9]
+	mi := &file_depotfs_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1077,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[9]
+	mi := &file_depotfs_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1090,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tree) GetVersion() uint64 {
@@ -1072,7 +1141,7 @@ type UnfinishedMark struct {
 
 func (x *UnfinishedMark) Reset() {
 	*x = UnfinishedMark{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[10]
+	mi := &file_depotfs_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1153,7 @@ func (x *UnfinishedMark) String() string {
 func (*UnfinishedMark) ProtoMessage() {}
 
 func (x *UnfinishedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[10]
+	mi := &file_depotfs_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1166,7 @@ func (x *UnfinishedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedMark.ProtoReflect.Descriptor instead.
 func (*UnfinishedMark) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnfinishedMark) GetUploadId() uint64 {
@@ -1139,7 +1208,7 @@ type Checksums struct {
 
 func (x *Checksums) Reset() {
 	*x = Checksums{}
-	mi := &file_depotfs_v1_types_proto_msgTypes[11]
+	mi := &file_depotfs_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1220,7 @@ func (x *Checksums) String() string {
 func (*Checksums) ProtoMessage() {}
 
 func (x *Checksums) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_types_proto_msgTypes[11]
+	mi := &file_depotfs_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1233,7 @@ func (x *Checksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksums.ProtoReflect.Descriptor instead.
 func (*Checksums) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checksums) GetMd5() []byte {
@@ -1195,7 +1264,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xde\x04\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8d\x05\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1214,8 +1283,15 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x15last_damage_age_nanos\x18\f \x01(\x03R\x12lastDamageAgeNanos\x12\x1b\n" +
 	"\tnode_name\x18\x14 \x01(\tR\bnodeName\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12\x18\n" +
-	"\aproblem\x18\x16 \x01(\tR\aproblemB\x1c\n" +
-	"\x1a_min_lease_remaining_nanos\"\xa1\x02\n" +
+	"\aproblem\x18\x16 \x01(\tR\aproblem\x12-\n" +
+	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cacheB\x1c\n" +
+	"\x1a_min_lease_remaining_nanos\"h\n" +
+	"\vCacheStatus\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x1b\n" +
+	"\thit_bytes\x18\x02 \x01(\x03R\bhitBytes\x12\x1d\n" +
+	"\n" +
+	"miss_bytes\x18\x03 \x01(\x03R\tmissBytes\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.depotfs.v1.FileTypeR\x04type\x12\x12\n" +
@@ -1312,7 +1388,7 @@ func file_depotfs_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_depotfs_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_depotfs_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_depotfs_v1_types_proto_goTypes = []any{
 	(FileType)(0),          // 0: depotfs.v1.FileType
 	(ReplicaState)(0),      // 1: depotfs.v1.ReplicaState
@@ -1320,34 +1396,36 @@ var file_depotfs_v1_types_proto_goTypes = []any{
 	(*Settings)(nil),       // 3: depotfs.v1.Settings
 	(*Depot)(nil),          // 4: depotfs.v1.Depot
 	(*DepotInfo)(nil),      // 5: depotfs.v1.DepotInfo
-	(*Attributes)(nil),     // 6: depotfs.v1.Attributes
-	(*MetadataEntry)(nil),  // 7: depotfs.v1.MetadataEntry
-	(*Policy)(nil),         // 8: depotfs.v1.Policy
-	(*Replica)(nil),        // 9: depotfs.v1.Replica
-	(*Extent)(nil),         // 10: depotfs.v1.Extent
-	(*File)(nil),           // 11: depotfs.v1.File
-	(*Tree)(nil),           // 12: depotfs.v1.Tree
-	(*UnfinishedMark)(nil), // 13: depotfs.v1.UnfinishedMark
-	(*Checksums)(nil),      // 14: depotfs.v1.Checksums
+	(*CacheStatus)(nil),    // 6: depotfs.v1.CacheStatus
+	(*Attributes)(nil),     // 7: depotfs.v1.Attributes
+	(*MetadataEntry)(nil),  // 8: depotfs.v1.MetadataEntry
+	(*Policy)(nil),         // 9: depotfs.v1.Policy
+	(*Replica)(nil),        // 10: depotfs.v1.Replica
+	(*Extent)(nil),         // 11: depotfs.v1.Extent
+	(*File)(nil),           // 12: depotfs.v1.File
+	(*Tree)(nil),           // 13: depotfs.v1.Tree
+	(*UnfinishedMark)(nil), // 14: depotfs.v1.UnfinishedMark
+	(*Checksums)(nil),      // 15: depotfs.v1.Checksums
 }
 var file_depotfs_v1_types_proto_depIdxs = []int32{
 	4,  // 0: depotfs.v1.DepotInfo.depot:type_name -> depotfs.v1.Depot
-	0,  // 1: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
-	7,  // 2: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.MetadataEntry
-	1,  // 3: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
-	9,  // 4: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
-	6,  // 5: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
-	8,  // 6: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
-	10, // 7: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
-	12, // 8: depotfs.v1.File.tree:type_name -> depotfs.v1.Tree
-	14, // 9: depotfs.v1.File.checksums:type_name -> depotfs.v1.Checksums
-	13, // 10: depotfs.v1.Tree.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	2,  // 11: depotfs.v1.UnfinishedMark.state:type_name -> depotfs.v1.UploadState
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 1: depotfs.v1.DepotInfo.cache:type_name -> depotfs.v1.CacheStatus
+	0,  // 2: depotfs.v1.Attributes.type:type_name -> depotfs.v1.FileType
+	8,  // 3: depotfs.v1.Attributes.metadata:type_name -> depotfs.v1.MetadataEntry
+	1,  // 4: depotfs.v1.Replica.state:type_name -> depotfs.v1.ReplicaState
+	10, // 5: depotfs.v1.Extent.replicas:type_name -> depotfs.v1.Replica
+	7,  // 6: depotfs.v1.File.attributes:type_name -> depotfs.v1.Attributes
+	9,  // 7: depotfs.v1.File.policy:type_name -> depotfs.v1.Policy
+	11, // 8: depotfs.v1.File.extents:type_name -> depotfs.v1.Extent
+	13, // 9: depotfs.v1.File.tree:type_name -> depotfs.v1.Tree
+	15, // 10: depotfs.v1.File.checksums:type_name -> depotfs.v1.Checksums
+	14, // 11: depotfs.v1.Tree.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	2,  // 12: depotfs.v1.UnfinishedMark.state:type_name -> depotfs.v1.UploadState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_types_proto_init() }
@@ -1362,7 +1440,7 @@ func file_depotfs_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_types_proto_rawDesc), len(file_depotfs_v1_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
