@@ -25,6 +25,10 @@ type LoadItem struct {
 	// Hashes, if set, is LoadResult.Hashes from any replica of the same extent.
 	// It saves transferring the list again.
 	Hashes exnode.BlockHashes
+	// OnHashes, if set, receives a transferred hash list as soon as it is verified, before any block.
+	OnHashes func(exnode.BlockHashes)
+	// CacheKey is for LoadThroughCache only. See [wire.CachedLoadItem].
+	CacheKey exnode.ReadKey
 }
 
 // LoadResult is the result of one item.
@@ -62,14 +66,18 @@ func (c *Client) Ping(ctx context.Context, depot exnode.Depot) error {
 }
 
 func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path string, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
-	call := loadCall{items: items, deliver: deliver, results: make([]LoadResult, len(items))}
+	return c.runLoad(ctx, depot, path, loadCall{items: items, deliver: deliver, appendItem: appendLoadItem})
+}
+
+func (c *Client) runLoad(ctx context.Context, depot exnode.Depot, path string, call loadCall) ([]LoadResult, error) {
+	call.results = make([]LoadResult, len(call.items))
 	err := call.run(ctx, addressedClient{c.loads, depot.ID}, "https://"+depot.Address+path)
 	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
 		err = failure.error
 	} else if err != nil {
 		err = classifyCallError(ctx, depot, wire.RejectEOF(err))
 	}
-	for index := call.itemIndex; index < len(items); index++ {
+	for index := call.itemIndex; index < len(call.items); index++ {
 		call.results[index].Err = err
 	}
 	return call.results, err
@@ -83,22 +91,28 @@ func (i LoadItem) encode() wire.LoadItem {
 	return wire.LoadItem{Key: i.Key, AllocationLength: i.Length, Offset: offset, Length: length, WithHashes: i.Hashes == nil && !isOnlyBlock}
 }
 
+func appendLoadItem(buffer []byte, item LoadItem) ([]byte, error) {
+	return wire.AppendLoadItem(buffer, item.encode()), item.encode().Validate()
+}
+
 type loadCall struct {
-	items     []LoadItem
-	deliver   DeliverFunc
-	results   []LoadResult
-	itemIndex int // of the first unfinished item
-	body      *bufio.Reader
-	buffer    *[exnode.BlockSize]byte
+	appendItem func([]byte, LoadItem) ([]byte, error)
+	onAccepted func(http.Header) // optional
+	items      []LoadItem
+	deliver    DeliverFunc
+	results    []LoadResult
+	itemIndex  int // of the first unfinished item
+	body       *bufio.Reader
+	buffer     *[exnode.BlockSize]byte
 }
 
 func (c *loadCall) run(ctx context.Context, client addressedClient, url string) error {
 	encoded := make([]byte, 0, len(c.items)*wire.LoadItemSize)
 	for index, item := range c.items {
-		if err := item.encode().Validate(); err != nil {
+		var err error
+		if encoded, err = c.appendItem(encoded, item); err != nil {
 			return callerError{fmt.Errorf("item %d: %w", index, err)}
 		}
-		encoded = wire.AppendLoadItem(encoded, item.encode())
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
@@ -111,6 +125,9 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	defer response.Body.Close()
 	if err := checkStatus(response); err != nil {
 		return err
+	}
+	if c.onAccepted != nil {
+		c.onAccepted(response.Header)
 	}
 	c.body, c.buffer = bufio.NewReader(response.Body), blockBuffers.Get().(*[exnode.BlockSize]byte)
 	defer blockBuffers.Put(c.buffer)
@@ -142,7 +159,9 @@ func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
 		if _, err := io.ReadFull(c.body, hashes); err != nil {
 			return err
 		}
-		result.verifyHashes(hashes, item.Digest)
+		if result.verifyHashes(hashes, item.Digest); result.Err == nil && item.OnHashes != nil {
+			item.OnHashes(hashes)
+		}
 	}
 	for offset, end := requested.Offset, requested.Offset+requested.Length; offset < end; offset += exnode.BlockSize {
 		block := c.buffer[:min(end-offset, exnode.BlockSize)]
