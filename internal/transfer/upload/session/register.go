@@ -41,11 +41,7 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 			}
 		}
 		if len(deficient) == 0 {
-			for _, batch := range batches {
-				if batch.OnRegistered != nil {
-					batch.OnRegistered(batch.byteCount)
-				}
-			}
+			reportRegistered(batches)
 			return reply, nil
 		}
 
@@ -64,6 +60,14 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 		}
 		if err != nil {
 			return saveReply{}, err
+		}
+	}
+}
+
+func reportRegistered(batches []*submittedBatch) {
+	for _, batch := range batches {
+		if batch.OnRegistered != nil {
+			batch.OnRegistered(batch.byteCount)
 		}
 	}
 }

@@ -19,7 +19,10 @@ import (
 )
 
 const (
-	maxSaveRequests = 4
+	// A session has baseSaveRequests in flight, and one more for each latencyPerSaveRequest of the managers'
+	// latency, so that an update does not wait a whole round of consensus for a request to end.
+	baseSaveRequests, maxSaveRequests = 4, 16
+	latencyPerSaveRequest             = 20 * time.Millisecond
 	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
 	maxSaveRequestBytes = 512 << 10
 	// saveRequestInterval spaces out concurrent requests. Each costs a round of consensus and a
@@ -33,6 +36,8 @@ const (
 // saver combines concurrent file updates into SaveFiles requests. A few updates are sent at once.
 // Otherwise a request takes whatever has queued while it waited for its turn.
 type saver struct {
+	requestLimit int
+
 	mutex        sync.Mutex
 	queue        []*queuedUpdate
 	requestCount int
@@ -86,7 +91,7 @@ func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
 	defer q.mutex.Unlock()
 	q.queue = append(q.queue, update)
 	q.updateCount++
-	if q.requestCount == maxSaveRequests {
+	if q.requestCount == q.requestLimit {
 		return false
 	}
 	q.requestCount++

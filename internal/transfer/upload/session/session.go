@@ -136,6 +136,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.minLease = time.Duration(response.GetSettings().GetMinLeaseNanos())
 	s.repairWindow = time.Duration(response.GetSettings().GetRepairWindowNanos())
 	s.answeredAt.Store(new(time.Now()))
+	s.saver.requestLimit = min(baseSaveRequests+int(s.openLatency/latencyPerSaveRequest), maxSaveRequests)
 	s.saver.observeRevision(s.token.GetEpoch())
 	s.parent = ctx
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
