@@ -24,6 +24,8 @@ import (
 	"cmp"
 	"context"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -48,6 +50,7 @@ type Client struct {
 	depots           depotLinks
 	downloads        *download.Engine
 	uploads          *upload.Engine
+	hints            hintState
 }
 
 // New returns a client. It connects on first use.
@@ -64,13 +67,15 @@ func New(config Config) (*Client, error) {
 
 	c := &Client{config: config, dialer: config.newManagerDialer(credentials)}
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
-	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)
+	c.depots = config.newDepotLinks(credentials)
+	c.loadHints()
+	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls))
+	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
-	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient)
+	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient, observeCalls)
 	c.access = managerclient.NewService(c.managers, pbconnect.NewAccessServiceClient)
 	c.entries = &listing.StatBatcher{Files: c.files}
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
-	c.depots = config.newDepotLinks(credentials)
 	c.downloads = download.NewEngine(download.Config{
 		Network: c.depots.network,
 		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
@@ -91,6 +96,7 @@ func (c *Client) SelectFastestManager(ctx context.Context) { c.managers.SelectFa
 func (c *Client) Close() error {
 	c.uploads.Close()
 	c.downloads.Close()
+	c.saveHints()
 	c.depots.Close()
 	c.managers.Close()
 	return nil

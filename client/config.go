@@ -44,6 +44,9 @@ type Config struct {
 	MaxStreams int `json:"max_streams,omitempty"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
+	// CacheDirectory, if set, is where a client leaves hints about the network when it is closed, which spare
+	// the next one several round trips. Any number of processes may share it, and it may be deleted at any time.
+	CacheDirectory string `json:"-"`
 }
 
 // LoadConfig reads a configuration file, as written by "depotfs login" or "depotfs cluster up".

@@ -84,7 +84,11 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 	if err != nil {
 		return GetResult{}, err
 	}
+	if options.OnDryRun == nil {
+		c.hints.PrepareDownload()
+	}
 	result, err := c.downloads.Get(ctx, remotePath, localPath, options.toInternal())
+	c.hints.RecordDownload(result.TransferredBytes)
 	return GetResult(result), classifyError(err)
 }
 

@@ -66,6 +66,9 @@ func (a *app) loadConfig() (client.Config, error) {
 	}
 	config, err := client.LoadConfig(path)
 	config.Timeout = time.Duration(a.timeout)
+	if directory := getUserDirectory("XDG_CACHE_HOME", ".cache"); filepath.IsAbs(directory) {
+		config.CacheDirectory = directory
+	}
 	return config, err
 }
 

@@ -40,6 +40,14 @@ func (p *connectionPool) acquire(ctx context.Context, address string) (*connecti
 	if conn := p.takeIdle(address); conn != nil {
 		return conn, nil
 	}
+	conn, err := p.dial(ctx, address)
+	if err == nil {
+		go p.waitUntilReadable(conn)
+	}
+	return conn, err
+}
+
+func (p *connectionPool) dial(ctx context.Context, address string) (*connection, error) {
 	socket, err := p.settings.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -50,7 +58,6 @@ func (p *connectionPool) acquire(ctx context.Context, address string) (*connecti
 		conn.abort()
 		return nil, err
 	}
-	go p.waitUntilReadable(conn)
 	return conn, nil
 }
 

@@ -71,8 +71,8 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 // NewService returns a generated service client that calls through client:
 //
 //	files := managerclient.NewService(client, pbconnect.NewFileServiceClient)
-func NewService[S any](client *Client, newClient func(connect.HTTPClient, string, ...connect.ClientOption) S) S {
-	return newClient(client, "https://"+identity.RoleManager.ServerName(), transport.WithoutCompression())
+func NewService[S any](client *Client, newClient func(connect.HTTPClient, string, ...connect.ClientOption) S, options ...connect.ClientOption) S {
+	return newClient(client, "https://"+identity.RoleManager.ServerName(), transport.WithoutCompression(), connect.WithClientOptions(options...))
 }
 
 // NewRequestID returns the random ID that makes a mutation take effect once.
