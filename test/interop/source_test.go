@@ -6,11 +6,12 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/client"
@@ -113,21 +114,28 @@ func (f sourceFixture) testEditThatKeepsTimes(t *testing.T) {
 	}
 }
 
-// The upload stands still in its progress callback while the whole file is overwritten.
+// The put is suspended in the middle of its reading, while the whole file is overwritten.
 func (f sourceFixture) testEditDuringUpload(t *testing.T) {
 	const size = 48 << 20
 	for name, directory := range mountUntrustedFileSystems(t) {
-		expected := overwriteKeepingTimes(t, directory+"/file", 'a', size)
-		overwrite := sync.OnceFunc(func() { expected = overwriteKeepingTimes(t, directory+"/file", 'b', size) })
-		_, err := f.cluster.NewClient("site-01").Put(t.Context(), directory+"/file", "/overwritten/"+name, client.PutOptions{
-			OnProgress: func(progress client.PutProgress) {
-				if progress.Bytes > 0 {
-					overwrite()
-				}
-			},
-		})
+		overwriteKeepingTimes(t, directory+"/file", 'a', size)
+		put := f.newUpload(t, directory+"/file", "/overwritten/"+name).Start()
+		process, err := procfs.NewProc(put.Process.Pid)
 		require.NoError(t, err)
-		require.True(t, expected == f.readRemoteFile(t, "/overwritten/"+name), name)
+		for startedAt := time.Now(); ; {
+			counters, err := process.IO()
+			require.NoError(t, err)
+			require.Less(t, time.Since(startedAt), harness.Timeout)
+			if counters.RChar > size/8 {
+				break
+			}
+		}
+		require.NoError(t, put.Process.Signal(syscall.SIGSTOP))
+		overwriteKeepingTimes(t, directory+"/file", 'b', size)
+		require.NoError(t, put.Process.Signal(syscall.SIGCONT))
+		put.Wait().RequireExitCode(0)
+		saved := f.readRemoteFile(t, "/overwritten/"+name)
+		require.Equal(t, size, max(strings.Count(saved, "a"), strings.Count(saved, "b")), "%s: two versions are mixed", name)
 	}
 }
 
