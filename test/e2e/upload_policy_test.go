@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/transfer/upload"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -99,11 +100,15 @@ func TestResumedExtentsAreCheckedLikeNewOnes(t *testing.T) {
 		data := sampledata.GenerateBytes(fmt.Sprint(test), 9<<20)
 		require.NoError(t, os.WriteFile(source, data, 0o644))
 		earlierPaths := listAllocationFiles(t, cluster)
-		require.ErrorIs(t, putIntercepted(t, cluster, source, func(func() error) error { return errInjectedOutage }), errInjectedOutage)
-		paths := listAllocationFiles(t, cluster)
+		engine := newInterceptedEngine(t, cluster, func(func() error) error { return errInjectedOutage })
+		// Extents of this size have files of their own on a depot.
+		_, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{ExtentSize: 4 << 20})
+		require.ErrorIs(t, err, errInjectedOutage)
+		paths := slices.DeleteFunc(listAllocationFiles(t, cluster), func(path string) bool { return slices.Contains(earlierPaths, path) })
+		require.GreaterOrEqual(t, len(paths), 6)
 		for _, depot := range cluster.Depots()[:test.depotCount] {
 			for _, path := range paths {
-				if exnode.IsWithin(path, depot.DataDirectory()) && !slices.Contains(earlierPaths, path) {
+				if exnode.IsWithin(path, depot.DataDirectory()) {
 					_ = test.damage(path) // an unregistered allocation may have just been freed
 				}
 			}

@@ -68,12 +68,14 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 	engine := newInterceptedEngine(t, cluster, func(send func() error) error { return send() })
 	engine.RereadBytes = 0
 	isSent := func() bool {
-		result, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{})
+		result, err := engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/file"}, upload.Options{ExtentSize: 1 << 20})
 		require.NoError(t, err)
 		return result.TransferredBytes > 0
 	}
 	overwriteReplicas := func(modTime time.Time) {
-		for _, path := range listAllocationFiles(t, cluster) {
+		paths := listAllocationFiles(t, cluster)
+		require.GreaterOrEqual(t, len(paths), 3)
+		for _, path := range paths {
 			require.NoError(t, os.WriteFile(path, make([]byte, 2<<20), 0o600))
 			_ = os.Chtimes(path, time.Time{}, modTime) // a replica of the previous content may have just been freed
 		}
