@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/suvela/depotfs/internal/base/sampledata"
 )
@@ -15,7 +16,7 @@ const singleFileTree = "single"
 func (t trial) measureCommands(ctx context.Context) error {
 	source, sourceErr := t.generateTree("tree", t.commandFileCount)
 	singleErr := sampledata.Generate(t.getPath(singleFileTree), []sampledata.File{{Path: "added/file", Size: int64(t.fileSize)}}, 1)
-	if err := errors.Join(sourceErr, singleErr); err != nil {
+	if err := errors.Join(sourceErr, singleErr, os.Mkdir(t.getPath("empty"), 0o755)); err != nil {
 		return err
 	}
 	single, output := t.getPath(singleFileTree), t.getPath("output")
@@ -37,7 +38,8 @@ func (t trial) measureCommands(ctx context.Context) error {
 		{"put again", []string{"put", source, "/large"}, nil},
 		{"ls -r", []string{"ls", "-r", "/large"}, checkListing},
 		{"get", []string{"get", "/large", output}, compareTo(source, output)},
-		{"put of one file, new tree", []string{"put", single, "/small"}, nil},
+		{"", []string{"put", t.getPath("empty"), "/small"}, nil},
+		{"put of one file, empty tree", []string{"put", single, "/small"}, nil},
 		{"put of one file, large tree", []string{"put", single, "/large"}, nil},
 		{"get --include, one-file tree", []string{"get", "/small", output + "-1", "--include", "added/file"}, compareTo(single, output+"-1")},
 		{"get --include, large tree", []string{"get", "/large", output + "-2", "--include", "added/file"}, compareTo(single, output+"-2")},

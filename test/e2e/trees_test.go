@@ -38,6 +38,7 @@ func TestTreesChangeAtomicallyAndCanBeRestored(t *testing.T) {
 		"a current follower outlives a move":  testCurrentFollowerOutlivesMove,
 		"a removed tree is restored":          testRestoreRemovedTree,
 		"an overwritten file is restored":     testRestoreOverwrittenFile,
+		"a small put into a large tree":       testSmallPutComparesEveryOneOfItsFiles,
 		"a purge and a dry run":               testPurgeAndDryRun,
 	})
 }
@@ -185,4 +186,14 @@ func testPurgeAndDryRun(t *testing.T, f treesFixture) {
 	require.Contains(t, f.mira.Run("rm", "-r", "--purge", "/purged/0", "/purged/absent", "/purged/1").RequireExitCode(3).Stderr, "/purged/absent")
 	require.Equal(t, "2/\n", f.mira.MustRun("ls", "/purged").Stdout)
 	require.Empty(t, listTrash(f.mira, "/purged"))
+}
+
+func testSmallPutComparesEveryOneOfItsFiles(t *testing.T, f treesFixture) {
+	source := t.TempDir()
+	for _, name := range []string{"plain", "deep/er/file", "with space/[x]*{a,b}", "\xff/\\", ".hidden/.file", "deep/**"} {
+		harness.WriteRandomFile(t, source+"/"+name, 10)
+	}
+	f.mira.MustRun("put", writeSmallTree(t, 30), "/selected")
+	require.EqualValues(t, 60, runPut(f.mira, source, "/selected").TransferredBytes)
+	require.Zero(t, runPut(f.mira, source, "/selected").TransferredBytes)
 }

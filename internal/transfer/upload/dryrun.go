@@ -8,7 +8,7 @@ import (
 // planTree reports what saveTree would send, and changes nothing.
 func (u *treeUpload) planTree(destinationExists bool) (Result, error) {
 	if destinationExists {
-		if err := u.compareDestination(u.prepareComparison); err != nil {
+		if err := u.compareDestination(u.selectRemoteEntries(), u.prepareComparison); err != nil {
 			return Result{}, err
 		}
 	}

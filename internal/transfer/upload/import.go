@@ -122,7 +122,7 @@ func (u *treeImport) compareExported() error {
 		}
 		return match{key, attributesKey == computeAttributesKey(remote.Attributes)}, nil
 	}
-	return u.compareDestination(func([]listing.Entry) compareFunc { return compare })
+	return u.compareDestination(nil, func([]listing.Entry) compareFunc { return compare })
 }
 
 func computeContentKey(remotePath string, fileType exnode.FileType, extents iter.Seq2[exnode.Extent, error]) (entryKey, error) {

@@ -182,7 +182,7 @@ func (u *treeUpload) prepareUpload(destinationExists bool) error {
 	if err := u.resumePendingFiles(); err != nil || !destinationExists {
 		return err
 	}
-	return u.compareDestination(u.prepareComparison)
+	return u.compareDestination(u.selectRemoteEntries(), u.prepareComparison)
 }
 
 // saveTree takes the size of the tree if the destination does not exist.

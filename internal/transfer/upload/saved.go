@@ -12,17 +12,22 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 const (
 	// A page ends at either limit, so that a few large files are checked in parallel too.
-	maxPageEntries    = 1024
-	maxPageBytes      = 64 << 30
-	maxParallelChecks = 8
+	maxPageEntries = 1024
+	maxPageBytes   = 64 << 30
+	// A check of tiny files only waits for round trips, so many run at once. One of large files also reads, so it has more weight.
+	maxCheckWeight    = 48
+	largePageWeight   = 6
+	minLargePageBytes = 64 << 20
 	// defaultRereadBytes is the initial [Engine.RereadBytes].
 	defaultRereadBytes = 8 << 30
 )
@@ -64,7 +69,7 @@ type destinationState struct {
 	replaced map[string]replacedFile // by remote path
 	// files has the path of every regular file, but only for a watch or a removal: their sources may appear after the comparison.
 	files pathSet
-	// hasMark has every remote directory, and says whether an earlier upload has left it unfinished.
+	// hasMark has every remote directory that was listed, and says whether an earlier upload has left it unfinished.
 	hasMark map[string]bool
 }
 
@@ -101,12 +106,19 @@ type compareFunc func(ctx context.Context, remote listing.Entry) (match, error)
 type preparePageFunc func(page []listing.Entry) compareFunc
 
 // compareDestination sets o.destination. An entry counts as saved if it matches its source, and its depots confirm that.
-func (o *operation) compareDestination(preparePage preparePageFunc) error {
+// If includes is set, it covers only the remote entries that those patterns select, and their directories.
+func (o *operation) compareDestination(includes []string, preparePage preparePageFunc) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(o.ctx)
-	group.SetLimit(maxParallelChecks)
-	startComparison := func(page []listing.Entry) {
+	running := semaphore.NewWeighted(maxCheckWeight)
+	startComparison := func(page []listing.Entry, pageBytes int64) {
+		weight := int64(1)
+		if pageBytes >= minLargePageBytes || budget.Get().Buffers.IsScarce() {
+			weight = largePageWeight
+		}
+		_ = running.Acquire(context.WithoutCancel(ctx), weight) // the running checks end with ctx
 		group.Go(func() error {
+			defer running.Release(weight)
 			found, err := o.comparePage(ctx, page, preparePage(page))
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -119,7 +131,8 @@ func (o *operation) compareDestination(preparePage preparePageFunc) error {
 	}
 	var page []listing.Entry
 	var pageBytes int64
-	for remote, err := range o.reader.List(ctx, o.root, listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true}) {
+	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, SkipLeaseWait: true, Prefetch: true, Include: includes}
+	for remote, err := range o.reader.List(ctx, o.root, options) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = group.Wait()
 			o.destination = newDestinationState() // the destination has just been removed
@@ -128,11 +141,11 @@ func (o *operation) compareDestination(preparePage preparePageFunc) error {
 			return cmp.Or(group.Wait(), err)
 		}
 		if page, pageBytes = append(page, remote), pageBytes+remote.Size; len(page) == maxPageEntries || pageBytes >= maxPageBytes {
-			startComparison(page)
+			startComparison(page, pageBytes)
 			page, pageBytes = nil, 0
 		}
 	}
-	startComparison(page)
+	startComparison(page, pageBytes)
 	return group.Wait()
 }
 
