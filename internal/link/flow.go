@@ -37,6 +37,7 @@ type Flow struct {
 	raised  chan struct{}
 	streams []*Stream
 	all     meter
+	pacer   pacer
 	// Local streams would make every remote one look late, so each kind has its own baseline.
 	local, remote baseline
 	sites         map[exnode.Site]*meter
@@ -50,7 +51,7 @@ type Flow struct {
 func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
 	return &Flow{
 		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
-		raised: make(chan struct{}), sites: map[exnode.Site]*meter{},
+		pacer: pacer{maxRate: config.MaxRate}, raised: make(chan struct{}), sites: map[exnode.Site]*meter{},
 	}
 }
 
@@ -85,13 +86,13 @@ func (f *Flow) ChooseUnit(workBytes int64) int64 {
 	defer f.mutex.Unlock()
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
-		return minUnitBytes // the path is unknown
+		return f.pacer.limitUnit(minUnitBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip {
 		smallest = min(max(int64(f.remote.getStreamRate()*unitRoundTrips*roundTrip.Seconds()), minUnitBytes), smallest)
 	}
 	// A unit can outlast a low limit, and then has a smaller share of the link.
 	streamCount := max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams())
-	return 1 << (bits.Len64(uint64(max(workBytes/int64(streamCount), smallest))) - 1)
+	return 1 << (bits.Len64(uint64(f.pacer.limitUnit(max(workBytes/int64(streamCount), smallest)))) - 1)
 }
 
 // ListSlowSites returns the sites that should get no further stream while another site will do. Streams thus

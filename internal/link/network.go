@@ -30,6 +30,8 @@ type Config struct {
 	Site exnode.Site
 	// MaxStreams, if positive, is an upper bound on the limit of each flow.
 	MaxStreams int
+	// MaxRate, if positive, limits the bytes per second of each flow.
+	MaxRate int64
 	// MeasureRoundTrip times a handshake with an address. If it is nil, every path counts as local.
 	MeasureRoundTrip func(ctx context.Context, address string) (time.Duration, error)
 	// ProbeDepot returns nil if a depot answers a request.

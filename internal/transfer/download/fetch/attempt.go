@@ -56,6 +56,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 		a.replacedCount = max(a.replacedCount, request.task.replacedCount)
 	}
 	a.stream, a.lastBlockAt = a.job.flow.StartStream([]exnode.Depot{a.depot}, a.expectedBytes), now
+	a.job.flow.Charge(a.expectedBytes)
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	go func() {
 		a.results, a.err = a.job.config.Loader.Load(ctx, a.depot, items, a.receiveBlock)

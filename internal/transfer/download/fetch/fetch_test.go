@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
 )
 
@@ -263,6 +264,18 @@ func TestWaitForDepotsIsReportedOnceAndPromptly(t *testing.T) {
 			f.fetcher.Fetch(ctx, []*Range{{Extent: f.extent, Buffer: make([]byte, 10)}})
 			require.Len(t, reasons, 1)
 			require.ErrorContains(t, reasons[0], "site-1: ")
+		})
+	}
+}
+
+func TestRateLimitHolds(t *testing.T) {
+	for _, maxRate := range []int64{50e3, 1e6, 20e6} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.fetcher = New(Config{Loader: f.Network, Timeout: testTimeout, Network: link.NewNetwork(t.Context(), link.Config{MaxRate: maxRate})})
+			jobCount := 2 + int(maxRate/1e6)*2
+			elapsed, err := f.fetchExtent(jobCount)
+			require.NoError(t, err)
+			require.InEpsilon(t, maxRate, float64(jobCount*len(f.data))/elapsed.Seconds(), 0.05)
 		})
 	}
 }

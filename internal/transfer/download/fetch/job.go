@@ -144,6 +144,9 @@ func (j *job) chooseUnit() int64 {
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
 // Beyond that, jobs use the streams that are idle.
 func (j *job) hasRoomForAttempt() bool {
+	if j.flow.IsPaced() {
+		return false
+	}
 	count, byteCount := 0, int64(0)
 	for _, attempt := range j.attempts {
 		if !attempt.isLate {

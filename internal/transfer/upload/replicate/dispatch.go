@@ -44,6 +44,7 @@ func (s *Scheduler) runTransfer(t *transfer) {
 	t.stream, t.progressedAt = s.flow.StartStream(t.chain.listDepots(), t.byteCount), time.Now()
 	s.pacer.lastStartTime = t.progressedAt
 	s.inFlightBytes += t.byteCount
+	s.flow.Charge(t.countUplinkBytes())
 
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	t.cancel, s.transfers[t] = cancel, struct{}{}

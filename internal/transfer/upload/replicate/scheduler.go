@@ -260,7 +260,7 @@ func (s *Scheduler) failJob(job *Job, err error) {
 // are small and prompt while streams are idle, and full under load.
 func (s *Scheduler) dispatchTransfers() {
 	defer wait.Notify(s.dispatched)
-	for len(s.transfers) < s.flow.GetLimit() && s.ctx.Err() == nil {
+	for len(s.transfers) < s.flow.GetLimit() && !s.flow.IsPaced() && s.ctx.Err() == nil {
 		group := s.queue.findReadyGroup()
 		if group == nil || s.deferSmallBatch(group) {
 			return

@@ -40,6 +40,18 @@ type outcome struct {
 	sourceErr error // from the source depot of a copy
 }
 
+// countUplinkBytes returns what the client itself sends.
+func (t *transfer) countUplinkBytes() int64 {
+	switch {
+	case t.route.method == methodCopy:
+		return 0
+	case t.fansOut:
+		return t.byteCount * int64(len(t.chain.depots))
+	default:
+		return t.byteCount
+	}
+}
+
 func (t *transfer) recordProgress(progress depotclient.HopProgress) {
 	t.progressMutex.Lock()
 	defer t.progressMutex.Unlock()

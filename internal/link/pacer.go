@@ -1,0 +1,52 @@
+package link
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// pacerCredit is how far a flow may catch up on unused time. It exceeds the period at which callers ask again.
+	pacerCredit = 150 * time.Millisecond
+	// A unit takes at most 1/unitsPerSecond of a second at the rate limit, which keeps bursts short.
+	unitsPerSecond = 8
+)
+
+// pacer enforces a rate limit by spacing out the starts of streams. Each then runs at full speed,
+// so a limited stream never looks late or stalled.
+type pacer struct {
+	maxRate int64 // bytes per second, or zero for no limit
+	freeAt  time.Time
+}
+
+func (p *pacer) limitUnit(unitBytes int64) int64 {
+	if p.maxRate <= 0 {
+		return unitBytes
+	}
+	return min(unitBytes, 1<<(bits.Len64(uint64(max(p.maxRate/unitsPerSecond, exnode.BlockSize)))-1))
+}
+
+// IsPaced reports whether the rate limit forbids another stream now. The caller should ask again within 100 ms.
+func (f *Flow) IsPaced() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Now().Before(f.pacer.freeAt)
+}
+
+// Charge counts bytes that this process is about to move against the rate limit.
+func (f *Flow) Charge(byteCount int64) {
+	if f.pacer.maxRate <= 0 {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	if f.pacer.freeAt.IsZero() {
+		f.pacer.freeAt = now
+	} else if now.Sub(f.pacer.freeAt) > pacerCredit {
+		f.pacer.freeAt = now.Add(-pacerCredit)
+	}
+	f.pacer.freeAt = f.pacer.freeAt.Add(time.Duration(float64(byteCount) / float64(f.pacer.maxRate) * float64(time.Second)))
+}
