@@ -15,7 +15,9 @@ const (
 	// The range of the smallest unit that [Flow.ChooseUnit] returns.
 	minUnitBytes, maxMinUnitBytes = 256 << 10, 4 << 20
 	// A unit lasts at least this many round trips, so that waiting for its reply does not dominate it.
-	unitRoundTrips = 8
+	unitRoundTrips = 16
+	// slowStartBytes is the smallest unit until a stream has completed. A new connection moves it in seven round trips.
+	slowStartBytes = 1 << 20
 	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
 	minWideAreaRoundTrip = 2 * time.Millisecond
 
@@ -88,7 +90,8 @@ func (f *Flow) ChooseUnit(workBytes int64) int64 {
 	if roundTrip == 0 && !f.isLocal {
 		return f.pacer.limitUnit(minUnitBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip {
-		smallest = min(max(int64(f.remote.getStreamRate()*unitRoundTrips*roundTrip.Seconds()), minUnitBytes), smallest)
+		streamBytes := int64(f.remote.completedRate * unitRoundTrips * roundTrip.Seconds())
+		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
 	}
 	// A unit can outlast a low limit, and then has a smaller share of the link.
 	streamCount := max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams())
