@@ -38,6 +38,7 @@ var scenarios = []scenario{
 	{name: "slow-disks", description: "2 Gbit/s; depots on disks of 150 MiB/s and 200 IOPS", network: "-mbit 2000", run: measureSlowDisks},
 	{name: "new-process", description: "1 Gbit/s; one file of 1 kB, and one of 100 MiB", network: "-mbit 1000", run: measureNewProcess},
 	{name: "outputs", description: "500 Mbit/s; 16 outputs of 48 MiB, one command each, two at a time, fetched at two sites", network: "-mbit 500", run: measureOutputs},
+	{name: "real-data", description: "100 Mbit/s; copies of the directory -data, which may compress", network: "-mbit 100", run: measureRealData},
 	{name: "lossy-faults", description: "lossy, with a tenth of the depots silent and a site lost on the way", network: lossyNetwork, depotsPerSite: 5, run: measureFaults},
 	{name: "unequal-faults", description: "unequal, with the same faults", network: unequalNetwork, depotsPerSite: 5, run: measureFaults},
 }

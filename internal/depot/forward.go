@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -11,7 +12,7 @@ import (
 // A hop watches only its successor, and relays the events of all later hops.
 // If the successor fails or stalls, the hop says so and goes on with its own copy.
 
-func (h *storeHop) openNextHop(bodySize int64) {
+func (h *storeHop) openNextHop(bodySize int64, hasFrames bool) {
 	if len(h.options.Next) == 0 {
 		return
 	}
@@ -20,7 +21,7 @@ func (h *storeHop) openNextHop(bodySize int64) {
 	h.transfer.setActivity(depotclient.ActivityForwarding)
 	var err error
 	h.next, err = h.server.peers.OpenStream(h.transfer.ctx, depotclient.StreamRequest{
-		Depot: h.options.Next[0], Options: options, BodySize: bodySize, OnEvent: h.sendEvent,
+		Depot: h.options.Next[0], Options: options, BodySize: bodySize, HasFrames: hasFrames, OnEvent: h.sendEvent,
 	})
 	if err != nil {
 		h.sendFailure(options.Hop, err)
@@ -33,6 +34,16 @@ func (h *storeHop) forwardBytes(data []byte) {
 	}
 	h.transfer.setActivity(depotclient.ActivityForwarding)
 	if _, err := h.next.Write(data); err != nil {
+		h.waitForNextHop()
+	}
+}
+
+func (h *storeHop) forwardFrame(frame compression.Frame) {
+	if h.next == nil {
+		return
+	}
+	h.transfer.setActivity(depotclient.ActivityForwarding)
+	if err := h.next.WriteFrame(frame); err != nil {
 		h.waitForNextHop()
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const binaryContentType = "application/octet-stream"
@@ -30,7 +29,7 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	load := loadResponse{
 		reader:   s.store.NewReader(),
 		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
-		output:   chunk.NewWriter(transport.NewBulkResponseWriter(exchange, request)),
+		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
 	writer.Header().Set("Content-Type", binaryContentType)

@@ -25,8 +25,11 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 	options, err := wire.ParseStoreOptions(request.URL.Query())
 	if err != nil {
 		return newInvalidArgumentError(err)
-	} else if request.ContentLength < 0 {
-		return newInvalidArgumentError(errors.New("header Content-Length is required"))
+	}
+	advertiseCoding(writer, request)
+	bodySize, isEncoded, err := parseBodyHeaders(request)
+	if err != nil {
+		return newInvalidArgumentError(err)
 	}
 	hop := &storeHop{
 		server: s, options: options, receivedAt: time.Now(), exchange: newExchange(writer, request),
@@ -42,8 +45,14 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 	})
 	defer stop()
 
-	hop.openNextHop(request.ContentLength)
-	if err := hop.receiveItems(); err != nil {
+	var body io.Reader = hop
+	if isEncoded {
+		encoded := newEncodedBody(hop, bodySize)
+		defer encoded.frames.Release()
+		body = encoded
+	}
+	hop.openNextHop(bodySize, isEncoded)
+	if err := hop.receiveItems(body); err != nil {
 		s.config.Logger.Debug("store request ended early", "error", err)
 		hop.abortNextHop()
 		hop.sendFailure(options.Hop, err)
@@ -77,7 +86,7 @@ func (h *storeHop) sendEvent(event *pb.StoreEvent) {
 // connection, waiting for a full buffer would add most of a second at each hop.
 const maxForwardDelay = 2 * time.Millisecond
 
-// Read fills buffer from the body and forwards it before it is stored, so that the hops work in parallel.
+// Read fills buffer from a plain body and forwards it before it is stored, so that the hops work in parallel.
 func (h *storeHop) Read(buffer []byte) (total int, err error) {
 	for forwarded, forwardedAt := 0, time.Now(); total < len(buffer) && err == nil; {
 		h.transfer.setActivity(depotclient.ActivityReceiving)
@@ -95,8 +104,8 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 
 // receiveItems stores the body's items. One batch is synced while the next
 // arrives. Items that arrived whole are committed even if the body then fails.
-func (h *storeHop) receiveItems() error {
-	body := itemSource{chunk.NewReader(h)}
+func (h *storeHop) receiveItems(source io.Reader) error {
+	body := itemSource{chunk.NewReader(source)}
 	defer body.Release()
 	var commit sync.WaitGroup
 	for {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -50,8 +51,10 @@ type Server struct {
 	store   *store.Store
 	peers   *depotclient.Client
 	traffic trafficShaper
-	metrics metrics
-	mux     *http.ServeMux
+	// compression decides for responses; peers decides for the requests that the depot sends.
+	compression compression.Policy
+	metrics     metrics
+	mux         *http.ServeMux
 	// lifetime is held shared by each request, and exclusively from Close on.
 	lifetime sync.RWMutex
 }
@@ -81,6 +84,7 @@ func (s *Server) registerRoutes() {
 	}
 	handleForMembers(pbconnect.NewDepotServiceHandler(controlService{s}, transport.NewHandlerOptions(wire.MaxMessageSize)))
 	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
+	handleForMembers("OPTIONS "+wire.StorePath, http.HandlerFunc(advertiseCoding))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
 	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))

@@ -19,11 +19,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
@@ -69,11 +71,17 @@ type Client struct {
 	control *http.Client
 	loads   *http.Client
 	stores  *connectionPool
+
+	dialer      transport.Dialer
+	compression compression.Policy
+	// acceptsCoding maps a depot's address to whether its last response accepted compressed stores.
+	acceptsCoding sync.Map
 }
 
 // New returns a client that connects through dialer.
 func New(dialer transport.Dialer) *Client {
 	client := &Client{
+		dialer:  dialer,
 		control: dialer.NewClient(identity.RoleDepot),
 		loads:   dialer.NewClient(identity.RoleDepot),
 		stores:  newConnectionPool(dialer.NewTransport(identity.RoleDepot)),

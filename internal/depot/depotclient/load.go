@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -70,6 +71,7 @@ func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path stri
 }
 
 func (c *Client) runLoad(ctx context.Context, depot exnode.Depot, path string, call loadCall) ([]LoadResult, error) {
+	call.policy = &c.compression
 	call.results = make([]LoadResult, len(call.items))
 	err := call.run(ctx, addressedClient{c.loads, depot.ID}, "https://"+depot.Address+path)
 	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
@@ -96,6 +98,7 @@ func appendLoadItem(buffer []byte, item LoadItem) ([]byte, error) {
 }
 
 type loadCall struct {
+	policy     *compression.Policy
 	appendItem func([]byte, LoadItem) ([]byte, error)
 	onAccepted func(http.Header) // optional
 	items      []LoadItem
@@ -118,6 +121,9 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	if err != nil {
 		return err
 	}
+	if c.policy.HasSpareCPU() {
+		request.Header.Set("Accept-Encoding", compression.Coding)
+	}
 	response, err := client.Do(request)
 	if err != nil {
 		return err
@@ -129,7 +135,13 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	if c.onAccepted != nil {
 		c.onAccepted(response.Header)
 	}
-	c.body, c.buffer = bufio.NewReader(response.Body), blockBuffers.Get().(*[exnode.BlockSize]byte)
+	var body io.Reader = response.Body
+	if response.Header.Get("Content-Encoding") == compression.Coding {
+		frames := c.policy.NewReader(body)
+		defer frames.Release()
+		body = frames
+	}
+	c.body, c.buffer = bufio.NewReader(body), blockBuffers.Get().(*[exnode.BlockSize]byte)
 	defer blockBuffers.Put(c.buffer)
 	for ; c.itemIndex < len(c.items); c.itemIndex++ {
 		if err := c.receiveItem(c.items[c.itemIndex], &c.results[c.itemIndex]); err != nil {

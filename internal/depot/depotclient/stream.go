@@ -14,17 +14,20 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// StreamRequest describes a store request whose body is already encoded.
+// StreamRequest describes a store request whose items are already serialized.
 type StreamRequest struct {
 	Depot    exnode.Depot
 	Options  wire.StoreOptions
 	BodySize int64
+	// HasFrames means that the body arrives compressed, and is passed to WriteFrame instead of Write.
+	HasFrames bool
 	// OnEvent receives the response's events in order, on another goroutine,
 	// until Wait or Abort returns.
 	OnEvent func(*pb.StoreEvent)
@@ -33,19 +36,27 @@ type StreamRequest struct {
 // Stream is a store request in progress: one link of a chain. Depots forward
 // through it; other callers use [Client.Store]. It must end with Wait or Abort.
 type Stream struct {
-	pool        *connectionPool
+	client      *Client
+	request     StreamRequest
 	conn        *connection
 	watchdog    *watchdog
-	unsentBytes atomic.Int64
+	unsentBytes atomic.Int64 // like all of a stream's counts, in decoded bytes
 	cancel      context.CancelCauseFunc
+	getCause    func() error
 	detach      func() bool // stops cancellation from closing conn
-	done        chan struct{}
-	err         error // set before done is closed
+
+	sample    []byte    // the first bytes, while they are too few for choosing the coding
+	isStarted bool      // the head has been sent, or could not be
+	body      io.Writer // takes decoded bytes; nil if the head could not be sent
+	frames    io.Writer // takes encoded frames; nil unless the body is encoded
+
+	done chan struct{}
+	err  error // set before done is closed
 }
 
 var errAborted = errors.New("request aborted by its sender")
 
-// OpenStream connects to a depot and sends the head of a store request.
+// OpenStream connects to a depot for a store request.
 func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream, error) {
 	watchdog := newWatchdog(request.Options.StallTimeout)
 	ctx, cancel := watchdog.watchContext(ctx)
@@ -54,32 +65,75 @@ func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream
 		cancel(err)
 		return nil, context.Cause(ctx)
 	}
-	watchdog.recordMessage(nil)
 	stream := &Stream{
-		pool: c.stores, conn: conn, watchdog: watchdog,
-		cancel: cancel, detach: context.AfterFunc(ctx, conn.abort), done: make(chan struct{}),
+		client: c, request: request, conn: conn, watchdog: watchdog, done: make(chan struct{}),
+		cancel: cancel, getCause: func() error { return context.Cause(ctx) }, detach: context.AfterFunc(ctx, conn.abort),
 	}
 	stream.unsentBytes.Store(request.BodySize)
-	go func() {
-		defer close(stream.done)
-		if err := stream.readResponse(request); err != nil {
-			cancel(err)
-			stream.err = context.Cause(ctx)
-		}
-	}()
-	_, err = fmt.Fprintf(conn, "POST %s?%s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\nContent-Length: %d\r\n\r\n",
-		wire.StorePath, request.Options.EncodeQuery(), identity.RoleDepot.ServerName(), wire.DepotIDHeader, request.Depot.ID, request.BodySize)
-	if err != nil {
+	if !request.HasFrames && compression.MayEncode(stream.inspectPath(), request.BodySize) {
+		watchdog.setSuspended(true) // the head waits for the first bytes, which decide the coding
+	} else if err := stream.startRequest(request.HasFrames); err != nil {
 		return nil, cmp.Or(stream.Wait(), err)
 	}
 	return stream, nil
 }
 
-func (s *Stream) readResponse(request StreamRequest) error {
-	if err := <-s.conn.readable; err != nil {
-		return err
+func (s *Stream) inspectPath() transport.Path { return s.client.dialer.InspectPath(s.conn.Conn) }
+
+// startRequest sends the head, and starts reading the response. After an error, Wait returns the cause.
+func (s *Stream) startRequest(prefersEncoding bool) (err error) {
+	s.isStarted = true
+	s.watchdog.setSuspended(false)
+	isEncoded := false
+	if prefersEncoding {
+		if isEncoded, err = s.negotiateCoding(); err != nil {
+			s.finishResponse(err)
+			return err
+		}
 	}
-	response, err := http.ReadResponse(s.conn.reader, nil) //nolint:bodyclose // Close would block to drain the body; Wait disposes of the connection.
+	go func() { s.finishResponse(s.readResponse()) }()
+	target, bodyHeaders := wire.StorePath+"?"+s.request.Options.EncodeQuery(), fmt.Sprintf("Content-Length: %d", s.request.BodySize)
+	if s.body = transport.NewBulkWriter(s.conn.Conn); isEncoded {
+		bodyHeaders = fmt.Sprintf("Transfer-Encoding: chunked\r\nContent-Encoding: %s\r\n%s: %d", compression.Coding, wire.DecodedLengthHeader, s.request.BodySize)
+		s.frames = transport.NewBulkRequestWriter(chunkedBody{s}, s.conn.Conn)
+		s.body = s.client.compression.NewWriter(s.frames, s.inspectPath)
+	}
+	return s.writeHead(http.MethodPost, target, bodyHeaders)
+}
+
+func (s *Stream) writeHead(method, target, bodyHeaders string) error {
+	_, err := fmt.Fprintf(s.conn, "%s %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n%s\r\n\r\n",
+		method, target, identity.RoleDepot.ServerName(), wire.DepotIDHeader, s.request.Depot.ID, bodyHeaders)
+	return err
+}
+
+// readHead also records whether the depot accepts encoded bodies.
+func (s *Stream) readHead() (*http.Response, error) {
+	if err := <-s.conn.readable; err != nil {
+		return nil, err
+	}
+	response, err := http.ReadResponse(s.conn.reader, nil)
+	if err == nil {
+		s.client.acceptsCoding.Store(s.conn.address, compression.IsAccepted(response.Header))
+	}
+	return response, err
+}
+
+func (s *Stream) finishResponse(err error) {
+	defer close(s.done)
+	if err == nil {
+		return
+	}
+	s.cancel(err)
+	s.err = s.getCause()
+	if !errors.Is(s.err, context.Canceled) && !errors.Is(s.err, errAborted) {
+		s.client.acceptsCoding.Delete(s.conn.address) // another release may now run at the address
+	}
+}
+
+func (s *Stream) readResponse() error {
+	request := s.request
+	response, err := s.readHead() //nolint:bodyclose // Close would block to drain the body; Wait disposes of the connection.
 	if err != nil {
 		return err
 	}
@@ -104,23 +158,44 @@ func (s *Stream) readResponse(request StreamRequest) error {
 	}
 }
 
-// Write sends the next part of the body. After an error, Wait returns the cause.
+// Write sends the next part of the body. After an error, the caller must call Wait, which returns the cause.
 func (s *Stream) Write(data []byte) (int, error) {
-	s.watchdog.recordSent(len(data))
-	s.unsentBytes.Add(-int64(len(data)))
-	return transport.NewBulkWriter(s.conn.Conn).Write(data)
+	if !s.isStarted {
+		return len(data), s.writeFirstBytes(data)
+	}
+	s.recordSent(len(data))
+	return s.body.Write(data)
+}
+
+// WriteFrame is like Write, for a request with HasFrames. It decompresses and compresses nothing.
+func (s *Stream) WriteFrame(frame compression.Frame) (err error) {
+	s.recordSent(len(frame.Decoded))
+	if s.frames != nil {
+		_, err = s.frames.Write(frame.Encoded)
+	} else {
+		_, err = s.body.Write(frame.Decoded)
+	}
+	return err
+}
+
+func (s *Stream) recordSent(byteCount int) {
+	s.watchdog.recordSent(byteCount)
+	s.unsentBytes.Add(-int64(byteCount))
 }
 
 // Wait blocks until the response ends or the depot stalls.
 func (s *Stream) Wait() error {
+	if !s.isStarted {
+		s.Abort()
+	}
 	<-s.done
 	if s.err == nil && s.detach() {
-		s.pool.release(s.conn)
+		s.client.stores.release(s.conn)
 	}
 	s.cancel(nil)
 	if errors.Is(s.err, syscall.ECONNRESET) {
 		// After a power loss, every pooled connection to the depot is dead and looks alive.
-		s.pool.closeIdleTo(s.conn.address)
+		s.client.stores.closeIdleTo(s.conn.address)
 	}
 	return s.err
 }
@@ -128,5 +203,9 @@ func (s *Stream) Wait() error {
 // Abort ends the request at once.
 func (s *Stream) Abort() {
 	s.cancel(errAborted)
+	if !s.isStarted {
+		s.isStarted = true
+		s.finishResponse(errAborted)
+	}
 	<-s.done
 }

@@ -29,6 +29,7 @@ type watchdog struct {
 	timeout time.Duration
 
 	mutex          sync.Mutex
+	isSuspended    bool
 	sentBytes      int64
 	processedBytes int64
 	activity       pb.DepotActivity
@@ -55,6 +56,13 @@ func (w *watchdog) watchContext(ctx context.Context) (context.Context, context.C
 	}
 }
 
+// setSuspended stops or restarts the watchdog's time. A depot that has no request yet owes no reports.
+func (w *watchdog) setSuspended(isSuspended bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isSuspended, w.sinceReport = isSuspended, 0
+}
+
 func (w *watchdog) recordSent(byteCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -76,6 +84,9 @@ func (w *watchdog) recordMessage(progress *pb.DepotProgress) {
 func (w *watchdog) advanceTime(elapsed time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.isSuspended {
+		return nil
+	}
 	w.sinceReport += elapsed
 	w.sinceChange += elapsed
 	switch {

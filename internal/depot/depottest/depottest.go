@@ -29,6 +29,8 @@ type Options struct {
 	Site     exnode.Site
 	Capacity int64
 	MaxLease time.Duration
+	// HidesPaths makes the depot treat its paths to other depots as wide-area paths.
+	HidesPaths bool
 }
 
 // Depot is a running depot. It keeps its address until the test ends. Stop,
@@ -63,7 +65,7 @@ func Start(t testing.TB, authority *identity.Authority, options Options) *Depot 
 		Directory:   d.Directory,
 		Capacity:    cmp.Or(options.Capacity, 1<<30),
 		MaxLease:    cmp.Or(options.MaxLease, time.Hour),
-		Dialer:      transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, name, d.Site)},
+		Dialer:      transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, name, d.Site), HidesPaths: options.HidesPaths},
 		Revocations: d.Revocations,
 		Logger:      slog.New(slog.DiscardHandler),
 		FileSystem:  readFaultFileSystem{disk.OS, &d.failingReads},
@@ -134,6 +136,11 @@ func (d *Depot) BlockOutbound() {
 
 // GetStatus returns the depot's status without a request.
 func (d *Depot) GetStatus() depot.Status { return d.server.GetStatus() }
+
+// CountWireBytes returns the bytes that have crossed the connections that the depot accepted.
+func (d *Depot) CountWireBytes() (receivedBytes, sentBytes int64) {
+	return d.network.receivedBytes.Load(), d.network.sentBytes.Load()
+}
 
 // Corrupt inverts the first stored byte of an allocation.
 func (d *Depot) Corrupt(key exnode.ReadKey) {

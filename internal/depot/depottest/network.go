@@ -4,12 +4,15 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // network owns a depot's port for a whole test, so that no other process can
 // take it while the depot is stopped, and can freeze its connections.
 type network struct {
 	port net.Listener
+	// The bytes that crossed the accepted connections.
+	receivedBytes, sentBytes atomic.Int64
 
 	mutex    sync.Mutex
 	current  *listener     // of the running depot, or of the last one
@@ -112,6 +115,7 @@ func (c *pausableConn) waitUntilResumed() error {
 
 func (c *pausableConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	c.network.receivedBytes.Add(int64(count))
 	if closedErr := c.waitUntilResumed(); closedErr != nil {
 		return 0, closedErr
 	}
@@ -122,6 +126,7 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 	if err := c.waitUntilResumed(); err != nil {
 		return 0, err
 	}
+	c.network.sentBytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
 }
 

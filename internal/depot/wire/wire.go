@@ -24,6 +24,9 @@ const (
 // allocations as absent.
 const DepotIDHeader = "Depotfs-Depot"
 
+// DecodedLengthHeader takes the place of Content-Length in a store request whose body is encoded.
+const DecodedLengthHeader = "Depotfs-Decoded-Length"
+
 const (
 	// MaxBatchItems is the most items that one request may carry.
 	MaxBatchItems = 1 << 16

@@ -72,6 +72,11 @@ func newCoalescingWriter(destination io.Writer, conn *tls.Conn) io.Writer {
 // Dialer. It is not safe for concurrent use.
 func NewBulkWriter(conn *tls.Conn) io.Writer { return newCoalescingWriter(conn, conn) }
 
+// NewBulkRequestWriter is NewBulkWriter for a body that adds framing of its own before it writes to conn.
+func NewBulkRequestWriter(body io.Writer, conn *tls.Conn) io.Writer {
+	return newCoalescingWriter(body, conn)
+}
+
 // NewBulkResponseWriter is NewBulkWriter for the body of a Server's response.
 func NewBulkResponseWriter(body io.Writer, request *http.Request) io.Writer {
 	conn, isTLS := request.Context().Value(connKey{}).(*tls.Conn)

@@ -31,6 +31,8 @@ type Dialer struct {
 	SourceAddress netip.Addr
 	// Limit, if set, bounds the connections.
 	Limit *ConnectionLimit
+	// HidesPaths makes InspectPath report every path as unknown. Tests set it to compress over loopback.
+	HidesPaths bool
 }
 
 // NewTransport returns an HTTP/1.1 transport, with a connection pool of its

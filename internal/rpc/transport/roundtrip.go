@@ -18,5 +18,5 @@ func (d Dialer) MeasureRoundTrip(ctx context.Context, address string) (time.Dura
 	defer conn.Close()
 	socket := conn.(*net.TCPConn)
 	_ = socket.SetLinger(0) // a reset leaves no port in TIME_WAIT
-	return cmp.Or(readKernelRoundTrip(socket), time.Since(startedAt)), nil
+	return cmp.Or(readKernelPath(socket).RoundTrip, time.Since(startedAt)), nil
 }

@@ -1,23 +1,25 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// readKernelRoundTrip returns TCP's own measurement, or zero. Unlike the duration of a dial, it
+// readKernelPath returns TCP's own measurements. Unlike the duration of a dial, its round trip
 // excludes name resolution and the time that a busy process takes to notice the connection.
-func readKernelRoundTrip(conn *net.TCPConn) (roundTrip time.Duration) {
+func readKernelPath(conn *net.TCPConn) (path Path) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return 0
+		return Path{}
 	}
 	_ = raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = time.Duration(info.Rtt) * time.Microsecond
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > 0 {
+			path.RoundTrip = time.Duration(min(info.Rtt, cmp.Or(info.Min_rtt, info.Rtt))) * time.Microsecond
+			path.WindowRate = float64(info.Snd_cwnd) * float64(info.Snd_mss) / (time.Duration(info.Rtt) * time.Microsecond).Seconds()
 		}
 	})
-	return roundTrip
+	return path
 }

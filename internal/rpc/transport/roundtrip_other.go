@@ -2,9 +2,6 @@
 
 package transport
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
-func readKernelRoundTrip(*net.TCPConn) time.Duration { return 0 }
+func readKernelPath(*net.TCPConn) Path { return Path{} }

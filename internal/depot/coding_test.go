@@ -1,0 +1,291 @@
+package depot_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/compression"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/depottest"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+const sparseLength = 4<<20 + 123
+
+// newWideAreaFixture returns a fixture whose client and depots treat loopback as a wide-area path.
+func newWideAreaFixture(t testing.TB, depotCount int) *fixture {
+	f := newFixture(t, 0)
+	f.dialer.HidesPaths = true
+	f.client = depotclient.New(f.dialer)
+	t.Cleanup(f.client.Close)
+	for range depotCount {
+		f.addDepot(depottest.Options{HidesPaths: true})
+	}
+	return f
+}
+
+// generateSparseExtents returns extents of integers, random bytes and mostly zeros. Zeros shrink
+// even if the CPU is busy, so assertions on the size of these extents hold on a loaded machine.
+func (f *fixture) generateSparseExtents(lengths ...int) []testExtent {
+	extents := f.generateExtents(lengths...)
+	for index, extent := range extents {
+		sixteenth := len(extent.data) / 16
+		clear(extent.data[:15*sixteenth])
+		for offset := 0; offset+8 < sixteenth; offset += 8 {
+			binary.LittleEndian.PutUint64(extent.data[offset:], uint64(offset))
+		}
+		extents[index].digest = exnode.ComputeDigest(extent.data)
+	}
+	return extents
+}
+
+// measureReceivedBytes returns the bytes that each depot received during run.
+func (f *fixture) measureReceivedBytes(run func()) []int64 {
+	counts := make([]int64, len(f.depots))
+	for hop, depot := range f.depots {
+		counts[hop], _ = depot.CountWireBytes()
+	}
+	run()
+	for hop, depot := range f.depots {
+		receivedBytes, _ := depot.CountWireBytes()
+		counts[hop] = receivedBytes - counts[hop]
+	}
+	return counts
+}
+
+// storeAndMeasure requires every depot to store extents, and returns the bytes that each received.
+func (f *fixture) storeAndMeasure(extents []testExtent) []int64 {
+	return f.measureReceivedBytes(func() {
+		for index, result := range f.sendStoreRequest(f.buildStoreRequest(extents)) {
+			requireHopErrors(f.t, result, make([]error, len(f.depots))...)
+			require.Equal(f.t, extents[index].digest, result.Digest)
+		}
+	})
+}
+
+func TestEveryHopReceivesTheCompressedBody(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 3)
+	for range 2 { // on new connections, and on reused ones
+		extents := f.generateSparseExtents(sparseLength, 1, smallLength, largeLength)
+		for hop, receivedBytes := range f.storeAndMeasure(extents) {
+			require.Less(t, receivedBytes, int64(sparseLength/4), "hop %d", hop)
+			f.requireLoadable(hop, extents...)
+		}
+	}
+}
+
+func TestCompressionStartsAtTheFirstWideAreaHop(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the round trip of a connection")
+	}
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.addDepot(depottest.Options{HidesPaths: true})
+	f.addDepot(depottest.Options{})
+	receivedBytes := f.storeAndMeasure(f.generateSparseExtents(sparseLength))
+	require.Greater(t, receivedBytes[0], int64(sparseLength))
+	require.Less(t, receivedBytes[1], int64(sparseLength/4))
+}
+
+func TestShortFirstWriteDoesNotDecideTheCoding(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 1)
+	extent := f.generateSparseExtents(sparseLength)[0]
+	header := wire.AppendItemHeader(nil, sparseLength, []exnode.WriteKey{extent.keys[0].WriteKey()})
+	stream, err := f.client.OpenStream(t.Context(), depotclient.StreamRequest{
+		Depot: f.depots[0].Depot, Options: wire.StoreOptions{StallTimeout: longTimeout},
+		BodySize: int64(len(header)) + sparseLength + exnode.HashSize, OnEvent: func(*pb.StoreEvent) {},
+	})
+	require.NoError(t, err)
+	for _, part := range [][]byte{header, extent.data, extent.digest[:]} {
+		_, err := stream.Write(part)
+		require.NoError(t, err)
+	}
+	require.NoError(t, stream.Wait())
+	receivedBytes, _ := f.depots[0].CountWireBytes()
+	require.Less(t, receivedBytes, int64(sparseLength/4))
+	f.requireLoadable(0, extent)
+}
+
+func TestCopyIsCompressed(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 2)
+	extents := f.generateSparseExtents(sparseLength)
+	f.storeAndMeasure(extents)
+	receivedBytes := f.measureReceivedBytes(func() {
+		result := f.sendCopyRequest(f.buildCopyRequest(extents))[0]
+		require.NoError(t, errors.Join(result.SourceErr, result.TargetErr))
+	})
+	require.Less(t, receivedBytes[1], int64(sparseLength/4))
+	f.requireLoadable(1, extents...)
+}
+
+func TestLoadIsCompressedAndVerified(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 1)
+	extent := f.generateSparseExtents(sparseLength)[0]
+	f.storeAndMeasure([]testExtent{extent})
+	item := extent.buildLoadItem(0)
+	item.FirstBlock, item.BlockCount = 20, 3
+	require.Eventually(t, func() bool { // a client whose CPU is busy asks for a plain response
+		_, sentBefore := f.depots[0].CountWireBytes()
+		delivered, results := f.loadItems(0, item)
+		_, sentAfter := f.depots[0].CountWireBytes()
+		return results[0].Err == nil && bytes.Equal(extent.data[20*exnode.BlockSize:23*exnode.BlockSize], delivered[0]) && sentAfter-sentBefore < 8<<10
+	}, longTimeout, time.Millisecond)
+
+	f.depots[0].CorruptAt(item.Key, 21*exnode.BlockSize)
+	delivered, results := f.loadItems(0, item)
+	require.ErrorIs(t, results[0].Err, depotclient.ErrCorrupt)
+	require.Len(t, delivered[0], exnode.BlockSize)
+}
+
+func TestProgressCountsDecodedBytes(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 2)
+	request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
+	var mutex sync.Mutex
+	receivedBytes := make([]int64, len(f.depots))
+	request.OnProgress = func(progress depotclient.HopProgress) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		receivedBytes[progress.Hop] = progress.ReceivedBytes
+	}
+	interruptBody(&request.Items[0], func() {
+		require.Eventually(t, func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return receivedBytes[0] == receivedBytes[1] && receivedBytes[0] > sparseLength*3/8 && receivedBytes[0] <= sparseLength/2
+		}, longTimeout, time.Millisecond)
+	})
+	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil)
+}
+
+func TestCompressedChainSurvivesAFailedHop(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 3)
+	f.storeAndMeasure(f.generateSparseExtents(sparseLength))
+	f.depots[1].Pause()
+	retryWithLongerTimeout(t, func(stallTimeout time.Duration) bool {
+		request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
+		request.StallTimeout = stallTimeout
+		result := f.sendStoreRequest(request)[0]
+		if result.Hops[0].Err == nil {
+			requireHopErrors(t, result, nil, depotclient.ErrStalled, depotclient.ErrUnknown)
+		}
+		return result.Hops[0].Err != nil
+	})
+	f.depots[1].Resume()
+	request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
+	interruptBody(&request.Items[0], f.depots[2].Stop)
+	requireHopErrors(t, f.sendStoreRequest(request)[0], nil, nil, depotclient.ErrUnreachable)
+}
+
+func TestBodyErrorBeforeTheHeadIsTheCallers(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 1)
+	request := f.buildStoreRequest(f.generateSparseExtents(sparseLength))
+	request.Items[0].Body = bytes.NewReader(nil)
+	results, err := f.client.Store(t.Context(), request)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	requireHopErrors(t, results[0], depotclient.ErrUnknown)
+}
+
+// startPlainProxy returns an address at which depot behaves like one that does not know the coding.
+func (f *fixture) startPlainProxy(depot exnode.Depot) string {
+	credentials := identitytest.Issue(f.t, f.authority, identity.RoleDepot, "proxy", depot.Site)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: depot.Address})
+	proxy.Transport, proxy.FlushInterval, proxy.ErrorLog = f.dialer.NewTransport(identity.RoleDepot), -1, log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		response.Header.Del("Accept-Encoding")
+		return nil
+	}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodOptions:
+			http.Error(writer, "Method Not Allowed", http.StatusMethodNotAllowed)
+		case request.ContentLength < 0:
+			http.Error(writer, "header Content-Length is required", http.StatusBadRequest)
+		default:
+			_ = http.NewResponseController(writer).EnableFullDuplex()
+			request.Header.Del("Accept-Encoding")
+			proxy.ServeHTTP(writer, request)
+		}
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	f.t.Cleanup(cancel)
+	go func() {
+		_ = transport.Server{Credentials: credentials, Revocations: &identity.Revocations{}, Handler: handler}.Serve(ctx, listener)
+	}()
+	return listener.Addr().String()
+}
+
+func TestDepotWithoutCompressionWorksAtEveryHop(t *testing.T) {
+	t.Parallel()
+	for plainHop := range 3 {
+		f := newWideAreaFixture(t, 3)
+		f.depots[plainHop].Address = f.startPlainProxy(f.depots[plainHop].Depot)
+		for range 2 { // before and after its sender has asked it
+			extents := f.generateSparseExtents(sparseLength)
+			for hop, receivedBytes := range f.storeAndMeasure(extents) {
+				require.Equal(t, hop == plainHop, receivedBytes > sparseLength, "hop %d received %d bytes", hop, receivedBytes)
+				f.requireLoadable(hop, extents...)
+			}
+		}
+	}
+}
+
+func TestInvalidEncodedBodyStoresNothing(t *testing.T) {
+	t.Parallel()
+	f := newWideAreaFixture(t, 1)
+	header := wire.AppendItemHeader(nil, exnode.BlockSize, []exnode.WriteKey{exnode.NewManageKey().WriteKey()})
+	var encoded bytes.Buffer
+	_, err := new(compression.Policy).NewWriter(&encoded, func() transport.Path { return transport.Path{} }).Write(slices.Concat(header, make([]byte, exnode.BlockSize+exnode.HashSize)))
+	require.NoError(t, err)
+	decodedLength := len(header) + exnode.BlockSize + exnode.HashSize
+	client := f.dialer.NewClient(identity.RoleDepot)
+	defer client.CloseIdleConnections()
+	sendBody := func(coding string, declaredLength int, body []byte) (answer string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+f.depots[0].Address+wire.StorePath, bytes.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Encoding", coding)
+		request.Header.Set(wire.DecodedLengthHeader, fmt.Sprint(declaredLength))
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body) // a failed store ends with the connection
+		return string(text)
+	}
+	require.Contains(t, sendBody("gzip", decodedLength, encoded.Bytes()), "header Content-Encoding")
+	require.Contains(t, sendBody(compression.Coding, -1, encoded.Bytes()), wire.DecodedLengthHeader)
+	require.Contains(t, sendBody(compression.Coding, decodedLength-1, encoded.Bytes()), "decodes to more bytes")
+	require.Contains(t, sendBody(compression.Coding, decodedLength, encoded.Bytes()[:encoded.Len()-1]), "unexpected EOF")
+	require.Contains(t, sendBody(compression.Coding, decodedLength, bytes.Repeat([]byte{1}, 100)), "frame's decoded length")
+	f.waitUntilUsedBytes(0, 0)
+	sendBody(compression.Coding, decodedLength, encoded.Bytes())
+	f.waitUntilUsedBytes(0, exnode.BlockSize)
+}
