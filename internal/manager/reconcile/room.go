@@ -89,7 +89,8 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	}
 	current := m.newSnapshot(view)
 	defer current.Close()
-	tasks, err := m.updateEntries(current)
+	isRepairShort := slices.ContainsFunc(shortages, func(next shortage) bool { return next.isEssential && next.missingBytes > 0 })
+	tasks, err := m.updateEntries(current, isRepairShort)
 	if err != nil {
 		return err
 	}
@@ -148,7 +149,8 @@ func newDisplacementTask(extent *extentState, next displacement) task {
 
 // updateEntries drops the displacements that have ended, and enters the others into the
 // snapshot's space. It returns a task for each that is unfinished, which retries failed work.
-func (m *roomMaker) updateEntries(current *snapshot) (tasks []task, err error) {
+// If isRepairShort, it also drops the moves for other copies. They run after every repair, so a repair must not count on their space.
+func (m *roomMaker) updateEntries(current *snapshot, isRepairShort bool) (tasks []task, err error) {
 	depots := map[catalog.DepotNumber]*depotSpace{}
 	for _, depot := range current.space.listDepots(current.space.sites) {
 		depots[depot.number] = depot
@@ -157,6 +159,9 @@ func (m *roomMaker) updateEntries(current *snapshot) (tasks []task, err error) {
 	for id, running := range m.entries {
 		source := depots[running.depot]
 		if source == nil || now.After(running.expiresAt) || abandoned[id] {
+			continue
+		}
+		if isRepairShort && !running.isEssential && !running.isFinished && source.freeBytes >= 0 {
 			continue
 		}
 		if !running.isFinished {

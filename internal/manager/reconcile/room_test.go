@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -133,4 +134,23 @@ func TestCorruptReplicasGiveWayToTheirReplacements(t *testing.T) {
 
 	f.waitUntilRepaired()
 	f.requireGoodCopies("/file", 3)
+}
+
+func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	move := displacement{depot: 1, target: 4, targetSite: "site-04", siteCount: 3, length: audittest.ExtentLength}
+	for isRepairShort, expectedBytes := range map[bool]int64{false: audittest.ExtentLength, true: 0} {
+		maker := &roomMaker{dispatcher: newDispatcher(f.reconciler)}
+		current := maker.newSnapshot(f.Catalog.GetView())
+		extent, err := current.readExtent(f.ListExtents("/file")[0].ExtentID)
+		require.NoError(t, err)
+		maker.entries = map[catalog.ExtentID]runningDisplacement{
+			extent.ExtentID: {displacement: move, policyVersion: extent.content.PolicyVersion, expiresAt: time.Now().Add(time.Hour)},
+		}
+		_, err = maker.updateEntries(current, isRepairShort)
+		current.Close()
+		require.NoError(t, err)
+		require.Equal(t, expectedBytes, current.space.depots["site-01"][0].vacatedBytes)
+	}
 }
