@@ -144,6 +144,10 @@ type DepotStatus struct {
 	// It returns to zero after a week without damage, and when the depot restarts.
 	DamagedAllocations int64
 	LastDamageAge      time.Duration // zero without DamagedAllocations
+	// CacheBytes is the size of the depot's part of the site cache, which counts as free space.
+	CacheBytes int64
+	// Since the depot started, CacheMissBytes were fetched for a reader, and CacheHitBytes were served without that.
+	CacheHitBytes, CacheMissBytes int64
 }
 
 // DepotState summarizes a DepotStatus.
@@ -195,6 +199,9 @@ func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
 			MinLeaseRemaining:  time.Duration(info.GetMinLeaseRemainingNanos()),
 			DamagedAllocations: info.GetDamagedAllocations(),
 			LastDamageAge:      time.Duration(info.GetLastDamageAgeNanos()),
+			CacheBytes:         info.GetCache().GetSizeBytes(),
+			CacheHitBytes:      info.GetCache().GetHitBytes(),
+			CacheMissBytes:     info.GetCache().GetMissBytes(),
 		}
 	}
 	return depots, nil

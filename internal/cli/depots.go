@@ -53,6 +53,9 @@ type depotReport struct {
 	MinLeaseRemainingSeconds float64           `json:"min_lease_remaining_seconds"`
 	DamagedAllocations       int64             `json:"damaged_allocations"`
 	LastDamageAgeSeconds     float64           `json:"last_damage_age_seconds,omitempty"`
+	CacheBytes               int64             `json:"cache_bytes"`
+	CacheHitBytes            int64             `json:"cache_hit_bytes"`
+	CacheMissBytes           int64             `json:"cache_miss_bytes"`
 }
 
 func (a *app) printDepotReports(depots []client.DepotStatus) error {
@@ -63,6 +66,7 @@ func (a *app) printDepotReports(depots []client.DepotStatus) error {
 			CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
 			MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
 			DamagedAllocations: depot.DamagedAllocations, LastDamageAgeSeconds: depot.LastDamageAge.Seconds(),
+			CacheBytes: depot.CacheBytes, CacheHitBytes: depot.CacheHitBytes, CacheMissBytes: depot.CacheMissBytes,
 		})
 		if err != nil {
 			return err
@@ -72,7 +76,7 @@ func (a *app) printDepotReports(depots []client.DepotStatus) error {
 }
 
 func (a *app) printDepotTable(depots []client.DepotStatus) error {
-	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED", "VERSION")
+	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED", "CACHE", "VERSION")
 	for _, depot := range depots {
 		state, leaseLeft, damage := string(depot.GetState()), "-", "-"
 		if depot.Draining {
@@ -86,7 +90,7 @@ func (a *app) printDepotTable(depots []client.DepotStatus) error {
 		}
 		table.AddRow(depot.Name, depot.Site, depot.Address, state,
 			terminal.FormatSize(depot.UsedBytes), terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
-			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, cmp.Or(depot.Version, "-"))
+			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, formatCache(depot), cmp.Or(depot.Version, "-"))
 	}
 	err := table.Flush()
 	for _, depot := range depots {
@@ -95,6 +99,14 @@ func (a *app) printDepotTable(depots []client.DepotStatus) error {
 		}
 	}
 	return err
+}
+
+func formatCache(depot client.DepotStatus) string {
+	servedBytes := depot.CacheHitBytes + depot.CacheMissBytes
+	if servedBytes <= 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%s, %.0f%% hits", terminal.FormatSize(depot.CacheBytes), 100*float64(depot.CacheHitBytes)/float64(servedBytes))
 }
 
 // depotNames lets every command call a depot by its node's name, which exNodes do not hold.

@@ -21,6 +21,9 @@ func (s *Server) registerMetrics() {
 	addGauge := func(name, help string, getValue func(Status) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
 	}
+	addCounter := func(name, help string, getValue func() int64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
 	s.metrics = metrics{
 		receivedBytes:      newCounter("received_bytes_total", "Bytes received in store requests."),
 		readBytes:          newCounter("read_bytes_total", "Bytes read for loads, copies and verification."),
@@ -33,6 +36,8 @@ func (s *Server) registerMetrics() {
 	addGauge("allocations", "Allocations held.", func(status Status) int64 { return status.AllocationCount })
 	addGauge("damaged_allocations", "Allocations recently found missing, truncated, corrupt or unreadable.", func(status Status) int64 { return status.Damage.Count })
 	addGauge("active_transfers", "Recent peak number of concurrent user transfers.", func(status Status) int64 { return int64(status.ActiveTransfers) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "expired_allocations_total", Help: "Allocations whose lease ended."},
-		func() float64 { return float64(s.store.GetUsage().ExpiredCount) })
+	addGauge("cache_bytes", "Size of the site cache, which counts as free space.", func(status Status) int64 { return status.Cache.SizeBytes })
+	addCounter("cache_hit_bytes_total", "Bytes served from the site cache, or from a fetch for another reader.", func() int64 { return s.cache.GetStatus().HitBytes })
+	addCounter("cache_miss_bytes_total", "Bytes that the site cache fetched for a reader and served to it.", func() int64 { return s.cache.GetStatus().MissBytes })
+	addCounter("expired_allocations_total", "Allocations whose lease ended.", func() int64 { return s.store.GetUsage().ExpiredCount })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/cache"
 	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
@@ -46,11 +47,13 @@ type Config struct {
 
 // Server is one depot.
 type Server struct {
-	config  Config
-	id      exnode.DepotID
-	store   *store.Store
-	peers   *depotclient.Client
-	traffic trafficShaper
+	config    Config
+	id        exnode.DepotID
+	store     *store.Store
+	cache     *cache.Cache
+	stopCache func()
+	peers     *depotclient.Client
+	traffic   trafficShaper
 	// compression decides for responses; peers decides for the requests that the depot sends.
 	compression compression.Policy
 	metrics     metrics
@@ -65,14 +68,18 @@ func Open(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
+	s := &Server{config: config, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
+	s.cache = s.newCache()
 	allocations, err := store.Open(store.Config{
 		Directory: config.Directory, Capacity: config.Capacity, MaxLease: config.MaxLease, Logger: config.Logger, FileSystem: config.FileSystem,
+		Cache: s.cache,
 	})
 	if err != nil {
 		return nil, err
 	}
-	config.Dialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
-	s := &Server{config: config, id: allocations.GetSecret().DepotID(), store: allocations, peers: depotclient.New(config.Dialer), mux: http.NewServeMux()}
+	s.id, s.store = allocations.GetSecret().DepotID(), allocations
+	s.stopCache = s.startCache()
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil
@@ -86,6 +93,7 @@ func (s *Server) registerRoutes() {
 	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
 	handleForMembers("OPTIONS "+wire.StorePath, http.HandlerFunc(advertiseCoding))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
+	handleForMembers("POST "+wire.CachedLoadPath, newHandler(s.serveCachedLoad))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
 	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))
 	// A read key alone is enough to read.
@@ -137,6 +145,7 @@ func (s *Server) LocateAllocation(id exnode.AllocationID) (path string, offset i
 // Close waits for the requests that Serve cut off, and releases the directory. Call it once, after Serve returns.
 func (s *Server) Close() {
 	s.lifetime.Lock()
+	s.stopCache()
 	s.peers.Close()
 	s.store.Close()
 }
@@ -151,6 +160,7 @@ type Status struct {
 	MaxLease        time.Duration
 	ActiveTransfers int // peak number of user transfers in the last few seconds
 	Damage          store.Damage
+	Cache           cache.Status
 }
 
 // GetStatus returns the current status. It does not wait for a disk write.
@@ -165,6 +175,7 @@ func (s *Server) GetStatus() Status {
 		MaxLease:        s.config.MaxLease,
 		ActiveTransfers: s.traffic.getRecentUserCount(),
 		Damage:          usage.Damage,
+		Cache:           s.cache.GetStatus(),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
@@ -87,6 +88,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
+				Cache: &pb.CacheStatus{SizeBytes: status.Cache.SizeBytes, HitBytes: status.Cache.HitBytes, MissBytes: status.Cache.MissBytes},
 			}
 		},
 		OnManagersChanged: func(addresses []string) {

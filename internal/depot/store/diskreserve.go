@@ -23,6 +23,7 @@ const (
 type diskReserve struct {
 	directory *dataDirectory
 	fraction  float64 // of the reserve that the writes must leave free
+	cache     Cache   // may be nil
 
 	mutex          sync.Mutex
 	pendingBytes   int64 // of writes in progress, which a reading may not show yet
@@ -34,6 +35,13 @@ type diskReserve struct {
 func (r *diskReserve) readUsableBytes() int64 {
 	freeBytes, totalBytes, _ := r.directory.GetSpace(r.directory.path)
 	return max(0, freeBytes-int64(r.fraction*float64(min(totalBytes/diskReserveDivisor, maxDiskReserve))))
+}
+
+func (r *diskReserve) getCacheSize() int64 {
+	if r.cache == nil {
+		return 0
+	}
+	return r.cache.GetSize()
 }
 
 // runWrite calls write, or returns depoterr.ErrNoSpace if byteCount more bytes would use the
@@ -51,6 +59,10 @@ func (r *diskReserve) beginWrite(byteCount int64) error {
 	defer r.mutex.Unlock()
 	if r.allowanceBytes < byteCount || time.Since(r.readAt) > allowanceValidity {
 		usableBytes := max(0, r.readUsableBytes()-r.pendingBytes)
+		if usableBytes < byteCount && r.cache != nil {
+			r.cache.Clear()
+			usableBytes = max(0, r.readUsableBytes()-r.pendingBytes)
+		}
 		if usableBytes < byteCount {
 			return fmt.Errorf("%w: a write needs %d bytes, and the disk has %d beyond its reserve", depoterr.ErrNoSpace, byteCount, usableBytes)
 		}

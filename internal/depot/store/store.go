@@ -45,6 +45,14 @@ type Config struct {
 	MaxLease   time.Duration
 	Logger     *slog.Logger    // defaults to slog.Default()
 	FileSystem disk.FileSystem // defaults to disk.OS
+	Cache      Cache           // optional
+}
+
+// Cache is data on the same disk whose space counts as free.
+type Cache interface {
+	GetSize() int64
+	// Clear returns that space to the file system.
+	Clear()
 }
 
 // Store is safe for concurrent use.
@@ -107,8 +115,8 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 	s := &Store{
 		config: config, directory: directory, readMachineTime: readMachineTime,
 		expiries:          expiryLog{fileSystem: config.FileSystem, path: directory.getPath(expiryLogName)},
-		reserve:           diskReserve{directory: directory, fraction: 1},
-		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction},
+		reserve:           diskReserve{directory: directory, fraction: 1, cache: config.Cache},
+		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction, cache: config.Cache},
 		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1), wakeFileScan: make(chan struct{}, 1),
 	}
@@ -158,7 +166,7 @@ type Usage struct {
 
 // GetUsage returns the current counters.
 func (s *Store) GetUsage() Usage {
-	diskFreeBytes := s.reserve.readUsableBytes()
+	diskFreeBytes := s.reserve.readUsableBytes() + s.reserve.getCacheSize()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Usage{

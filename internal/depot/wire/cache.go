@@ -20,8 +20,9 @@ const (
 
 	// CachedLoadItemSize is the encoded size of a CachedLoadItem.
 	CachedLoadItemSize = LoadItemSize + exnode.HashSize + exnode.KeySize
-	// MaxCachedLoadItems and MaxCachedLoadBytes bound one request, since its blocks may be held in memory.
+	// MaxCachedLoadItems is the most items in one request.
 	MaxCachedLoadItems = 1024
+	// MaxCachedLoadBytes bounds their ranges together, since those may be held in memory.
 	MaxCachedLoadBytes = 64 << 20
 )
 

@@ -43,6 +43,8 @@ type Status struct {
 	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
 	DamagedAllocations int64
 	LastDamageAt       time.Time
+	// Cache is nil if the depot has no site cache. It is never modified.
+	Cache *pb.CacheStatus
 }
 
 // GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.

@@ -183,5 +183,6 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		ClusterDigest:      clusterDigest,
 		DamagedAllocations: status.DamagedAllocations,
 		LastDamageAgeNanos: int64(status.GetLastDamageAge()),
+		Cache:              status.Cache,
 	}
 }

@@ -119,6 +119,7 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
 		ActiveTransfers: int(request.GetActiveTransfers()),
 		Version:         request.GetVersion(),
+		Cache:           request.GetCache(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

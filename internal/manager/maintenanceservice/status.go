@@ -2,6 +2,7 @@ package maintenanceservice
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,13 +16,16 @@ import (
 const staleBarrierTimeout = 500 * time.Millisecond
 
 // ListDepots returns this manager's directory.
-func (s *Service) ListDepots(ctx context.Context, _ *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
+func (s *Service) ListDepots(ctx context.Context, request *pb.ListDepotsRequest) (*pb.ListDepotsResponse, error) {
 	view, err := s.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	return &pb.ListDepotsResponse{Depots: s.config.Resolver.ListDepots(view), Settings: view.Settings().Encode()}, nil
+	depots := slices.DeleteFunc(s.config.Resolver.ListDepots(view), func(info *pb.DepotInfo) bool {
+		return request.GetSite() != "" && info.GetDepot().GetSite() != request.GetSite()
+	})
+	return &pb.ListDepotsResponse{Depots: depots, Settings: view.Settings().Encode()}, nil
 }
 
 // GetStatus summarises the cluster.

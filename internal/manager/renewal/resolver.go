@@ -109,6 +109,7 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			UsedBytes:          cmp.Or(entry.UsedBytes, view.GetDepotUsage(depot.Number).Bytes),
 			DamagedAllocations: entry.DamagedAllocations,
 			LastDamageAgeNanos: int64(entry.GetLastDamageAge()),
+			Cache:              entry.Cache,
 		}
 		if remaining, known := getLeaseRemaining(r.Leases, view, depot); known {
 			infos[index].MinLeaseRemainingNanos = new(int64(remaining))
