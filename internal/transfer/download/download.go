@@ -20,6 +20,8 @@ import (
 // Config configures an Engine.
 type Config struct {
 	Depots fetch.Loader
+	// Caches, if set, reads remote extents through the depots at Site. It requires Maintenance.
+	Caches fetch.CacheLoader
 	// Files and Maintenance are nil in an Engine that serves only GetPortable.
 	Files       pbconnect.FileServiceClient
 	Maintenance pbconnect.MaintenanceServiceClient
@@ -36,6 +38,7 @@ type Engine struct {
 	fetcher *fetch.Fetcher
 	flow    *link.Flow
 	catalog *catalog
+	cache   *fetch.SiteCache
 	timeout time.Duration
 	buffers *budget.Memory
 	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
@@ -45,10 +48,10 @@ type Engine struct {
 // NewEngine returns an Engine, which the caller must close.
 func NewEngine(config Config) *Engine {
 	engine := &Engine{
-		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive,
+		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive, cache: newSiteCache(config),
 		buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
 	}
-	fetchConfig := fetch.Config{Loader: config.Depots, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
+	fetchConfig := fetch.Config{Loader: config.Depots, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}
@@ -57,4 +60,7 @@ func NewEngine(config Config) *Engine {
 }
 
 // Close waits briefly for reports of bad replicas to reach a manager.
-func (e *Engine) Close() { e.catalog.reporter.Wait() }
+func (e *Engine) Close() {
+	e.cache.Close()
+	e.catalog.reporter.Wait()
+}

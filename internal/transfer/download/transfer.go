@@ -55,6 +55,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	if err != nil {
 		return Result{}, err
 	}
+	e.cache.RefreshDepots() // while the tree is listed
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &transfer{

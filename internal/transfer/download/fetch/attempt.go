@@ -8,6 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 )
 
@@ -22,11 +23,14 @@ type Loader interface {
 	Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
 }
 
+type loadFunc func(context.Context, exnode.Depot, []depotclient.LoadItem, depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
+
 // attempt is one request to one depot. A late one runs on until its replacements have begun to
 // deliver, and those continue from its last verified block. The job's mutex guards it.
 type attempt struct {
 	job      *job
 	depot    exnode.Depot
+	route    route
 	requests []*replicaRequest
 	stream   *link.Stream
 	cancel   context.CancelCauseFunc
@@ -36,6 +40,8 @@ type attempt struct {
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
 	isLate, isSilent, isCancelled bool
+	// cacheResult is empty until a cache has answered.
+	cacheResult wire.CacheResult
 
 	// Set when the attempt is sent to job.finishedAttempts.
 	results []depotclient.LoadResult
@@ -58,8 +64,12 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	a.stream, a.lastBlockAt = a.job.flow.StartStream([]exnode.Depot{a.depot}, a.expectedBytes), now
 	a.job.flow.Charge(a.expectedBytes)
 	ctx, a.cancel = context.WithCancelCause(ctx)
+	load := loadFunc(a.job.config.Loader.Load)
+	if a.route.isCached() {
+		load = a.prepareCachedLoad(items)
+	}
 	go func() {
-		a.results, a.err = a.job.config.Loader.Load(ctx, a.depot, items, a.receiveBlock)
+		a.results, a.err = load(ctx, a.depot, items, a.receiveBlock)
 		a.job.finishedAttempts <- a
 	}()
 }
@@ -82,6 +92,9 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
 func (a *attempt) checkProgress() {
 	delay := a.stream.AssessDelay(true)
+	if a.route.isCached() {
+		delay = a.assessCachedDelay(delay)
+	}
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
 	a.isSilent = a.isSilent || a.isLate && delay.IsSilent
@@ -103,6 +116,10 @@ func (a *attempt) isNeededFor(request *replicaRequest) bool {
 // applyResults applies the results of an attempt that has ended.
 func (a *attempt) applyResults(ctx context.Context) {
 	a.cancel(nil)
+	if a.route.isCached() {
+		a.applyCachedResults(ctx)
+		return
+	}
 	a.stream.Finish(a.err == nil && a.receivedBytes == a.expectedBytes)
 	switch health := a.job.health; {
 	case ctx.Err() != nil:

@@ -47,6 +47,8 @@ type Config struct {
 	Loader Loader
 	// Catalog is nil when reading from a portable exNode.
 	Catalog Catalog
+	// Cache, if set, is tried first for the replicas at other sites.
+	Cache *SiteCache
 	// Site is the reader's site, whose replicas are tried first.
 	Site exnode.Site
 	// Timeout is how long a job waits without progress for unreachable replicas.
@@ -96,5 +98,6 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 	if replicas := ranges[0].Extent.Replicas; len(replicas) > 0 {
 		f.flow.MeasurePath(replicas[0].Depot)
 	}
+	f.config.Cache.prepareFor(ranges, f.config.Site)
 	newJob(f, getOperation(ctx), ranges).run(ctx)
 }

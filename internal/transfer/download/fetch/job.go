@@ -123,7 +123,8 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 			continue
 		}
 		if replicas := j.listUntriedReplicas(task, now); len(replicas) > 0 {
-			choices = append(choices, choice{task, j.listBestRanked(replicas, task.AvoidedSites, slowSites())})
+			best := j.listBestRanked(task.omitLateSources(replicas), task.AvoidedSites, slowSites())
+			choices = append(choices, choice{task, task.preferFailedSource(best)})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
@@ -161,9 +162,11 @@ func (j *job) hasRoomForAttempt() bool {
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
 	started := &attempt{job: j, depot: j.chooseCheapest(choices[0].best, min(roomBytes, int64(len(choices[0].task.Buffer)))).Depot}
-	for _, next := range choices {
+	started.route = j.chooseRoute(choices[0].task, started.depot, now)
+	for position, next := range choices {
 		index := slices.IndexFunc(next.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
-		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges {
+		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges ||
+			position > 0 && j.chooseRoute(next.task, started.depot, now) != started.route {
 			rest = append(rest, next)
 			continue
 		}

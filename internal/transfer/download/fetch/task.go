@@ -25,6 +25,9 @@ type task struct {
 	requests []*replicaRequest
 	// isRetrying means that a failed replica has been made untried again.
 	isRetrying bool
+	// cachedAttemptCount is raised to its limit when an attempt through a cache fails. failedSource is that attempt's depot.
+	cachedAttemptCount int
+	failedSource       exnode.Depot
 }
 
 // replicaRequest is one task's part in one attempt.
@@ -77,9 +80,10 @@ func (t *task) hasRunningAttempt(matches func(*attempt) bool) bool {
 	return slices.ContainsFunc(t.requests, func(r *replicaRequest) bool { return r.err == nil && matches(r.attempt) })
 }
 
+// findRequest ignores the requests through a cache.
 func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
 	for _, request := range t.requests {
-		if request.replica.ReadKey == replica.ReadKey && request.replica.Depot == replica.Depot {
+		if request.replica.ReadKey == replica.ReadKey && request.replica.Depot == replica.Depot && !request.attempt.route.isCached() {
 			return request
 		}
 	}
