@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -28,6 +29,8 @@ const (
 const (
 	minRegistrationPeriod = 50 * time.Millisecond
 	maxRegistrationPeriod = 500 * time.Millisecond
+	// Once all of a file is queued, its commit is near, and a period is lastPeriodFactor times as long.
+	lastPeriodFactor = 4
 	// maxHeldExtents is the most extents of Add that a commit registers itself.
 	maxHeldExtents = 1024
 )
@@ -62,6 +65,7 @@ type File struct {
 	stores        sync.WaitGroup // of the batches of Add
 	registrations sync.WaitGroup
 	last          *submittedBatch
+	isQueued      atomic.Bool   // Commit has been called
 	committing    chan struct{} // closed once Commit has been called and no batch is being stored
 
 	mutex           sync.Mutex
@@ -131,11 +135,10 @@ func (f *File) holdForCommit(batch *submittedBatch) bool {
 	if f.data == nil {
 		return false
 	}
-	select {
-	case <-time.After(time.Until(f.joinRegistrationPeriod())):
+	period := min(max(2*f.session.openLatency, minRegistrationPeriod), maxRegistrationPeriod)
+	endsAt := f.joinRegistrationPeriod(period)
+	if !f.waitForCommit(endsAt) && (!f.isQueued.Load() || !f.waitForCommit(endsAt.Add((lastPeriodFactor-1)*period))) {
 		return false
-	case <-f.committing:
-	case <-f.ctx.Done():
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -146,12 +149,23 @@ func (f *File) holdForCommit(batch *submittedBatch) bool {
 	return true
 }
 
+// waitForCommit reports whether the file has become ready for its commit, or has failed, before deadline.
+func (f *File) waitForCommit(deadline time.Time) bool {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return false
+	case <-f.committing:
+	case <-f.ctx.Done():
+	}
+	return true
+}
+
 // joinRegistrationPeriod returns the end of the current period, which it starts if there is none.
-func (f *File) joinRegistrationPeriod() time.Time {
+func (f *File) joinRegistrationPeriod(period time.Duration) time.Time {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if now := time.Now(); now.After(f.periodEndsAt) {
-		f.periodEndsAt = now.Add(min(max(2*f.session.openLatency, minRegistrationPeriod), maxRegistrationPeriod))
+		f.periodEndsAt = now.Add(period)
 	}
 	return f.periodEndsAt
 }
@@ -172,6 +186,7 @@ func (f *File) Abort() {
 // before, and can veto the commit. Success means that the file passes the health rule now.
 func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, error) {
 	defer f.cancel(nil)
+	f.isQueued.Store(true)
 	last := cmp.Or(f.last, &submittedBatch{})
 	defer f.releaseBatch(last)
 	if f.last != nil {
