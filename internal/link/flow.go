@@ -18,6 +18,8 @@ const (
 	unitRoundTrips = 16
 	// slowStartBytes is the smallest unit until a stream has completed. A new connection moves it in seven round trips.
 	slowStartBytes = 1 << 20
+	// The streams in use move endingBytesPerStream each before a new one has left slow start.
+	endingBytesPerStream = 2 * slowStartBytes
 	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
 	minWideAreaRoundTrip = 2 * time.Millisecond
 
@@ -44,10 +46,11 @@ type Flow struct {
 	local, remote baseline
 	sites         map[exnode.Site]*meter
 
-	intervalStart meter // f.all at the start of the interval
-	queueDelays   []time.Duration
-	isProbing     bool
-	isLocal       bool // a path has needed no probes, so a round trip of zero is true
+	intervalStart  meter // f.all at the start of the interval
+	queueDelays    []time.Duration
+	unstartedBytes int64 // as of the last unit
+	isProbing      bool
+	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
 
 func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
@@ -81,11 +84,16 @@ func (f *Flow) CountStreams() int {
 // GetRoundTrip returns the typical round-trip time of the paths in use. It is zero before the first probe, and on loopback.
 func (f *Flow) GetRoundTrip() time.Duration { return f.paths.getTypicalRoundTrip() }
 
-// ChooseUnit returns the size of the next request, a power of two, when workBytes should be spread over all
-// streams. A caller that passes a part of its remaining bytes gets units that shrink, so its streams end together.
-func (f *Flow) ChooseUnit(workBytes int64) int64 {
+// ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
+func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
+	return f.ChooseUnitForPart(unstartedBytes, unstartedBytes)
+}
+
+// ChooseUnitForPart spreads only workBytes of unstartedBytes. The units then shrink, so that the streams end together.
+func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes int64) int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.unstartedBytes = unstartedBytes
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
 		return f.pacer.limitUnit(minUnitBytes) // the path is unknown
@@ -141,6 +149,7 @@ func (f *Flow) updateLimit(change func()) {
 			MeanStreams: (f.all.totalStreamSeconds - f.intervalStart.totalStreamSeconds) / seconds,
 			// A low percentile ignores jitter, and the full links of single sites.
 			IsQueued: len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 25) > queueThreshold,
+			IsEnding: f.unstartedBytes < int64(f.limit.Get())*endingBytesPerStream,
 		}
 		// Until a stream has completed, goodput shows mostly handshakes.
 		if f.remote.completedRate+f.local.completedRate > 0 {

@@ -19,6 +19,10 @@ const (
 	intervalRoundTrips = 8
 	minInterval        = 100 * time.Millisecond
 
+	// In its first startupIntervals, a flow that is ending gets no raise: the new connections would be its tail. Later
+	// it does, because little work in view can also be the window of a long stream (journal/round-trips.md).
+	startupIntervals = 2
+
 	minRaise, maxRaise = 1.15, 2.0
 	// additiveRaise, a part of the initial streams, makes the limits of clients that share a link converge.
 	additiveRaise = 0.25
@@ -48,6 +52,8 @@ type Interval struct {
 	MeanStreams float64
 	// IsQueued means that nearly all paths in use had a standing queue.
 	IsQueued bool
+	// IsEnding means that little work is left for each stream.
+	IsEnding bool
 }
 
 // Limit decides how many streams to run. It reads no clock and is not safe for concurrent use.
@@ -60,6 +66,7 @@ type Limit struct {
 	roundTrip               time.Duration
 	value                   float64
 
+	intervalCount    int
 	peakGoodput      float64
 	hasFoundCapacity bool
 	// isSettling skips the interval in which new streams shake hands and go through slow start.
@@ -108,6 +115,7 @@ func (l *Limit) countStreams(goodput, windowBytes float64) float64 {
 func (l *Limit) Update(measured Interval) {
 	goodput := measured.Goodput
 	l.peakGoodput = max(goodput, peakDecay*l.peakGoodput)
+	l.intervalCount++
 	if l.isSettling {
 		l.isSettling = false
 		return
@@ -120,6 +128,7 @@ func (l *Limit) Update(measured Interval) {
 	case measured.MeanStreams < busyShare*float64(l.Get()):
 	case maxRaise*l.value <= l.baseStreams:
 		l.value *= maxRaise
+	case measured.IsEnding && l.intervalCount <= startupIntervals:
 	case raiseFactor > 0 && l.queueMemory == 0 && goodput < l.referenceGoodput*(1+usefulGain*(raiseFactor-1)):
 		if goodput >= holdTolerance*l.referenceGoodput { // otherwise the path has changed, and the raise may have been right
 			l.value = max(l.value/math.Sqrt(raiseFactor), l.baseStreams)

@@ -112,3 +112,16 @@ func TestIdleStreamsDoNotRaiseTheLimit(t *testing.T) {
 	}
 	require.Equal(t, initial, limit.Get())
 }
+
+func TestShortTransferEndsOnItsFirstStreams(t *testing.T) {
+	limit := NewLimit(baseSendStreams, 0)
+	limit.SetRoundTrip(80 * time.Millisecond)
+	initial := limit.Get()
+	ending := Interval{Goodput: 50e6, MeanStreams: float64(initial), IsEnding: true}
+	for range startupIntervals {
+		limit.Update(ending)
+		require.Equal(t, initial, limit.Get())
+	}
+	limit.Update(ending)
+	require.Greater(t, limit.Get(), initial)
+}

@@ -8,9 +8,6 @@ const (
 	minRoundCount = 16
 	// maxQueuedExtents keep the streams supplied while a caller of ChooseExtentSize cuts the next.
 	maxQueuedExtents = 4
-	// firstUnitBytes keeps a new connection sending through its slow start. With a
-	// smaller unit it would stop, and wait for the chain's reply (journal/round-trips.md).
-	firstUnitBytes = 1 << 20
 )
 
 // ChooseExtentSize waits until the queue is nearly empty, and returns the size that suits the next extent
@@ -37,9 +34,6 @@ func (s *Scheduler) ChooseExtentSize(ctx context.Context) int64 {
 // chooseUnit returns the bytes that the next transfer should have. It requires s.mutex.
 func (s *Scheduler) chooseUnit() int64 {
 	remainingBytes := s.config.GetRemainingBytes()
-	workBytes := min((remainingBytes-s.inFlightBytes)*2/3, (s.storedBytes+remainingBytes)/minRoundCount)
-	if s.storedBytes == 0 {
-		workBytes = max(workBytes, min(remainingBytes, int64(s.flow.GetLimit())*firstUnitBytes))
-	}
-	return s.flow.ChooseUnit(workBytes)
+	unstartedBytes := remainingBytes - s.inFlightBytes
+	return s.flow.ChooseUnitForPart(min(unstartedBytes*2/3, (s.storedBytes+remainingBytes)/minRoundCount), unstartedBytes)
 }
