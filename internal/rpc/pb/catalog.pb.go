@@ -2596,14 +2596,15 @@ func (x *MarkRecord) GetSourceId() []byte {
 }
 
 type TrashRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	RemovedBy     string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	RemovalTime   int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
-	Overwritten   bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path            []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	RemovedBy       string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	RemovalTime     int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
+	Overwritten     bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // the outermost directory above path that others could not read, if any
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashRecord) Reset() {
@@ -2669,6 +2670,13 @@ func (x *TrashRecord) GetOverwritten() bool {
 		return x.Overwritten
 	}
 	return false
+}
+
+func (x *TrashRecord) GetPrivateAncestor() []byte {
+	if x != nil {
+		return x.PrivateAncestor
+	}
+	return nil
 }
 
 type ContentRecord struct {
@@ -2833,6 +2841,7 @@ type UploadRecord struct {
 	RootRemoved    bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
 	Kind           UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
 	OpenTime       int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	IsSelection    bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2949,6 +2958,13 @@ func (x *UploadRecord) GetOpenTime() int64 {
 		return x.OpenTime
 	}
 	return 0
+}
+
+func (x *UploadRecord) GetIsSelection() bool {
+	if x != nil {
+		return x.IsSelection
+	}
+	return false
 }
 
 type DequeueFreesCommand_Batch struct {
@@ -3586,14 +3602,15 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\topen_time\x18\x02 \x01(\x03R\bopenTime\x12\x1b\n" +
 	"\tfile_name\x18\x03 \x01(\fR\bfileName\x12\x1b\n" +
-	"\tsource_id\x18\x04 \x01(\fR\bsourceId\"\x95\x01\n" +
+	"\tsource_id\x18\x04 \x01(\fR\bsourceId\"\xc0\x01\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"removed_by\x18\x03 \x01(\tR\tremovedBy\x12!\n" +
 	"\fremoval_time\x18\x04 \x01(\x03R\vremovalTime\x12 \n" +
-	"\voverwritten\x18\x05 \x01(\bR\voverwritten\"\xe5\x03\n" +
+	"\voverwritten\x18\x05 \x01(\bR\voverwritten\x12)\n" +
+	"\x10private_ancestor\x18\x06 \x01(\fR\x0fprivateAncestor\"\xe5\x03\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3610,7 +3627,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xb0\x03\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xd3\x03\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3624,7 +3641,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"writerSite\x12!\n" +
 	"\froot_removed\x18\v \x01(\bR\vrootRemoved\x12*\n" +
 	"\x04kind\x18\f \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12\x1b\n" +
-	"\topen_time\x18\r \x01(\x03R\bopenTimeJ\x04\b\n" +
+	"\topen_time\x18\r \x01(\x03R\bopenTime\x12!\n" +
+	"\fis_selection\x18\x0e \x01(\bR\visSelectionJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (

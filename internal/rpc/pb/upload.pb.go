@@ -196,8 +196,10 @@ type OpenUploadRequest struct {
 	// Fail with already_exists if root exists, and with failed_precondition if one of its ancestors is
 	// not a directory, as a symlink is not. A client then need not look root up first.
 	RequiresNewRoot bool `protobuf:"varint,8,opt,name=requires_new_root,json=requiresNewRoot,proto3" json:"requires_new_root,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The upload covers only a selection of its tree, so it clears no mark of an upload with another source.
+	IsSelection   bool `protobuf:"varint,9,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenUploadRequest) Reset() {
@@ -282,6 +284,13 @@ func (x *OpenUploadRequest) GetKind() UploadKind {
 func (x *OpenUploadRequest) GetRequiresNewRoot() bool {
 	if x != nil {
 		return x.RequiresNewRoot
+	}
+	return false
+}
+
+func (x *OpenUploadRequest) GetIsSelection() bool {
+	if x != nil {
+		return x.IsSelection
 	}
 	return false
 }
@@ -854,8 +863,10 @@ type FileCommit struct {
 	PrefixContentId uint64     `protobuf:"varint,8,opt,name=prefix_content_id,json=prefixContentId,proto3" json:"prefix_content_id,omitempty"`
 	PrefixLength    int64      `protobuf:"varint,9,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
 	Checksums       *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, a new content has the mode of the regular file that it replaces, if any, instead of that in attributes.
+	KeepsMode     bool `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -956,6 +967,13 @@ func (x *FileCommit) GetChecksums() *Checksums {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *FileCommit) GetKeepsMode() bool {
+	if x != nil {
+		return x.KeepsMode
+	}
+	return false
 }
 
 type SaveFilesResponse struct {
@@ -1691,7 +1709,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xac\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xcf\x02\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1702,7 +1720,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\vwriter_site\x18\x06 \x01(\tR\n" +
 	"writerSite\x12*\n" +
 	"\x04kind\x18\a \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12*\n" +
-	"\x11requires_new_root\x18\b \x01(\bR\x0frequiresNewRoot\"\xa4\x02\n" +
+	"\x11requires_new_root\x18\b \x01(\bR\x0frequiresNewRoot\x12!\n" +
+	"\fis_selection\x18\t \x01(\bR\visSelection\"\xa4\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -1747,7 +1766,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xbc\x03\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xdb\x03\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1763,7 +1782,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x11prefix_content_id\x18\b \x01(\x04R\x0fprefixContentId\x12#\n" +
 	"\rprefix_length\x18\t \x01(\x03R\fprefixLength\x123\n" +
 	"\tchecksums\x18\n" +
-	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksumsB\r\n" +
+	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12\x1d\n" +
+	"\n" +
+	"keeps_mode\x18\v \x01(\bR\tkeepsModeB\r\n" +
 	"\v_if_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
