@@ -24,6 +24,8 @@ func TestRemoveSource(t *testing.T) {
 		"only closed files":        testRemoveClosedFiles,
 		"watch waits for a writer": testWatchWaitsForWriter,
 		"name is used again":       testRemovedNameIsUsedAgain,
+		"new file repeats the old": testRemovedContentIsRepeated,
+		"two hosts use one name":   testRemovalsShareAName,
 		"racing writers and kills": testRemoveUnderRacesAndKills,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +100,27 @@ func testRemovedNameIsUsedAgain(t *testing.T, user harness.User) {
 	saved := downloadFiles(t, user, "/reused")
 	require.Equal(t, "second", saved["log"])
 	require.ElementsMatch(t, []string{"first", "second"}, slices.Collect(maps.Values(saved)))
+}
+
+func testRemovedContentIsRepeated(t *testing.T, user harness.User) {
+	source, contents := t.TempDir(), []string{"tick", "tick", "tick tock"}
+	for _, content := range contents {
+		require.NoError(t, os.WriteFile(source+"/log", []byte(content), 0o644))
+		runPut(user, source, "/repeated", "--remove-source")
+	}
+	require.ElementsMatch(t, contents, slices.Collect(maps.Values(downloadFiles(t, user, "/repeated"))))
+}
+
+func testRemovalsShareAName(t *testing.T, user harness.User) {
+	run, otherSource := newWatchedRun(t, user, "/two-hosts"), t.TempDir()
+	watch := run.startWatch("--remove-source")
+	run.waitUntilSaved("started", harness.WriteRandomFile(t, run.source+"/started", 0))
+	require.NoError(t, os.WriteFile(otherSource+"/log", []byte("other host"), 0o644))
+	runPut(user, otherSource+"/log", "/two-hosts/", "--remove-source")
+	require.NoError(t, os.WriteFile(run.source+"/log", []byte("this host"), 0o644))
+	run.waitUntilSaved("log", []byte("this host"))
+	run.endWatch(watch)
+	require.ElementsMatch(t, []string{"", "other host", "this host"}, slices.Collect(maps.Values(downloadFiles(t, user, "/two-hosts"))))
 }
 
 // Writers append numbered lines to files that a watch keeps removing, and the watch is killed at random moments.

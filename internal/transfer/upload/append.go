@@ -9,6 +9,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
 const (
@@ -23,10 +24,11 @@ type savedPrefix struct {
 	length int64
 }
 
-// compareRemoteFile compares the file that is now at source.path, if any, with data, which has about size bytes. It
-// sets source.replacedPolicy, and returns the file as a prefix if its depots confirm it and data begins with it.
-func (u *treeUpload) compareRemoteFile(source *sourceFile, data io.ReaderAt, size int64) (*savedPrefix, error) {
+// compareRemoteFile compares the file that is now at source.path, if any, with the data of entry. It sets
+// source.replacedPolicy and source.replacedVersion, and returns the file as a prefix if its depots confirm it and data begins with it.
+func (u *treeUpload) compareRemoteFile(source *sourceFile, entry *localsource.Entry, data io.ReaderAt) (*savedPrefix, error) {
 	remote, err := u.reader.Stat(u.ctx, source.path, true)
+	source.replacedVersion = remote.Version
 	if connect.CodeOf(err) == connect.CodeNotFound || err == nil && remote.Type != exnode.TypeFile {
 		return nil, nil
 	} else if err != nil {
@@ -34,7 +36,7 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, data io.ReaderAt, siz
 	}
 	source.replacedPolicy = &remote.Policy
 	var shortCount, shortOffset int64 // of the last run of short extents
-	if err = errMismatch; remote.Size <= size && !remote.Unreadable {
+	if err = errMismatch; remote.Size <= entry.Size() && !remote.Unreadable && !u.isOnlyCopyOfOtherFile(remote.File, entry) {
 		err = checkDigests(u.ctx, data, observeExtents(u.reader.Extents(u.ctx, remote), func(extent exnode.Extent) {
 			if shortCount++; extent.Length >= shortExtentSize {
 				shortCount, shortOffset = 0, extent.End()
@@ -43,7 +45,7 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, data io.ReaderAt, siz
 	}
 	switch {
 	case errors.Is(err, errMismatch):
-		return nil, u.preserveOnlyCopy(remote.File)
+		return nil, u.preserveOnlyCopy(source, remote.File)
 	case connect.CodeOf(err) == connect.CodeNotFound:
 		return nil, nil // another writer has just replaced it
 	case err != nil:
@@ -52,7 +54,7 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, data io.ReaderAt, siz
 	if unsaved, err := u.findUnsavedFiles(u.ctx, []exnode.File{remote.File}); err != nil || unsaved[remote.Content] {
 		return nil, err
 	}
-	if shortCount >= maxShortExtents && u.options.ExtentSize == 0 && remote.Size < size {
+	if shortCount >= maxShortExtents && u.options.ExtentSize == 0 && remote.Size < entry.Size() {
 		return &savedPrefix{remote: remote, length: shortOffset}, nil
 	}
 	return &savedPrefix{remote: remote, length: remote.Size}, nil

@@ -106,7 +106,7 @@ func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, er
 
 // saveOverRemoteFile saves a file that may equal or extend the one at its remote path.
 func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) (session.Saved, error) {
-	prefix, err := u.compareRemoteFile(source, entry, entry.Size())
+	prefix, err := u.compareRemoteFile(source, entry, entry)
 	if err != nil {
 		return session.Saved{}, err
 	}
@@ -184,7 +184,7 @@ func (u *treeUpload) retryEntry(request saveRequest, version savedVersion, err e
 	for range maxSnapshotAttempts {
 		if isPrefixRejected(version.source, err) {
 			reusesPrefix = false
-		} else if request.needsQuiet || !isSourceConflict(err) {
+		} else if !u.isReplacementRejected(version.source, err) && (request.needsQuiet || !isSourceConflict(err)) {
 			break
 		}
 		version, err = u.saveSnapshot(request, version, reusesPrefix)

@@ -36,6 +36,8 @@ type sourceFile struct {
 	// replacedPolicy, if set, is that of the file at path, and isSameContent says whether that has the same bytes.
 	replacedPolicy *exnode.Policy
 	isSameContent  bool
+	// replacedVersion is that of the entry at path, if one was found there. See [Options.checksReplacedVersion].
+	replacedVersion exnode.Version
 	// prefix, if set, is the file at path, which has the first bytes of this one.
 	prefix *savedPrefix
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
@@ -185,6 +187,8 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		message := o.options.newCommit(source.attributes, source.size)
 		if message.IsSameContent = source.isSameContent; source.saved != nil {
 			message.KeepContentId = uint64(source.saved.Content)
+		} else if o.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile {
+			message.IfVersion = new(uint64(source.replacedVersion))
 		}
 		if source.prefix != nil {
 			message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length
@@ -228,7 +232,7 @@ func (o *operation) recordFile(source *sourceFile, saved session.Saved, err erro
 		o.recordFileError(source.path, err)
 		return outcomeIncomplete
 	}
-	if source.saved == nil && isPrivate(source.attributes) {
+	if source.saved == nil && source.attributes.IsPrivate() {
 		o.resultMutex.Lock()
 		o.privateCount, o.privatePath = o.privateCount+1, cmp.Or(o.privatePath, source.path)
 		o.resultMutex.Unlock()
@@ -261,11 +265,6 @@ func (r *Result) addFile(source *sourceFile, options Options) {
 
 // getUnqueuedBytes returns the part of the file's reservation that no batch has taken.
 func (s *sourceFile) getUnqueuedBytes() int64 { return s.size - s.skippedBytes - s.queuedBytes }
-
-// isPrivate reports whether an entry's mode keeps other users from reading it.
-func isPrivate(attributes exnode.Attributes) bool {
-	return attributes.Type == exnode.TypeFile && attributes.Mode&0o004 == 0 || attributes.Type == exnode.TypeDirectory && attributes.Mode&0o005 != 0o005
-}
 
 // isPermanent reports whether the destination has this content without a retention, which no upload then adds.
 func (s *sourceFile) isPermanent() bool {

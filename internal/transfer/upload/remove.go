@@ -68,16 +68,39 @@ func (u *treeUpload) recordRemovalError(err error) {
 	}
 }
 
-// preserveOnlyCopy renames a remote file that is about to be replaced, if its source was removed. A
+// isOnlyCopy reports whether the source of a remote file was to be removed, and this upload would remove the next one too.
+func (u *treeUpload) isOnlyCopy(remote exnode.File) bool {
+	return u.options.RemoveSource && remote.Size > 0 && localsource.IsMarkedForRemoval(remote.SourceFingerprint)
+}
+
+// isOnlyCopyOfOtherFile reports whether remote must be preserved even if entry begins with its bytes, as a
+// new log does that repeats the first line. A removal that was undone changes the ctime, so that is not compared.
+func (u *treeUpload) isOnlyCopyOfOtherFile(remote exnode.File, entry *localsource.Entry) bool {
+	return u.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
+}
+
+// preserveOnlyCopy renames a remote file that source is about to replace, if its source was removed. A
 // log that its writer reopens for each line starts anew after its removal, and would replace its own beginning.
-func (u *treeUpload) preserveOnlyCopy(remote exnode.File) error {
-	if !u.options.RemoveSource || !localsource.IsMarkedForRemoval(remote.SourceFingerprint) {
+func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) error {
+	if !u.isOnlyCopy(remote) {
 		return nil
 	}
+	source.replacedVersion = 0
 	newPath := localsource.FormatNumberedName(remote.Path, uint64(remote.Version))
 	_, err := u.reader.Files.Move(u.ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(remote.Path), Destination: []byte(newPath)})
 	if err == nil {
 		u.sendNotice(fmt.Sprintf("renamed %s to %s: its source was removed, and a new file has the same name", remote.Path, newPath))
+	} else if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil // another host has renamed it
 	}
 	return err
+}
+
+// checksReplacedVersion reports whether a new content may replace only the file that the upload has examined.
+// Any other may be the only copy of a source that another host has removed.
+func (o Options) checksReplacedVersion() bool { return o.RemoveSource && o.IfVersion == nil }
+
+// isReplacementRejected reports whether err means that another writer has saved the path since it was examined.
+func (u *treeUpload) isReplacementRejected(source *sourceFile, err error) bool {
+	return u.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile && connect.CodeOf(err) == connect.CodeAborted && u.session.Err() == nil
 }

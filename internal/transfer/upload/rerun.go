@@ -54,7 +54,7 @@ func (u *treeUpload) prepareComparison(page []listing.Entry) compareFunc {
 func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry, remote listing.Entry) (isUpToDate bool, err error) {
 	attributes, err := u.readAttributes(local)
 	isFile := remote.Type == exnode.TypeFile
-	if err != nil || attributes.Type != remote.Type || isFile && local.Size() != remote.Size {
+	if err != nil || attributes.Type != remote.Type || isFile && (local.Size() != remote.Size || u.isOnlyCopyOfOtherFile(remote.File, local)) {
 		return false, errMismatch
 	}
 	hasSameFingerprint := !isFile || localsource.IsSameFingerprint(attributes.SourceFingerprint, remote.SourceFingerprint)
