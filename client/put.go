@@ -60,6 +60,8 @@ func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePa
 type ConcatenateOptions struct {
 	IfVersion         *exnode.Version
 	RequiredDirectory string
+	// KeepMode is as in [PutOptions].
+	KeepMode bool
 }
 
 // Concatenate atomically replaces saved files by one file at remotePath that has
@@ -70,7 +72,7 @@ func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePat
 	if err != nil {
 		return 0, err
 	}
-	conditions := upload.Options{IfVersion: options.IfVersion, RequiredDirectory: options.RequiredDirectory}
+	conditions := upload.Options{IfVersion: options.IfVersion, RequiredDirectory: options.RequiredDirectory, KeepMode: options.KeepMode}
 	version, err := c.uploads.Concatenate(ctx, parts, remotePath, attributes, conditions)
 	return version, classifyError(err)
 }

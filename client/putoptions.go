@@ -21,6 +21,9 @@ type PutOptions struct {
 	// IfVersion and RequiredDirectory are conditions; see the package documentation. IfVersion needs a single file.
 	IfVersion         *exnode.Version
 	RequiredDirectory string
+	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
+	// It is implied for a stream without GetAttributes.
+	KeepMode bool
 	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
 	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
@@ -57,7 +60,7 @@ func (o PutOptions) toInternal() upload.Options {
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, VerifyAll: o.VerifyAll, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
-		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource,
+		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode,
 	}
 	if o.OnAction != nil {
 		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }

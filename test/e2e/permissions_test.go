@@ -12,10 +12,13 @@ import (
 
 func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 	runTreeTests(t, map[string]func(*testing.T, treesFixture){
-		"private entries":        testPrivateEntries,
-		"another user's changes": testOthersCannotChangeARun,
-		"groups":                 testGroups,
-		"chmod and chown":        testChmodAndChown,
+		"private entries":               testPrivateEntries,
+		"another user's changes":        testOthersCannotChangeARun,
+		"an overwrite by a stream":      testStreamKeepsMode,
+		"a restore from a private tree": testRestoreKeepsAncestorPrivate,
+		"a put to a shared directory":   testPutKeepsSharedDirectoryOpen,
+		"groups":                        testGroups,
+		"chmod and chown":               testChmodAndChown,
 	})
 }
 
@@ -48,6 +51,33 @@ func testPrivateEntries(t *testing.T, f treesFixture) {
 	require.Contains(t, notice, "chmod")
 	f.mira.MustRun("chmod", "-R", "a+rX", "/private")
 	requireDownloadedContents(t, f.omar, "/private", source)
+}
+
+func testStreamKeepsMode(_ *testing.T, f treesFixture) {
+	putText(f.mira, "/streamed", "draft").RequireExitCode(0)
+	f.mira.MustRun("chmod", "600", "/streamed")
+	putText(f.mira, "/streamed", "secret").RequireExitCode(0)
+	f.omar.Run("cat", "/streamed").RequireExitCode(1)
+}
+
+func testRestoreKeepsAncestorPrivate(t *testing.T, f treesFixture) {
+	f.mira.MustRun("put", writeSmallTree(t, 3), "/restored/run")
+	f.mira.MustRun("chmod", "700", "/restored/run/0", "/restored/run/1")
+	f.mira.MustRun("rm", "/restored/run/0/0")
+	f.mira.MustRun("rm", "-r", "--purge", "/restored/run/0")
+	f.mira.MustRun("rm", "-r", "/restored")
+	for path, expectedExitCode := range map[string]int{"/restored/run/0/0": 1, "/restored/run/1/1": 1, "/restored/run/2/2": 0} {
+		f.mira.MustRun("trash", "restore", path)
+		f.omar.Run("cat", path).RequireExitCode(expectedExitCode)
+	}
+}
+
+func testPutKeepsSharedDirectoryOpen(t *testing.T, f treesFixture) {
+	putText(f.mira, "/common/mira", "text").RequireExitCode(0)
+	putText(f.omar, "/common/omar", "text").RequireExitCode(0)
+	f.mira.MustRun("put", writeSmallTree(t, 1), "/common")
+	putText(f.omar, "/common/added", "text").RequireExitCode(0)
+	f.mira.Run("rm", "/common/omar").RequireExitCode(1)
 }
 
 func testOthersCannotChangeARun(t *testing.T, f treesFixture) {

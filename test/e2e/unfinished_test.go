@@ -69,6 +69,7 @@ func (f unfinishedFixture) testInterruptedPut(t *testing.T) {
 	user.MustRun("get", "/project/run/finished", t.TempDir())
 
 	user.MustRun("put", writeSmallTree(t, 1), "/project")
+	user.MustRun("put", f.source, "/project/run", "--include", "a-empty")
 	require.Contains(t, user.Run("get", "--follow", "--timeout", "3s", "/project/run", t.TempDir()).RequireExitCode(1).Stderr, "interrupted")
 
 	type uploadRow struct{ Path, Owner, State string }

@@ -52,4 +52,16 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	}
 	group.Wait()
 	require.LessOrEqual(t, len(harness.DecodeLines[struct{}](mira.MustRun("uploads", "ls", "--json"))), 2)
+
+	// No write makes a private file or directory public.
+	owner.mustSend("PUT", "secret", "replaced")
+	other.send("GET", "secret", "").requireError(403, "AccessDenied")
+	_, replacement := owner.createUpload("secret", "x-amz-checksum-algorithm", "CRC32")
+	owner.mustSend("PUT", replacement+"&partNumber=1", "part")
+	owner.completeUpload(replacement, formatPart(1, "part"))
+	owner.requireContent("secret", "part")
+	other.send("GET", "secret", "").requireError(403, "AccessDenied")
+	owner.mustSend("DELETE", "hidden/file", "")
+	owner.mustSend("PUT", "hidden/file", "created again")
+	other.send("GET", "hidden/file", "").requireError(403, "AccessDenied")
 }

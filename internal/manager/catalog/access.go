@@ -241,16 +241,21 @@ func (a *Access) requireEntryOf(content Content) (Entry, error) {
 }
 
 // CheckReadPending rejects a caller who could not list and read the file if it were saved now.
+// Its commit may keep the mode of the file that it replaces, so the caller must be allowed to read that too.
 func (a *Access) CheckReadPending(content Content) error {
 	if a.IsOwner(content.Owner) {
 		return nil
 	}
 	parent, err := a.getParent(Entry{Path: content.Path})
+	var replaced Entry
+	if err == nil {
+		replaced, _, err = a.GetEntry(content.Path)
+	}
 	if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
 		return err
 	}
 	entry := Entry{Owner: content.Owner, Group: parent.Group, Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: content.pendingMode}}
-	if err != nil || !a.MayRead(parent) || !a.MayRead(entry) {
+	if err != nil || !a.MayRead(parent) || !a.MayRead(entry) || !a.MayRead(replaced) {
 		return reject(connect.CodePermissionDenied, "%s may not read content %d, which %s is saving", a.user, content.ID, content.Owner)
 	}
 	return nil

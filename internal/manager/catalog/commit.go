@@ -181,7 +181,7 @@ func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
 
 // publishContent makes content the saved file at the result of prepareCommit. unchanged is as in setRetention.
 func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, destination target, unchanged Content) error {
-	entry, err := t.putEntry(destination, Entry{Attributes: commit.GetAttributes(), Content: content.ID, Size: content.Size})
+	entry, err := t.putEntry(destination, Entry{Attributes: chooseAttributes(commit, destination.existing), Content: content.ID, Size: content.Size})
 	if err != nil {
 		return err
 	}
@@ -189,6 +189,16 @@ func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, de
 	t.setRetention(content, content.Policy.Retention, unchanged)
 	t.linkContent(content, entry)
 	return nil
+}
+
+// chooseAttributes returns the attributes of a new content. replaced is nil at an unused path.
+func chooseAttributes(commit *pb.FileCommit, replaced *Entry) *pb.Attributes {
+	if !commit.GetKeepsMode() || replaced == nil || !replaced.IsFile() {
+		return commit.GetAttributes()
+	}
+	attributes := proto.CloneOf(commit.GetAttributes())
+	attributes.Mode = replaced.Attributes.GetMode()
+	return attributes
 }
 
 // setRetention starts a saved content's retention anew. unchanged, if set, is the saved content with

@@ -82,7 +82,7 @@ func (t *transaction) chooseParentMode(path string) uint32 {
 	switch {
 	case t.isFormat1Command:
 		return format1ParentMode
-	case t.uploadedTree != "" && exnode.IsWithin(path, t.uploadedTree):
+	case t.uploadedTree != "" && exnode.IsWithin(path, t.uploadedTree), path == t.privateParent:
 		return privateDirectoryMode
 	default:
 		return sharedDirectoryMode
@@ -94,12 +94,7 @@ func (t *transaction) chooseParentMode(path string) uint32 {
 func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	existing := destination.existing
 	if existing != nil && existing.IsDirectory() {
-		updated := *existing
-		if existing.Path != rootPath && t.mayModify(existing.Owner) {
-			updated.Attributes = entry.Attributes
-			t.updateEntry(*existing, updated)
-		}
-		return updated, nil
+		return t.updateDirectoryAttributes(*existing, entry.Attributes)
 	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
 	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
@@ -111,6 +106,27 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	}
 	_, name := splitPath(destination.path)
 	return t.createEntry(parent, name, entry), nil
+}
+
+// updateDirectoryAttributes keeps the mode of a sticky directory that holds other users' entries. Its owner may merely
+// be the first who saved there, and a local directory's mode would lock the others out and expose their entries to removal.
+func (t *transaction) updateDirectoryAttributes(existing Entry, attributes *pb.Attributes) (Entry, error) {
+	if existing.Path == rootPath || !t.mayModify(existing.Owner) {
+		return existing, nil
+	}
+	updated := existing
+	updated.Attributes = proto.CloneOf(attributes)
+	if mode := existing.Attributes.GetMode(); mode&stickyBit != 0 && !t.isFormat1Command {
+		directory, err := t.getDirectory(existing.Directory)
+		if err != nil {
+			return Entry{}, err
+		}
+		if directory.summary.hasOtherOwner(existing.Owner) {
+			updated.Attributes.Mode = mode
+		}
+	}
+	t.updateEntry(existing, updated)
+	return updated, nil
 }
 
 // discardReplacedEntry takes a file or symlink out of the way of its replacement.

@@ -119,23 +119,27 @@ func (s *fileSaver) recordProgress(path string, progress pb.DirectoryProgress) e
 		return s.markUnfinished(s.upload, directory)
 	default:
 		s.recordChange(Change{Kind: UploadChanged, Path: path})
-		return s.finishDirectory(s.upload.ID, directory.Directory, directory.Owner)
+		return s.finishDirectory(s.upload, directory.Directory, directory.Owner)
 	}
 }
 
 // finishDirectory clears an upload's mark on one directory. The caller has now saved all of it, so that also
 // goes for the inactive uploads that were the caller's own, or for all of them if owner is the caller.
+// An upload of a selection has not saved all of it, and supersedes only earlier attempts at that selection.
 // The mark of an inactive upload of one file is cleared only if that file has been saved since.
-func (t *transaction) finishDirectory(upload UploadID, id DirectoryID, owner string) error {
+func (t *transaction) finishDirectory(upload Upload, id DirectoryID, owner string) error {
 	marks, err := t.listDirectMarks(id)
 	for _, mark := range marks {
 		isSuperseded := mark.Owner == t.caller.GetName() || owner == t.caller.GetName()
+		if upload.IsSelection && !bytes.Equal(mark.record.GetSourceId(), upload.encodeMark().GetSourceId()) {
+			isSuperseded = false
+		}
 		if name := string(mark.record.GetFileName()); name != "" && err == nil {
 			var file Entry
 			file, _, err = t.getChild(Entry{Directory: id}, name, false)
 			isSuperseded = file.Revision > Revision(mark.Upload)
 		}
-		if err == nil && (mark.Upload == upload || isSuperseded && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE) {
+		if err == nil && (mark.Upload == upload.ID || isSuperseded && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE) {
 			err = t.clearMark(id, mark.Upload)
 		}
 	}
@@ -168,7 +172,7 @@ func (t *transaction) completeUpload(upload Upload) error {
 	}
 	for id, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload.ID)), decodeMarkedDirectoryID) {
 		if err == nil {
-			err = t.finishDirectory(upload.ID, id, "")
+			err = t.finishDirectory(upload, id, "")
 		}
 		if err != nil {
 			return err
@@ -178,7 +182,7 @@ func (t *transaction) completeUpload(upload Upload) error {
 	if !found || !root.IsDirectory() {
 		return err
 	}
-	return cmp.Or(t.finishDirectory(upload.ID, root.Directory, root.Owner), t.clearEarlierAttempts(upload, root))
+	return cmp.Or(t.finishDirectory(upload, root.Directory, root.Owner), t.clearEarlierAttempts(upload, root))
 }
 
 // clearEarlierAttempts clears the marks that ended uploads of the same source left below root.

@@ -27,7 +27,9 @@ type transaction struct {
 	isFormat1Command bool    // see format1.go
 	format1Space     *pb.Format1Space
 	uploadedTree     string // the root of the tree upload whose files the command saves, if any
-	treeChanges      map[DirectoryID]*treeChange
+	// privateParent is a directory that has to be private if a restore creates it again.
+	privateParent string
+	treeChanges   map[DirectoryID]*treeChange
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage

@@ -36,6 +36,8 @@ type TrashItem struct {
 	RemovedBy   string
 	RemovedAt   Time
 	Overwritten bool
+
+	privateAncestor string // the outermost directory above the entry that others could not read, if any
 }
 
 // GetExpiryTime returns when the item is purged at the latest.
@@ -50,13 +52,46 @@ func encodeTrashPathKey(path, name string) key {
 }
 
 func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
+	privateAncestor, err := findPrivateAncestor(entry.Path, rootPath, t.access.GetEntry)
+	if err != nil {
+		return err
+	}
 	id := t.allocateTrashID()
 	t.setMessage(encodeTrashKey(id.getName()), &pb.TrashRecord{
 		Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten,
+		PrivateAncestor: []byte(privateAncestor),
 	})
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
-	_, err := t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
+	_, err = t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
 	return err
+}
+
+// findPrivateAncestor returns the outermost directory below top and above path that others may not read, or "".
+func findPrivateAncestor(path, top string, getEntry func(path string) (Entry, bool, error)) (outermost string, err error) {
+	const publicBits = uint32(permitRead | permitSearch)
+	for path, _ = splitPath(path); path != top; path, _ = splitPath(path) {
+		directory, found, err := getEntry(path)
+		if err != nil {
+			return "", err
+		}
+		if found && directory.Attributes.GetMode()&publicBits != publicBits {
+			outermost = path
+		}
+	}
+	return outermost, nil
+}
+
+// selectDescendant returns the part of an item that was at a path below it.
+func (r *reader) selectDescendant(item TrashItem, path string) (_ TrashItem, found bool, err error) {
+	root := item.Entry
+	getEntry := func(path string) (Entry, bool, error) {
+		return r.getDescendant(root, strings.TrimPrefix(path[len(root.Path):], "/"))
+	}
+	if item.Entry, found, err = getEntry(path); found && item.privateAncestor == "" {
+		parentPath, _ := splitPath(root.Path)
+		item.privateAncestor, err = findPrivateAncestor(path, parentPath, getEntry)
+	}
+	return item, found, err
 }
 
 // forgetTrashItem deletes the records of an item whose entry is leaving the trash.
@@ -75,6 +110,7 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 	entry.Path = string(record.GetPath())
 	return TrashItem{
 		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
+		privateAncestor: string(record.GetPrivateAncestor()),
 	}, err
 }
 
@@ -117,7 +153,7 @@ func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
 			for item, err := range a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(ancestor, ""))) {
 				found := false
 				if err == nil {
-					item.Entry, found, err = a.reader.getDescendant(item.Entry, path[len(ancestor)+1:])
+					item, found, err = a.reader.selectDescendant(item, path)
 				}
 				if (err != nil || found && a.MayRestore(item)) && !yield(item, err) || err != nil {
 					return
@@ -167,6 +203,7 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if item.Entry.parent == trashDirectory {
 		t.forgetTrashItem(item)
 	}
+	t.privateParent = item.privateAncestor
 	if err := cmp.Or(t.attachEntry(item.Entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}

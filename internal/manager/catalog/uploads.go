@@ -37,6 +37,7 @@ type Upload struct {
 	Policy         exnode.Policy
 	RemainingBytes int64
 	Kind           pb.UploadKind
+	IsSelection    bool // it leaves out what its include patterns do not match
 	OpenedAt       Time
 	LastHeartbeat  Time
 	Interrupted    bool
@@ -82,6 +83,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		LastHeartbeat:  Time(record.GetHeartbeatTime()),
 		Interrupted:    record.GetInterrupted(),
 		Kind:           record.GetKind(),
+		IsSelection:    record.GetIsSelection(),
 		OpenedAt:       Time(record.GetOpenTime()),
 		RootRemoved:    record.GetRootRemoved(),
 		WriterSite:     exnode.Site(record.GetWriterSite()),
@@ -103,6 +105,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		HeartbeatTime:  int64(upload.LastHeartbeat),
 		Interrupted:    upload.Interrupted,
 		Kind:           upload.Kind,
+		IsSelection:    upload.IsSelection,
 		OpenTime:       int64(upload.OpenedAt),
 		RootRemoved:    upload.RootRemoved,
 		WriterSite:     string(upload.WriterSite),
@@ -161,7 +164,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	upload := Upload{
 		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
-		WriterSite: exnode.Site(request.GetWriterSite()), Kind: request.GetKind(), OpenedAt: t.time,
+		WriterSite: exnode.Site(request.GetWriterSite()), Kind: request.GetKind(), IsSelection: request.GetIsSelection(), OpenedAt: t.time,
 	}
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded

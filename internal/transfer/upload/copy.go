@@ -64,7 +64,7 @@ func newCopiedFile(node exnode.ExNode, remotePath string, resumed resumedCopy) *
 
 // Concatenate atomically replaces the saved files parts by one file that has their bytes, in
 // order, and the policy of the first without its retention. No data moves. It fails
-// if a part's Content has changed. Of options it uses IfVersion and RequiredDirectory.
+// if a part's Content has changed. Of options it uses IfVersion, RequiredDirectory and KeepMode.
 func (e *Engine) Concatenate(ctx context.Context, parts []exnode.File, remotePath string, attributes exnode.Attributes, options Options) (exnode.Version, error) {
 	attributes.Type = exnode.TypeFile
 	request := &pb.ConcatenateRequest{Destination: []byte(remotePath), Commit: options.newCommit(attributes, 0)}

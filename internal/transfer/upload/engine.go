@@ -36,6 +36,8 @@ type Options struct {
 	IfVersion *exnode.Version
 	// RequiredDirectory, if set, is a canonical path. A file is saved only if a directory exists there at its commit.
 	RequiredDirectory string
+	// KeepMode gives a new content the mode of the regular file that it replaces, if any, instead of its source's.
+	KeepMode bool
 	// VerifyAll makes Put and Import have every file that they would skip re-read on its depots. By
 	// default, beyond the first 8 GiB, depots skip what they verified in the last half repair window.
 	VerifyAll bool
@@ -125,7 +127,7 @@ func (o Options) getPolicy() exnode.Policy {
 func (o Options) newCommit(attributes exnode.Attributes, size int64) *pb.FileCommit {
 	return &pb.FileCommit{
 		Attributes: pbconv.EncodeAttributes(attributes), Size: size,
-		IfVersion: (*uint64)(o.IfVersion), RequiredDirectory: []byte(o.RequiredDirectory),
+		IfVersion: (*uint64)(o.IfVersion), RequiredDirectory: []byte(o.RequiredDirectory), KeepsMode: o.KeepMode,
 	}
 }
 

@@ -84,7 +84,7 @@ func (e *Engine) putOnce(ctx context.Context, u *treeUpload, localPaths []string
 		name = localsource.GetOwnName(localPaths[0])
 	}
 	u.tree = tree
-	upload := session.Options{Source: identifySources(localPaths), Kind: getUploadKind(tree.IsDirectory())}
+	upload := session.Options{Source: identifySources(localPaths, options.Include), Kind: getUploadKind(tree.IsDirectory()), IsSelection: len(options.Include) > 0}
 	lookup := e.startRootLookup(ctx, destination, name, tree.IsDirectory(), options)
 	defer lookup.cancel()
 	if !options.DryRun && options.Watch == nil && options.IfVersion == nil && options.validate() == nil {
@@ -128,14 +128,14 @@ func getUploadKind(isTree bool) pb.UploadKind {
 
 // identifySources returns the value by which a repeated Put finds its interrupted upload. It need
 // not be exact: every resumed extent is compared with the local data.
-func identifySources(localPaths []string) []byte {
+func identifySources(localPaths, includes []string) []byte {
 	hostname, _ := os.Hostname()
 	names := []string{hostname}
 	for _, localPath := range localPaths {
 		absolutePath, _ := filepath.Abs(localPath)
 		names = append(names, absolutePath)
 	}
-	sum := sha256.Sum256([]byte(strings.Join(names, "\x00")))
+	sum := sha256.Sum256([]byte(strings.Join(append(names, includes...), "\x00")))
 	return sum[:]
 }
 

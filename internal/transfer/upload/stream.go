@@ -141,7 +141,7 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 	}
 	attributes.Type = exnode.TypeFile
 	commit := u.newCommit(attributes, u.size)
-	commit.Checksums = encodeMD5(hasher.sum)
+	commit.Checksums, commit.KeepsMode = encodeMD5(hasher.sum), u.KeepMode || u.GetAttributes == nil
 	saved, err := file.Commit(commit, nil)
 	if err != nil {
 		return Result{}, err

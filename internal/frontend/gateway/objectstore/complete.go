@@ -75,7 +75,7 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 		sources = append(sources, part.entry.File)
 	}
 	err = s.writeObject(ctx, completion.Destination, 0, func(ifVersion *exnode.Version) error {
-		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath()})
+		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath(), KeepMode: true})
 		return err
 	})
 	if err == nil {

@@ -78,6 +78,7 @@ func (s Store) removeFile(ctx context.Context, remotePath string, ifVersion *exn
 }
 
 // pruneDirectories removes directory and its ancestors below the bucket, while they are empty and are not markers.
+// A private directory stays, because the next key below it would create a public one.
 func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 	for ; path.Dir(directory) != "/"; directory = path.Dir(directory) {
 		var unused exnode.File
@@ -85,7 +86,7 @@ func (s Store) pruneDirectories(ctx context.Context, directory string) error {
 			if errors.Is(err, client.ErrNotFound) {
 				break
 			}
-			if err != nil || entry.Path != directory || entry.Type != exnode.TypeDirectory || isObject(entry.File) {
+			if err != nil || entry.Path != directory || entry.Type != exnode.TypeDirectory || isObject(entry.File) || entry.IsPrivate() {
 				return err
 			}
 			unused = entry.File

@@ -78,7 +78,7 @@ func (s Store) PutObject(ctx context.Context, destination Destination, content *
 }
 
 func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version) client.PutOptions {
-	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: name.getBucketPath()}
+	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: name.getBucketPath(), KeepMode: true}
 }
 
 func describeContent(content *payload.Reader, headers Headers) Properties {

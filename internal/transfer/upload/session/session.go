@@ -60,6 +60,8 @@ type Options struct {
 	// Source, if set, makes the upload resumable by a later one with the same Root and Source.
 	Source []byte
 	Kind   pb.UploadKind
+	// IsSelection means that the upload covers only a part of its tree, and so does not finish what others have left unfinished.
+	IsSelection bool
 	// Policy takes the cluster's defaults for its zero fields.
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
@@ -117,7 +119,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
-			RequiresNewRoot: options.RequiresNewRoot,
+			RequiresNewRoot: options.RequiresNewRoot, IsSelection: options.IsSelection,
 		})
 		s.openLatency = time.Since(sentAt)
 		return err
