@@ -64,3 +64,26 @@ func TestDashboardFitsAPhone(t *testing.T) {
 	b.waitForRefresh()
 	require.Equal(t, 50, evaluateScript[int](b, mapSection+".scrollLeft"))
 }
+
+func TestDashboardShowsEachManagerAsTheyFail(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, MaxLease: time.Hour})
+	_, url := startDashboard(t, c.User)
+	b := startBrowser(t)
+	b.openURL(url)
+	require.Equal(t, 3, b.countVisible("#managers .online"))
+
+	c.Kill(c.Managers()[2])
+	b.waitUntilVisible("#managers .offline")
+	require.Contains(t, b.getText(".banners"), c.Managers()[2].Name)
+
+	c.Kill(c.Managers()[1])
+	b.waitUntilVisible(".problem.critical")
+	require.Equal(t, 2, b.countVisible("#managers .offline"))
+	require.Zero(t, b.countVisible("#health"))
+	require.Contains(t, b.getText("#managers .heading"), "renewed")
+
+	c.Kill(c.Managers()[0])
+	b.waitUntilVisible("main > .banner.critical")
+	require.Contains(t, b.getText("main"), "The managers do not answer")
+}

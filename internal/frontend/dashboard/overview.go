@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -26,6 +27,7 @@ const (
 	depotDraining depotState = "draining"
 	depotLowLease depotState = "low-lease"
 	depotDamaged  depotState = "damaged"
+	depotUnusable depotState = "unusable"
 	depotOffline  depotState = "offline"
 )
 
@@ -36,6 +38,8 @@ type depotSummary struct {
 
 func classifyDepot(depot client.DepotStatus) depotState {
 	switch {
+	case depot.GetState() == client.DepotUnusable:
+		return depotUnusable
 	case !depot.Online:
 		return depotOffline
 	case depot.MinLeaseRemaining > 0 && depot.MinLeaseRemaining < depot.MaxLease/lowLeaseDivisor:
@@ -68,7 +72,9 @@ func (s *siteSummary) addDepot(depot client.DepotStatus) {
 		return
 	}
 	s.OnlineCount++
-	s.FreeBytes += depot.FreeBytes
+	if state != depotUnusable {
+		s.FreeBytes += depot.FreeBytes
+	}
 	s.HasLowLease = s.HasLowLease || state == depotLowLease
 	s.MinLeaseRemaining = selectShorterLease(s.MinLeaseRemaining, depot.MinLeaseRemaining)
 }
@@ -114,25 +120,34 @@ type overviewModel struct {
 	HasLowLease                     bool
 	Sites                           []*siteSummary
 	SitesError                      error
+	Group                           client.ManagerGroup
 }
 
-// loadOverview succeeds if any manager answers, even without a quorum.
+// loadOverview succeeds if any manager answers. Without a leader it shows only the managers, at once, because nothing else is known to be current.
 func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
 	var model overviewModel
-	var depotListing errgroup.Group
-	depotListing.Go(func() error {
-		depots, err := h.cluster.ListDepots(request.Context())
-		model.Sites = slices.SortedFunc(maps.Values(groupBySite(depots)), compareSites)
+	var requests errgroup.Group
+	requests.Go(func() error {
+		depots, err := h.cluster.ListDepots(ctx)
+		model.Sites, model.SitesError = slices.SortedFunc(maps.Values(groupBySite(depots)), compareSites), err
+		return nil
+	})
+	requests.Go(func() (err error) {
+		model.ClusterStatus, err = h.cluster.GetStatus(ctx)
 		return err
 	})
-	status, err := h.cluster.GetStatus(request.Context())
-	model.SitesError = depotListing.Wait()
-	if err != nil && !status.Stale {
+	group, groupErr := h.cluster.GetManagerGroup(ctx)
+	if groupErr != nil || !group.HasLeader {
+		return page{templateName: "managers.html", model: group}, groupErr
+	}
+	if err := requests.Wait(); err != nil && !model.Stale {
 		return page{}, err
 	}
-	model.ClusterStatus = status
-	model.PeakBacklogBytes = h.repair.recordBacklog(status.RepairBacklogBytes)
-	model.RepairedBytes = model.PeakBacklogBytes - status.RepairBacklogBytes
+	model.Group = group
+	model.PeakBacklogBytes = h.repair.recordBacklog(model.RepairBacklogBytes)
+	model.RepairedBytes = model.PeakBacklogBytes - model.RepairBacklogBytes
 	model.HasLowLease = slices.ContainsFunc(model.Sites, func(site *siteSummary) bool { return site.HasLowLease })
 	return page{templateName: "overview.html", model: model}, nil
 }

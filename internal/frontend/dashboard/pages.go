@@ -31,6 +31,11 @@ type page struct {
 	redirect string
 }
 
+type errorModel struct {
+	Message       string
+	IsUnavailable bool
+}
+
 // pageHandler loads and renders the pages. All are in one URL directory, so their links are relative.
 type pageHandler struct {
 	cluster   Cluster
@@ -66,7 +71,7 @@ func (h *pageHandler) servePage(load func(*http.Request) (page, error)) http.Han
 	return func(writer http.ResponseWriter, request *http.Request) {
 		loaded, err := load(request)
 		if err != nil {
-			loaded = page{templateName: "error.html", model: err.Error()}
+			loaded = page{templateName: "error.html", model: errorModel{err.Error(), errors.Is(err, client.ErrUnavailable)}}
 		}
 		if loaded.redirect != "" {
 			// http.Redirect would make the URL absolute, without the secret that has been stripped from the request.

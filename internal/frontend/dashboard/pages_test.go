@@ -126,8 +126,8 @@ func TestEveryDamagedFileIsListedAndMarked(t *testing.T) {
 }
 
 func TestPagesSayWhyRepairWaitsAndWhichDepotsAreDamaged(t *testing.T) {
-	cluster := fakeCluster{depots: []client.DepotStatus{{Online: true, CapacityBytes: 3 << 20, UsedBytes: 1 << 20, DamagedAllocations: 7}, {CapacityBytes: 2 << 20}}}
+	cluster := fakeCluster{depots: []client.DepotStatus{{Online: true, CapacityBytes: 3 << 20, UsedBytes: 1 << 20, DamagedAllocations: 7}, {CapacityBytes: 2 << 20, Problem: "its port is closed"}}}
 	cluster.status.Repair = client.RepairStatus{UploadRefusal: "the pool is full", Delays: []client.RepairDelay{{Description: "no site has space"}}}
 	require.Regexp(t, `(?s)the pool is full.*no site has space`, cluster.getPage(t, "", http.StatusOK))
-	require.Regexp(t, `(?s)1(\.0)? MiB used .* of 5(\.0)? MiB lent.*7 damaged`, cluster.getPage(t, "site?name=", http.StatusOK))
+	require.Regexp(t, `(?s)1(\.0)? MiB used .* of 5(\.0)? MiB lent.*7 damaged.*unusable.*its port is closed`, cluster.getPage(t, "site?name=", http.StatusOK))
 }

@@ -31,6 +31,7 @@ const (
 type Cluster interface {
 	GetStatus(context.Context) (client.ClusterStatus, error)
 	ListDamagedFiles(ctx context.Context, offset, limit int) (client.DamagedFilePage, error)
+	GetManagerGroup(context.Context) (client.ManagerGroup, error)
 	ListDepots(context.Context) ([]client.DepotStatus, error)
 	Stat(ctx context.Context, remotePath string) (client.Entry, error)
 	List(ctx context.Context, remotePath string, options client.ListOptions) iter.Seq2[client.Entry, error]

@@ -36,6 +36,10 @@ func (c fakeCluster) ListDamagedFiles(_ context.Context, offset, limit int) (cli
 	return client.DamagedFilePage{Files: files[offset:min(len(files), offset+limit)], TotalFiles: int64(len(files))}, nil
 }
 
+func (fakeCluster) GetManagerGroup(context.Context) (client.ManagerGroup, error) {
+	return client.ManagerGroup{HasLeader: true}, nil
+}
+
 func (c fakeCluster) Stat(_ context.Context, remotePath string) (entry client.Entry, err error) {
 	entry.Path, entry.Type, entry.ExtentCount = remotePath, exnode.TypeFile, int64(len(c.extents))
 	if remotePath == "/" {
