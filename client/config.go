@@ -42,6 +42,8 @@ type Config struct {
 	// MaxStreams, if positive, limits the number of streams that one upload or download runs at
 	// once. By default the number follows the path, from one on a crowded link to dozens on a long, fast one.
 	MaxStreams int `json:"max_streams,omitempty"`
+	// MaxRate, if positive, limits the bytes per second that all uploads together send, and those that all downloads receive.
+	MaxRate int64 `json:"-"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
 	// CacheDirectory, if set, is where a client leaves hints about the network when it is closed, which spare

@@ -42,7 +42,7 @@ func (c Config) newDepotLinks(credentials *identity.Credentials) depotLinks {
 	depots := depotclient.New(dialer)
 	ctx, stopProbes := context.WithCancel(context.Background())
 	return depotLinks{depots, link.NewNetwork(ctx, link.Config{
-		Site: c.Site, MaxStreams: min(cmp.Or(c.MaxStreams, affordableStreams), affordableStreams),
+		Site: c.Site, MaxRate: c.MaxRate, MaxStreams: min(cmp.Or(c.MaxStreams, affordableStreams), affordableStreams),
 		MeasureRoundTrip: dialer.MeasureRoundTrip, ProbeDepot: depots.Ping, MaxProbeBackoff: min(c.Timeout/4, maxProbeBackoff),
 	}), stopProbes}
 }

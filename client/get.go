@@ -107,7 +107,7 @@ func (c *Client) Export(ctx context.Context, remotePath string, output io.Writer
 
 // GetExNode is [Client.Get] for the contents of a portable exNode. It needs no
 // manager and no credentials: of config it uses only Site, SourceAddress,
-// MaxStreams and Timeout, which may all be zero.
+// MaxStreams, MaxRate and Timeout, which may all be zero.
 func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, localPath string, options GetOptions) (GetResult, error) {
 	authority, err := x509.ParseCertificate(portable.Authority)
 	if err != nil {

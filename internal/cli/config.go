@@ -65,7 +65,7 @@ func (a *app) loadConfig() (client.Config, error) {
 		return client.Config{}, err
 	}
 	config, err := client.LoadConfig(path)
-	config.Timeout = time.Duration(a.timeout)
+	config.Timeout, config.MaxRate = time.Duration(a.timeout), int64(a.transfer.maxRate)
 	if directory := getUserDirectory("XDG_CACHE_HOME", ".cache"); filepath.IsAbs(directory) {
 		config.CacheDirectory = directory
 	}

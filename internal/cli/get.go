@@ -71,6 +71,7 @@ matches nothing is an error.`,
 	flags.BoolVar(&options.SkipSync, "no-sync", false, "do not wait for the disk: faster, but a power cut can then damage the copy")
 	flags.StringVar(&exNodePath, "exnode", "", "download the contents of an exported `file`; needs no manager or credentials")
 	flags.BoolVarP(&isDryRun, "dry-run", "n", false, "list what would be downloaded, and write nothing")
+	a.transfer.register(flags)
 	command.MarkFlagsMutuallyExclusive("exnode", "follow")
 	command.MarkFlagsMutuallyExclusive("dry-run", "follow")
 	return command
@@ -84,7 +85,7 @@ func (a *app) printDryRunDownload(remotePath string, size int64) {
 func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, options client.GetOptions) error {
 	// A configuration is optional, and only says which site is nearest.
 	config, _ := a.loadConfig()
-	config.Timeout = time.Duration(a.timeout)
+	config.Timeout, config.MaxRate = time.Duration(a.timeout), int64(a.transfer.maxRate)
 	return withPortable(exNodePath, func(portable *exnode.Portable) error {
 		return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
 			return client.GetExNode(ctx, config, portable, localPath, options)

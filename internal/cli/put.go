@@ -66,6 +66,7 @@ any length. Its upload stays open, so "get --follow" ends when the run does.`,
 		}),
 	}
 	flags.register(command)
+	a.transfer.register(command.Flags())
 	command.Flags().StringArrayVar(&flags.options.Include, "include", nil, "save only what matches `glob` (repeatable)")
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out what matches `glob` (repeatable)")
 	command.Flags().BoolVar(&flags.options.DryRun, "dry-run", false, "list the files that would be sent, and change nothing")

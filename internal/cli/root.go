@@ -22,6 +22,7 @@ type app struct {
 	json       bool
 	quiet      bool
 	timeout    units.Duration
+	transfer   transferFlags
 }
 
 // Run executes one command line and returns its exit code. If an ending signal

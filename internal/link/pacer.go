@@ -12,6 +12,8 @@ const (
 	pacerCredit = 150 * time.Millisecond
 	// A unit takes at most 1/unitsPerSecond of a second at the rate limit, which keeps bursts short.
 	unitsPerSecond = 8
+	// minSpreadRate, in bytes per second, keeps a depot from taking a spread stream for an idle one.
+	minSpreadRate = 32 << 10
 )
 
 // pacer enforces a rate limit by spacing out the starts of streams. Each then runs at full speed,
@@ -49,4 +51,13 @@ func (f *Flow) Charge(byteCount int64) {
 		f.pacer.freeAt = now.Add(-pacerCredit)
 	}
 	f.pacer.freeAt = f.pacer.freeAt.Add(time.Duration(float64(byteCount) / float64(f.pacer.maxRate) * float64(time.Second)))
+}
+
+// GetSpreadTime returns the time over which a stream should spread byteCount bytes that cannot be divided into
+// units, so that it is no burst. It is zero for a unit, and without a rate limit. Such a stream may look late.
+func (f *Flow) GetSpreadTime(byteCount int64) time.Duration {
+	if f.pacer.limitUnit(byteCount) == byteCount {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / float64(max(f.pacer.maxRate, minSpreadRate)) * float64(time.Second))
 }

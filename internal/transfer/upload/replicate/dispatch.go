@@ -38,8 +38,9 @@ func (s *Scheduler) runTransfer(t *transfer) {
 	}
 	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
 	t.stallTimeout = wait.ComputeBackoff(s.health.GetStallTimeout(), max(0, t.failureCount-1), link.MaxStallTimeout)
-	t.isReplaceable = !t.chain.includesAvoided && s.health.GetCondition(t.route.source) == link.Healthy
 	t.fansOut = s.shouldFanOut(t.byteCount)
+	t.spreadTime = s.flow.GetSpreadTime(t.countUplinkBytes())
+	t.isReplaceable = t.spreadTime == 0 && !t.chain.includesAvoided && s.health.GetCondition(t.route.source) == link.Healthy
 	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
 	t.stream, t.progressedAt = s.flow.StartStream(t.chain.listDepots(), t.byteCount), time.Now()
 	s.pacer.lastStartTime = t.progressedAt

@@ -55,6 +55,7 @@ type fakeDepots struct {
 	storeCount    atomic.Int64
 	// storeFaults apply to every hop of the store requests with these numbers, counted from 1.
 	storeFaults map[int64]fault
+	maxRate     int64 // of the scheduler
 
 	mutex       sync.Mutex
 	faults      map[exnode.DepotID]fault
@@ -77,7 +78,7 @@ func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
 		Depots: f, Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
-		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
+		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxRate: f.maxRate, MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
 		GetRemainingBytes: func() int64 { return 0 },
 		OnSent: func(sentBytes, repeatedBytes int64) {
 			f.sentBytes.Add(sentBytes)

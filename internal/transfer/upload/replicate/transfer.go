@@ -20,7 +20,8 @@ type transfer struct {
 	byteCount     int64
 	fansOut       bool
 	stallTimeout  time.Duration
-	failureCount  int // the highest among its extents
+	spreadTime    time.Duration // of a store that exceeds a unit of the rate limit
+	failureCount  int           // the highest among its extents
 	stream        *link.Stream
 	cancel        context.CancelCauseFunc
 	isReplaceable bool // guarded by the scheduler's mutex
@@ -95,8 +96,9 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uin
 		Lease: depotclient.LongestLease, Tag: tag, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
 	}
 	bodies := newBodyReaders(t.extents, outcomes)
+	spread := spreader{ctx: ctx, startedAt: time.Now(), duration: t.spreadTime, totalBytes: t.byteCount}
 	for index, extent := range t.extents {
-		request.Items[index] = depotclient.StoreItem{Keys: outcomes[index].listWriteKeys(), Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest}
+		request.Items[index] = depotclient.StoreItem{Keys: outcomes[index].listWriteKeys(), Length: extent.Length, Body: spread.wrapBody(&bodies[index]), ExpectedDigest: extent.Digest}
 	}
 	var results []depotclient.StoreResult
 	if t.fansOut {
