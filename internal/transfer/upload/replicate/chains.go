@@ -118,9 +118,9 @@ func (p *chainPool) chooseChain(r route, heldSites, slowSites []exnode.Site, byt
 	}
 	chosen := &chain{reusableBytes: math.MaxInt64}
 	var err error
-	if chosen.depots, _ = p.pool.Choose(request); len(chosen.depots) < request.Count {
+	if chosen.depots, _ = p.chooseDepots(request); len(chosen.depots) < request.Count {
 		request.IsUsable = func(id exnode.DepotID) bool { return p.getCondition(id) <= link.Avoided }
-		if chosen.depots, err = p.pool.Choose(request); len(chosen.depots) < requiredCount {
+		if chosen.depots, err = p.chooseDepots(request); len(chosen.depots) < requiredCount {
 			return nil, err
 		}
 	}
@@ -136,4 +136,18 @@ func (p *chainPool) chooseChain(r route, heldSites, slowSites []exnode.Site, byt
 		chosen.reusableUntil = time.Now().Add(maxChainAge - rand.N(maxChainAge/2))
 	}
 	return chosen, nil
+}
+
+// chooseDepots is [placement.Pool.Choose], but if slow sites are needed, it takes the least slow ones.
+func (p *chainPool) chooseDepots(request placement.Request) ([]placement.Candidate, error) {
+	p.config.Network.Send.SortSlowestFirst(request.SlowSites)
+	for {
+		depots, err := p.pool.Choose(request)
+		if !slices.ContainsFunc(depots, func(depot placement.Candidate) bool {
+			return slices.Contains(request.SlowSites, depot.Site) && !slices.Contains(request.PinnedSites, depot.Site)
+		}) {
+			return depots, err
+		}
+		request.SlowSites = request.SlowSites[:len(request.SlowSites)-1]
+	}
 }

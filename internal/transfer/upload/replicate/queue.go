@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -53,9 +52,9 @@ func (s *Scheduler) chooseRoute(extent *Extent) route {
 	case extent.Data != nil && (missingCount > 1 || len(preferred) == 0 || extent.failureCount > 1):
 		chosen.method = methodStore
 	case len(preferred) > 0:
-		chosen.source = preferred[rand.IntN(len(preferred))]
+		chosen.source = s.flow.DrawByGoodput(preferred)
 	case len(usable) > 0:
-		chosen.source = usable[rand.IntN(len(usable))]
+		chosen.source = s.flow.DrawByGoodput(usable)
 	default:
 		chosen.method = methodWaitForSource
 	}
