@@ -46,6 +46,7 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 
 	// Objects in many directories share an upload.
 	const directoryCount = 64
+	harness.WaitUntil(t, "the earlier requests' uploads are closed", func() bool { return mira.MustRun("uploads", "ls", "--json").Stdout == "" })
 	var group sync.WaitGroup
 	for index := range directoryCount {
 		group.Go(func() { owner.mustSend("PUT", fmt.Sprint("many/", index, "/file"), "content") })
