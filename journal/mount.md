@@ -146,3 +146,5 @@ h5py's plane cost 2.9 to 4.1 MB in six runs without the read-ahead change, and 2
 | `18730a8` | 2,475, 2,136, 2,294 | 2,322, 1,621, 2,430 | 0.94, 0.76, 1.06 |
 
 At 80 ms the network is the limit, and filling changed nothing: 86 MB/s for 512 MiB, against 79 and 91 before.
+
+The read for each path component, and the kernel-only name cache, have since been replaced by [read leases](read-leases.md).

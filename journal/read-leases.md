@@ -1,0 +1,51 @@
+# Read leases, prefetching and streamed listings
+
+## The problem
+
+The exact mount made one linearizable read for each component of each path: `ls -lR` of 40 files took 52 s at 80 ms
+([the mount](mount.md)). `--name-cache` was fast, but showed replaced files. [Managing files](../docs/files.md#speed) has today's figures.
+
+## Keeping a cache exact
+
+| Option | Cost to a reader | Cost to a writer | Verdict |
+|---|---|---|---|
+| Validate by subtree version | One request in every system call, because a change can be acknowledged between any two | None | Not built: 10,000 calls of 160 ms each cannot approach the time of a `get` |
+| Leases in the leader's memory | One request a second | A round trip to the mount | Not built: each new leader would have to delay all changes for a lease |
+| **Leases as commands of the log** | One command a second while in use | A round trip to the mount, and a command | Chosen |
+| The same, with the kernel caching names too | No FUSE request for a lookup | Also the kernel's invalidation | Not built: an invalidation waits for a directory lock that a lookup holds while it waits for us |
+
+Only the chosen one was measured; the others were rejected by the arithmetic shown. A lease on the mount's root would have been simpler, but a
+mount of `/` would then delay every writer of the cluster. So a lease covers what was loaded, and only while it is used.
+
+`--name-cache` sends the same request without scopes, and trusts its answer for the given time.
+
+`TestTreeCacheShowsEveryAcknowledgedChange` compares the cache with the catalog after each of 150 random changes. With the writer's wait
+removed, it failed at the fifth.
+
+## How much to load
+
+A miss costs a round trip, in which a listing brings about 4,096 entries. Each miss therefore earns its ancestors that many, and a tree is
+loaded whole once it has earned its size, which its directory entry states. One `cat` stays cheap, and a walk in any order pays about twice
+the minimum. Small files are read ahead by the same rule, in bytes. An earlier entry dismissed that as saving one round trip in five; once
+lookups are free, the two round trips of each file are all that is left.
+
+## What limits it now
+
+With the names loaded, `find` is finished, but `tar` and `os.walk` need another 2.5 to 3.5 s for 10,000 files. The kernel caches nothing for
+an exact mount, so each path component is a FUSE request. That is the likely cause, but it was not profiled.
+
+## Listings and repeated puts
+
+The first page of a listing is a unary call, which can fail over; the rest is streamed. A stream that fails or stalls is continued by another
+unary call, so it needs no failover of its own.
+
+**Wrong guess:** that streaming and the managers' filters would be enough for `put`. With both in place it still listed its whole
+destination, and checked eight pages at a time, each for four wide-area round trips or more. Single runs on 100,000 files at 80 ms, the
+second column on a loaded machine:
+
+| Change | Before | After |
+|---|---|---|
+| A source of up to 256 leaves lists only those paths: `put` of one file | 9.3 s | 1.8 s |
+| The listing is streamed, and 48 pages of tiny files are checked at once: `put` again | 16.1 s | 7.3 s |
+
+The first `put` was not improved. Its window of 8,192 files is a suspect; a trial with 32,768 was lost to the machine's load.
