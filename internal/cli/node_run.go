@@ -29,10 +29,11 @@ type nodeFlags struct {
 	directory node.Directory
 	name      string
 	config    node.Config
+	flagSet   *pflag.FlagSet
 }
 
 func addNodeFlags(flags *pflag.FlagSet, role identity.Role) *nodeFlags {
-	f := &nodeFlags{config: node.Config{Role: role}}
+	f := &nodeFlags{config: node.Config{Role: role}, flagSet: flags}
 	flags.SortFlags = false
 	addNodeDirectoryFlag(flags, role, &f.directory)
 	flags.StringVar(&f.config.DataDirectory, "data-dir", "", "`directory` for the node's data (default DIR/data)")
@@ -42,6 +43,7 @@ func addNodeFlags(flags *pflag.FlagSet, role identity.Role) *nodeFlags {
 	if role == identity.RoleDepot {
 		flags.Var(&f.config.Capacity, "capacity", "space to lend; required for a new depot")
 		flags.Var(&f.config.MaxLease, "max-lease", "longest lease to grant (default 72h)")
+		flags.Var(&f.config.MaxRate, "bwlimit", "limit data to `rate` bytes per second in each direction, such as 50MB; 0 removes the limit")
 	}
 	return f
 }
@@ -65,6 +67,9 @@ func (f *nodeFlags) buildConfig(stored node.Config) (_ node.Config, err error) {
 	if config.Role == identity.RoleDepot {
 		config.Capacity = cmp.Or(f.config.Capacity, stored.Capacity)
 		config.MaxLease = cmp.Or(f.config.MaxLease, stored.MaxLease, node.DefaultMaxLease)
+		if f.flagSet.Changed("bwlimit") {
+			config.MaxRate = f.config.MaxRate
+		}
 		if config.Capacity == 0 {
 			return node.Config{}, newUsageError("a new depot needs --capacity")
 		}

@@ -25,7 +25,7 @@ func (s *Server) newCache() *cache.Cache {
 	return cache.New(cache.Config{
 		Directory: filepath.Join(s.config.Directory, CacheDirectoryName), FileSystem: cmp.Or(s.config.FileSystem, disk.OS),
 		Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
-		Load: s.peers.Load, Logger: s.config.Logger,
+		Load: s.loadForCache, Logger: s.config.Logger,
 	})
 }
 
@@ -75,7 +75,7 @@ type cachedLoadResponse struct {
 
 func (r cachedLoadResponse) Write(data []byte) (int, error) {
 	count, err := r.output.Write(data)
-	return count, cmp.Or(err, r.transfer.recordBytes(count))
+	return count, cmp.Or(err, r.transfer.recordSent(count))
 }
 
 func (r cachedLoadResponse) Flush() error { return cmp.Or(r.output.Flush(), r.controller.Flush()) }

@@ -55,7 +55,7 @@ func (b *encodedBody) recordBytes(byteCount int) error {
 	if b.remainingBytes -= int64(byteCount); b.remainingBytes < 0 {
 		return fmt.Errorf("body decodes to more bytes than header %s declares", wire.DecodedLengthHeader)
 	}
-	return b.hop.transfer.recordBytes(byteCount)
+	return b.hop.transfer.recordReceived(byteCount)
 }
 
 // Read fills buffer, so that the disk gets large writes.

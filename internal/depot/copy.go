@@ -166,7 +166,7 @@ func (c *copySource) Read(buffer []byte) (int, error) {
 	if c.err != nil {
 		clear(buffer)
 	}
-	return len(buffer), c.transfer.recordBytes(len(buffer))
+	return len(buffer), c.transfer.recordSent(len(buffer))
 }
 
 func (c *copySource) readFull(buffer []byte) error {

@@ -28,21 +28,32 @@ func (h *storeHop) openNextHop(bodySize int64, hasFrames bool) {
 	}
 }
 
-func (h *storeHop) forwardBytes(data []byte) {
-	if h.next == nil || len(data) == 0 {
-		return
+// waitToForward waits until byteCount bytes fit the outbound limit, and reports whether the next hop can take them.
+func (h *storeHop) waitToForward(byteCount int) bool {
+	if h.next == nil {
+		return false
 	}
 	h.transfer.setActivity(depotclient.ActivityForwarding)
+	if err := h.transfer.waitForBandwidth(h.transfer.shaper.outbound, byteCount); err != nil {
+		h.abortNextHop() // the request has ended, and the next hop must not get a body with a gap
+		h.next = nil
+	}
+	return h.next != nil
+}
+
+func (h *storeHop) forwardBytes(data []byte) {
+	if len(data) == 0 || !h.waitToForward(len(data)) {
+		return
+	}
 	if _, err := h.next.Write(data); err != nil {
 		h.waitForNextHop()
 	}
 }
 
 func (h *storeHop) forwardFrame(frame compression.Frame) {
-	if h.next == nil {
+	if !h.waitToForward(len(frame.Decoded)) {
 		return
 	}
-	h.transfer.setActivity(depotclient.ActivityForwarding)
 	if err := h.next.WriteFrame(frame); err != nil {
 		h.waitForNextHop()
 	}

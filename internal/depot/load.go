@@ -88,7 +88,7 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 		if _, err := l.output.Write(data); err != nil {
 			return err
 		}
-		if err := l.transfer.recordBytes(len(data)); err != nil {
+		if err := l.transfer.recordSent(len(data)); err != nil {
 			return err
 		}
 		offset += int64(len(data))

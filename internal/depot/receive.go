@@ -92,7 +92,7 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 		h.transfer.setActivity(depotclient.ActivityReceiving)
 		var count int
 		count, err = h.exchange.Read(buffer[total:])
-		total, err = total+count, cmp.Or(err, h.transfer.recordBytes(count))
+		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
 		if total == len(buffer) || err != nil || time.Since(forwardedAt) >= maxForwardDelay {
 			h.forwardBytes(buffer[forwarded:total])
 			forwarded, forwardedAt = total, time.Now()

@@ -37,6 +37,7 @@ type Config struct {
 	Directory string
 	Capacity  int64         // limit on the sum of the allocations' lengths
 	MaxLease  time.Duration // L
+	MaxRate   int64         // if positive, the bytes of data per second in each direction
 	// Dialer holds the depot's credentials, for serving and for reaching other depots.
 	Dialer      transport.Dialer
 	Revocations *identity.Revocations
@@ -80,6 +81,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()
+	s.traffic.inbound, s.traffic.outbound = newBandwidthLimit(config.MaxRate), newBandwidthLimit(config.MaxRate)
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil

@@ -59,7 +59,7 @@ func (s *Server) servePut(writer http.ResponseWriter, request *http.Request) err
 	}
 	transfer := s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes)
 	defer transfer.end()
-	body := uncheckedSource{chunk.NewReader(io.TeeReader(newExchange(writer, request), progressWriter{transfer}))}
+	body := uncheckedSource{chunk.NewReader(io.TeeReader(newExchange(writer, request), progressWriter(transfer.recordReceived)))}
 	defer body.Release()
 
 	batch := s.store.NewBatch(0)
@@ -98,7 +98,7 @@ func (s *Server) serveGet(writer http.ResponseWriter, request *http.Request) err
 	http.ServeContent(newExchange(writer, request), request, "", time.Time{}, struct {
 		io.Reader
 		io.Seeker
-	}{io.TeeReader(data, progressWriter{transfer}), data})
+	}{io.TeeReader(data, progressWriter(transfer.recordSent)), data})
 	return nil
 }
 
@@ -108,8 +108,8 @@ type uncheckedSource struct{ chunk.Reader }
 func (uncheckedSource) ReadDigest() (exnode.Digest, error) { return exnode.Digest{}, nil }
 
 // progressWriter advances a transfer by the bytes written to it.
-type progressWriter struct{ transfer *transfer }
+type progressWriter func(byteCount int) error
 
 func (w progressWriter) Write(data []byte) (int, error) {
-	return len(data), w.transfer.recordBytes(len(data))
+	return len(data), w(len(data))
 }

@@ -18,8 +18,10 @@ const (
 	maxUserCredit     = 16 * userShare * chunk.Size
 )
 
-// trafficShaper makes background work yield to user transfers. The zero value is ready to use.
+// trafficShaper makes background work yield to user transfers, and limits the bandwidth of both. The zero value is ready to use.
 type trafficShaper struct {
+	inbound, outbound bandwidthLimit
+
 	mutex         sync.Mutex
 	userCount     int // user transfers in progress
 	userCredit    int // user bytes that background work has not yet matched

@@ -37,6 +37,8 @@ const (
 	// DefaultDataDirectory is relative to the node directory.
 	DefaultDataDirectory = "data"
 	shortestMaxLease     = units.Duration(time.Second)
+	// Below minDepotRate, in bytes per second, the concurrent requests of a few readers would time out.
+	minDepotRate = 1e6
 )
 
 // Directory is the path of a node directory.
@@ -57,6 +59,8 @@ type Config struct {
 	// Capacity and MaxLease are set for depots only.
 	Capacity units.Size     `json:"capacity,omitempty"`
 	MaxLease units.Duration `json:"max_lease,omitempty"`
+	// MaxRate, if positive, limits a depot's bytes of data per second in each direction.
+	MaxRate units.Size `json:"bwlimit,omitempty"`
 }
 
 // Validate checks the settings that a person chooses.
@@ -67,6 +71,8 @@ func (c Config) Validate() error {
 	switch {
 	case !c.Role.IsNode():
 		return fmt.Errorf("role is %q, expected depot or manager", c.Role)
+	case c.MaxRate != 0 && c.MaxRate < minDepotRate:
+		return fmt.Errorf("bwlimit is %d bytes per second, expected at least 1MB, or 0 for no limit", c.MaxRate)
 	case c.Role == identity.RoleDepot:
 		return ValidateDepotLimits(c.Capacity, c.MaxLease)
 	default:

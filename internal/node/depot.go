@@ -53,7 +53,7 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	revocations.Add(known.Revoked...)
 	server, err := depot.Open(depot.Config{
 		Directory: n.directory.resolveDataDirectory(n.config), Capacity: int64(n.config.Capacity), MaxLease: time.Duration(n.config.MaxLease),
-		Dialer: n.dialer, Revocations: revocations, Registerer: registry, Logger: n.logger,
+		MaxRate: int64(n.config.MaxRate), Dialer: n.dialer, Revocations: revocations, Registerer: registry, Logger: n.logger,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,72 @@
+package depot
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+)
+
+// bandwidthBurst is how much unused time a limited depot may catch up on.
+const bandwidthBurst = 50 * time.Millisecond
+
+// bandwidthLimit holds one direction of a depot's data to the lender's rate. It does not apply to control
+// requests and progress reports, so renewal never waits behind data. The zero value is no limit.
+type bandwidthLimit struct{ limiter *rate.Limiter }
+
+func newBandwidthLimit(bytesPerSecond int64) bandwidthLimit {
+	if bytesPerSecond <= 0 {
+		return bandwidthLimit{}
+	}
+	burstBytes := max(int(float64(bytesPerSecond)*bandwidthBurst.Seconds()), chunk.Size)
+	return bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)}
+}
+
+// waitForBytes blocks until byteCount bytes fit the rate, and calls onWait first if they do not fit now.
+func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait func()) error {
+	for ; l.limiter != nil && byteCount > 0; byteCount -= l.limiter.Burst() {
+		if count := min(byteCount, l.limiter.Burst()); !l.limiter.AllowN(time.Now(), count) {
+			onWait()
+			if err := l.limiter.WaitN(ctx, count); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// recordReceived is recordBytes for bytes that came from the network.
+func (t *transfer) recordReceived(byteCount int) error {
+	if err := t.recordBytes(byteCount); err != nil {
+		return err
+	}
+	return t.waitForBandwidth(t.shaper.inbound, byteCount)
+}
+
+// recordSent is recordBytes for bytes that go to the network.
+func (t *transfer) recordSent(byteCount int) error {
+	if err := t.waitForBandwidth(t.shaper.outbound, byteCount); err != nil {
+		return err
+	}
+	return t.recordBytes(byteCount)
+}
+
+// waitForBandwidth reports the wait as throttling, which the peer does not take for a stall.
+func (t *transfer) waitForBandwidth(limit bandwidthLimit, byteCount int) error {
+	defer t.activity.Store(t.activity.Load())
+	return limit.waitForBytes(t.ctx, byteCount, func() { t.setActivity(depotclient.ActivityThrottled) })
+}
+
+// loadForCache is [depotclient.Client.Load] within the inbound limit.
+func (s *Server) loadForCache(ctx context.Context, source exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+	return s.peers.Load(ctx, source, items, func(itemIndex int, offset int64, data []byte) error {
+		if err := s.traffic.inbound.waitForBytes(ctx, len(data), func() {}); err != nil {
+			return err
+		}
+		return deliver(itemIndex, offset, data)
+	})
+}
