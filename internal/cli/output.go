@@ -29,7 +29,18 @@ func (a *app) printProgress(format string, values ...any) {
 
 // startProgressBar shows a transfer on stderr, unless --quiet is set. Stop it before printing the result.
 func (a *app) startProgressBar(label string) *terminal.ProgressBar {
-	return terminal.StartProgressBar(a.getProgressOutput(), label)
+	bar := terminal.StartProgressBar(a.getProgressOutput(), label)
+	a.bar.Store(bar)
+	return bar
+}
+
+// printManagerWait says why a command is waiting, above the progress bar if there is one.
+func (a *app) printManagerWait(reason error) {
+	if bar, message := a.bar.Load(), "Waiting for a manager: "+reason.Error(); bar != nil {
+		bar.PrintMessage(message)
+	} else {
+		a.printProgress("%s", message)
+	}
 }
 
 func (a *app) getProgressOutput() io.Writer {

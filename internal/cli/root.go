@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 // app holds the streams and global flags of one invocation.
@@ -23,6 +26,8 @@ type app struct {
 	quiet      bool
 	timeout    units.Duration
 	transfer   transferFlags
+
+	bar atomic.Pointer[terminal.ProgressBar] // the last one started
 }
 
 // Run executes one command line and returns its exit code. If an ending signal
@@ -38,6 +43,9 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	isUsageValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		signals.adaptTo(command)
+		if !isService(command) && !controlsLocalCluster(command) { // those keep a log, or expect to wait
+			command.SetContext(managerclient.WithWaitHandler(command.Context(), a.printManagerWait))
+		}
 		err := a.validateFlags(command)
 		isUsageValid = err == nil
 		return err

@@ -31,11 +31,15 @@ func isService(command *cobra.Command) bool {
 	return slices.Contains([]string{"mount", "gateway", "dashboard", "run"}, command.Name())
 }
 
+func controlsLocalCluster(command *cobra.Command) bool {
+	return command.Name() == "demo" || strings.Contains(command.CommandPath(), " cluster ")
+}
+
 func getCleanupTimeout(command *cobra.Command) time.Duration {
 	switch name := command.Name(); {
 	case name == "put" || name == "get" || name == "import" || name == "mount":
 		return transferCleanupTimeout
-	case isService(command) || name == "demo" || strings.Contains(command.CommandPath(), " cluster "):
+	case isService(command) || controlsLocalCluster(command):
 		return processCleanupTimeout
 	default:
 		return defaultCleanupTimeout

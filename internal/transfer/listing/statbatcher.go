@@ -55,7 +55,7 @@ func (b *StatBatcher) Stat(ctx context.Context, path string) (Entry, error) {
 
 // StatRange is Stat, but requests RangeExtents instead of FirstExtents if length is positive.
 func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length int64) (Entry, error) {
-	batch, index := b.joinBatch(path, &pb.StatBatchRequest_ByteRange{Offset: offset, Length: length})
+	batch, index := b.joinBatch(ctx, path, &pb.StatBatchRequest_ByteRange{Offset: offset, Length: length})
 	defer b.leaveBatch(batch)
 	select {
 	case <-batch.done:
@@ -80,12 +80,12 @@ func (b *StatBatcher) StatRange(ctx context.Context, path string, offset, length
 	return entry, err
 }
 
-// joinBatch returns the batch that path has joined, and its index there.
-func (b *StatBatcher) joinBatch(path string, byteRange *pb.StatBatchRequest_ByteRange) (*statBatch, int) {
+// joinBatch returns the batch that path has joined, and its index there. A batch has the context values of its first call.
+func (b *StatBatcher) joinBatch(ctx context.Context, path string, byteRange *pb.StatBatchRequest_ByteRange) (*statBatch, int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.unsent == nil {
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		b.unsent = &statBatch{ctx: ctx, cancel: cancel, done: make(chan struct{})}
 	}
 	batch, index := b.unsent, len(b.unsent.paths)

@@ -63,7 +63,9 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 	firstIndex := c.idle[0]
 	lastErr := errors.New("no reply")
 	unsuspectedCount, isOverdue := 0, false
-	attemptCount := 0
+	attemptCount, startedAt := 0, time.Now()
+	slowTimer := time.NewTimer(slowNoticeDelay + serverTime)
+	defer slowTimer.Stop()
 	for needsAttempt := true; !isOverdue || unsuspectedCount > 0; {
 		if needsAttempt && len(c.idle) > 0 && !isOverdue {
 			unsuspectedCount++
@@ -85,6 +87,11 @@ func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*htt
 		case <-c.suspected:
 			needsAttempt = true
 			unsuspectedCount--
+			if attemptCount-unsuspectedCount >= len(c.client.endpoints) && time.Since(startedAt) >= failedNoticeDelay {
+				c.client.reportWait(ctx, lastErr)
+			}
+		case <-slowTimer.C:
+			c.client.reportWait(ctx, lastErr)
 		case index := <-c.retryable:
 			c.idle = append(c.idle, index)
 		case <-expired:

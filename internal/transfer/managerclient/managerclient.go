@@ -43,6 +43,9 @@ type Client struct {
 	endpoints []*endpoint
 	preferred atomic.Int64 // index of the endpoint at which calls start
 
+	callCount  atomic.Int64              // see IsCalling
+	reportedAt atomic.Pointer[time.Time] // of the last wait
+
 	distantLeader       atomic.Pointer[endpoint] // as named by the last distant manager that answered
 	isMoving            atomic.Bool              // a connection to the leader is being opened
 	isSelectedByLatency atomic.Bool              // SelectFastest has been called
@@ -103,6 +106,10 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	serverTime, _ := request.Context().Value(serverTimeKey{}).(time.Duration)
+	if serverTime == 0 {
+		c.callCount.Add(1)
+		defer c.callCount.Add(-1)
+	}
 	return call.run(request.Context(), c.timeout, serverTime)
 }
 
