@@ -44,6 +44,7 @@ type Config struct {
 type Network struct {
 	Health        *Health
 	Send, Receive *Flow
+	BusySites     BusySites
 }
 
 // NewNetwork returns a network whose probes run, while they are needed, until ctx ends.

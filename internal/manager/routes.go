@@ -40,7 +40,8 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForUsers := func(pattern string, handler http.Handler) {
 		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.referrer.ReferClients(handler))
 	}
-	mountForUsers(pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched))
+	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
+	mountForUsers(filesPath, m.announceBusySites(files))
 	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
 	}), batched))

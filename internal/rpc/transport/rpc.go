@@ -17,3 +17,6 @@ func NewHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 
 // LeaderHeader, in a manager's response, has the address of the manager that it takes for the leader.
 const LeaderHeader = "Depotfs-Leader"
+
+// BusySiteHeader, in a response of the file service, has one value for each site whose uplink an upload needs.
+const BusySiteHeader = "Depotfs-Busy-Site"

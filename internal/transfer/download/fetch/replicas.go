@@ -19,7 +19,7 @@ type rank int
 const (
 	rankLocal       rank = iota // uses no wide-area link
 	rankRemote                  // at another site
-	rankSlow                    // at a site whose link has its share of streams, or on a depot that was late
+	rankSlow                    // at a site whose link has its share of streams or is busy, or on a depot that was late
 	rankAvoided                 // at one of Range.AvoidedSites
 	rankUnreachable             // by the catalog or a recent request
 	rankBad                     // the catalog lists it as absent or corrupt
@@ -45,6 +45,7 @@ func (f *Fetcher) rankReplica(replica exnode.Replica, avoidedSites, slowSites []
 // listBestRanked returns the replicas that share the best rank.
 func (f *Fetcher) listBestRanked(replicas []exnode.Replica, avoidedSites, slowSites []exnode.Site) (best []exnode.Replica) {
 	bestRank := rankBad
+	slowSites = append(f.listSparedSites(replicas), slowSites...)
 	for _, replica := range replicas {
 		switch rank := f.rankReplica(replica, avoidedSites, slowSites); {
 		case rank < bestRank:
@@ -54,6 +55,21 @@ func (f *Fetcher) listBestRanked(replicas []exnode.Replica, avoidedSites, slowSi
 		}
 	}
 	return best
+}
+
+// listSparedSites returns the other sites of replicas that are busy writing. If those are the majority it
+// returns none, since all readers would then turn to one site, however slow it is.
+func (f *Fetcher) listSparedSites(replicas []exnode.Replica) (sites []exnode.Site) {
+	busySites := f.config.Network.BusySites.Get()
+	for _, replica := range replicas {
+		if site := replica.Depot.Site; site != f.config.Site && slices.Contains(busySites, site) {
+			sites = append(sites, site)
+		}
+	}
+	if 2*len(sites) > len(replicas) {
+		return nil
+	}
+	return sites
 }
 
 // chooseCheapest returns the replica that is expected to deliver byteCount bytes first.
