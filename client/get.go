@@ -38,6 +38,8 @@ type GetOptions struct {
 	// OnNotice, if set, is told what the download waits for, and what the destination
 	// did not allow, such as setting permissions. It is never called concurrently, and must not block.
 	OnNotice func(message string)
+	// OnSpeedReport, if set, is told every second, and once at the end, what limits the rate. It must not block.
+	OnSpeedReport func(SpeedReport)
 	// OnDryRun, if set, makes the call a dry run, which writes nothing and reads no depot. It is called for each file
 	// and symlink that would be written, and the result is what a download would return. It cannot be combined with Follow.
 	OnDryRun func(remotePath string, size int64)
@@ -87,6 +89,7 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 	if options.OnDryRun == nil {
 		c.hints.PrepareDownload()
 	}
+	defer c.depots.startDownloadSpeedReports(options, c.managers.IsCalling)()
 	result, err := c.downloads.Get(ctx, remotePath, localPath, options.toInternal())
 	c.hints.RecordDownload(result.TransferredBytes)
 	return GetResult(result), classifyError(err)
@@ -120,6 +123,7 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 		Depots: depots, Site: config.Site, Timeout: config.Timeout, Network: depots.network,
 	})
 	defer engine.Close()
+	defer depots.startDownloadSpeedReports(options, func() bool { return false })()
 	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())
 	return GetResult(result), classifyError(err)
 }

@@ -25,7 +25,7 @@ func (c *Client) Put(ctx context.Context, localPath, remotePath string, options 
 // PutAll is [Client.Put] for any number of sources. Several go into the directory remotePath, as if
 // it ended in "/". It fails with [ErrInvalid] if two files would have the same remote path.
 func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
 		return c.uploads.Put(ctx, localPaths, destination, options.toInternal())
 	})
 }
@@ -34,7 +34,7 @@ func (c *Client) PutAll(ctx context.Context, localPaths []string, remotePath str
 // remotePath. Any other error of input aborts the upload. Memory is bounded for
 // any length, and concurrent calls with short inputs share their requests.
 func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath string, options PutStreamOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+	return c.runUpload(remotePath, options.Options, func(destination upload.Destination) (upload.Result, error) {
 		return c.uploads.PutStream(ctx, input, destination.Path, options.toInternal())
 	})
 }
@@ -42,7 +42,7 @@ func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath stri
 // Copy saves the content and attributes of source, a file from [Client.Stat] or
 // [Client.List], at exactly remotePath. The bytes go from depot to depot.
 func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
 		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, listing.Entry(source)))
 		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
 	})
@@ -51,7 +51,7 @@ func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, opti
 // Import is [Client.Put] for the contents of a portable exNode of this cluster.
 // The bytes go from depot to depot, into new allocations.
 func (c *Client) Import(ctx context.Context, portable *exnode.Portable, remotePath string, options PutOptions) (PutResult, error) {
-	return runUpload(remotePath, func(destination upload.Destination) (upload.Result, error) {
+	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
 		return c.uploads.Import(ctx, portable, destination, options.toInternal())
 	})
 }
@@ -77,11 +77,12 @@ func (c *Client) Concatenate(ctx context.Context, parts []exnode.File, remotePat
 	return version, classifyError(err)
 }
 
-func runUpload(remotePath string, run func(upload.Destination) (upload.Result, error)) (PutResult, error) {
+func (c *Client) runUpload(remotePath string, options PutOptions, run func(upload.Destination) (upload.Result, error)) (PutResult, error) {
 	cleaned, err := cleanPath(remotePath)
 	if err != nil {
 		return PutResult{}, err
 	}
+	defer c.startUploadSpeedReports(options)()
 	result, err := run(upload.Destination{Path: cleaned, IsDirectory: strings.HasSuffix(remotePath, "/")})
 	return PutResult(result), classifyError(err)
 }

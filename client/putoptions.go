@@ -44,6 +44,8 @@ type PutOptions struct {
 	OnAction   func(PutAction)
 	OnProgress func(PutProgress)
 	OnNotice   func(message string)
+	// OnSpeedReport, if set, is told every second, and once at the end, what limits the rate. It must not block.
+	OnSpeedReport func(SpeedReport)
 }
 
 // WatchOptions make [Client.Put] save the entries of its sources as they appear.

@@ -102,7 +102,8 @@ func (a *app) reportDownload(options client.GetOptions, download func(client.Get
 	if !a.quiet {
 		options.OnProgress = func(progress client.GetProgress) { bar.Update(terminal.Progress(progress)) }
 	}
-	options.OnNotice = bar.PrintMessage
+	var bottleneck bottleneckField
+	options.OnNotice, options.OnSpeedReport = bar.PrintMessage, a.newSpeedHandler(bar, &bottleneck)
 	result, err := download(options)
 	bar.Stop()
 	fileCount, size := terminal.FormatCount(result.Files, "file"), terminal.FormatSize(result.Bytes)
@@ -115,6 +116,9 @@ func (a *app) reportDownload(options client.GetOptions, download func(client.Get
 		}
 		return err
 	}
-	return a.printResult(result, "Downloaded %s (%s, %s transferred) in %s",
-		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)))
+	return a.printResult(struct {
+		client.GetResult
+		bottleneckField
+	}{result, bottleneck}, "Downloaded %s (%s, %s transferred) in %s%s",
+		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), bottleneck.formatSuffix())
 }

@@ -155,7 +155,8 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 		return a.reportDryRun(options, upload)
 	}
 	startedAt, bar := time.Now(), a.startProgressBar(flags.command.Name())
-	options.OnNotice = bar.PrintMessage
+	var bottleneck bottleneckField
+	options.OnNotice, options.OnSpeedReport = bar.PrintMessage, a.newSpeedHandler(bar, &bottleneck)
 	options.OnProgress = func(progress client.PutProgress) { bar.Update(terminal.Progress(progress)) }
 	if options.Watch != nil {
 		// A watch has no total, and is idle for most of the days that it runs, so it logs its files instead.
@@ -171,8 +172,11 @@ func (a *app) reportUpload(flags *uploadFlags, upload func(client.PutOptions) (c
 		}
 		return err
 	}
-	return a.printResult(result, "Saved %s (%s, %s transferred) in %s%s",
-		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), formatExpiry(result, options.Retention))
+	return a.printResult(struct {
+		client.PutResult
+		bottleneckField
+	}{result, bottleneck}, "Saved %s (%s, %s transferred) in %s%s",
+		fileCount, size, terminal.FormatSize(result.TransferredBytes), terminal.FormatDuration(time.Since(startedAt)), bottleneck.formatSuffix()+formatExpiry(result, options.Retention))
 }
 
 // formatExpiry returns the end of the line that reports result.

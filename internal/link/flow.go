@@ -36,12 +36,13 @@ type Flow struct {
 	config Config
 	paths  *pathTable
 
-	mutex   sync.Mutex
-	limit   *Limit
-	raised  chan struct{}
-	streams []*Stream
-	all     meter
-	pacer   pacer
+	mutex    sync.Mutex
+	limit    *Limit
+	raised   chan struct{}
+	streams  []*Stream
+	all      meter
+	pacer    pacer
+	profiler profiler
 	// Local streams would make every remote one look late, so each kind has its own baseline.
 	local, remote baseline
 	sites         map[exnode.Site]*meter

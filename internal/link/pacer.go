@@ -19,8 +19,14 @@ const (
 // pacer enforces a rate limit by spacing out the starts of streams. Each then runs at full speed,
 // so a limited stream never looks late or stalled.
 type pacer struct {
-	maxRate int64 // bytes per second, or zero for no limit
-	freeAt  time.Time
+	maxRate      int64 // bytes per second, or zero for no limit
+	freeAt       time.Time
+	chargedBytes int64
+}
+
+// countDueBytes returns the charged bytes without those whose time has not come yet.
+func (p *pacer) countDueBytes(now time.Time) float64 {
+	return float64(p.chargedBytes) - max(0, p.freeAt.Sub(now).Seconds())*float64(p.maxRate)
 }
 
 func (p *pacer) limitUnit(unitBytes int64) int64 {
@@ -45,6 +51,7 @@ func (f *Flow) Charge(byteCount int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
+	f.pacer.chargedBytes += byteCount
 	if f.pacer.freeAt.IsZero() {
 		f.pacer.freeAt = now
 	} else if now.Sub(f.pacer.freeAt) > pacerCredit {

@@ -93,6 +93,7 @@ func (f *Flow) probePath(depot exnode.Depot) {
 	f.updateLimit(func() {
 		if queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip); isKnown {
 			f.queueDelays = append(f.queueDelays, queueDelay)
+			f.profiler.recordProbe(depot.Site, queueDelay)
 		}
 		f.limit.SetRoundTrip(f.GetRoundTrip())
 		f.all.advanceTime(time.Now())

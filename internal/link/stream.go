@@ -53,6 +53,8 @@ func (b *baseline) getStartupTime(roundTrip time.Duration) time.Duration {
 type Stream struct {
 	flow     *Flow
 	depots   []exnode.Depot // without those at the local site, unless there are no others
+	hops     []exnode.Depot // all of them
+	waits    []depotWait    // by hop
 	baseline *baseline
 	size     int64
 
@@ -68,6 +70,7 @@ type Stream struct {
 func (f *Flow) StartStream(depots []exnode.Depot, size int64) *Stream {
 	now := time.Now()
 	s := &Stream{flow: f, baseline: &f.remote, size: size, startedAt: now, progressedAt: now, hopBytes: make([]int64, len(depots))}
+	s.hops, s.waits = depots, make([]depotWait, len(depots))
 	if s.depots = slices.DeleteFunc(slices.Clone(depots), func(depot exnode.Depot) bool { return depot.Site == f.config.Site }); len(s.depots) == 0 {
 		s.depots, s.baseline = depots, &f.local
 	}
@@ -97,9 +100,14 @@ func (s *Stream) Advance(hop int, byteCount int64) {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
 	if byteCount = min(byteCount, s.size); byteCount > s.hopBytes[hop] {
-		s.hopBytes[hop] = byteCount
+		s.setHopBytes(hop, byteCount)
 		s.flow.updateLimit(s.recordProgress)
 	}
+}
+
+func (s *Stream) setHopBytes(hop int, byteCount int64) {
+	s.flow.profiler.getSite(s.hops[hop].Site).DepotBytes += float64(byteCount - s.hopBytes[hop])
+	s.hopBytes[hop] = byteCount
 }
 
 func (s *Stream) recordProgress() {
@@ -120,7 +128,9 @@ func (s *Stream) Finish(hasSucceeded bool) {
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
 		if hasSucceeded {
-			s.hopBytes = slices.Repeat([]int64{s.size}, len(s.hopBytes))
+			for hop := range s.hops {
+				s.setHopBytes(hop, s.size)
+			}
 			s.recordProgress()
 			s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, statistics.ComputeRate(s.size, time.Since(s.startedAt)))
 			s.baseline.addSilenceSample(s.longestSilence, s.getRoundTrip())

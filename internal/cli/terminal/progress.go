@@ -32,8 +32,9 @@ type ProgressBar struct {
 	stop        chan struct{}
 	drawer      sync.WaitGroup
 
-	mutex    sync.Mutex // guards progress and writes to output
-	progress Progress
+	mutex      sync.Mutex // guards the fields below, and writes to output
+	progress   Progress
+	bottleneck string
 }
 
 type rateSample struct {
@@ -53,6 +54,13 @@ func (b *ProgressBar) Update(progress Progress) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.progress = progress
+}
+
+// SetBottleneck sets what the next redraw names as the limit of the rate. It may be empty.
+func (b *ProgressBar) SetBottleneck(bottleneck string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.bottleneck = EscapeText(bottleneck)
 }
 
 // PrintMessage prints one line above the bar, such as the reason that a transfer is waiting.
@@ -102,6 +110,12 @@ func (b *ProgressBar) drawLine(oldest rateSample) rateSample {
 	current := rateSample{time: time.Now(), bytes: b.progress.Bytes}
 	bytesPerSecond := float64(current.bytes-oldest.bytes) / current.time.Sub(oldest.time).Seconds()
 	line := b.label + " " + formatProgress(b.progress, bytesPerSecond)
+	if b.bottleneck != "" {
+		line += ", limited by " + b.bottleneck
+		if b.interactive && b.progress.TotalBytes > 0 && len(line) >= getColumnCount(b.output) {
+			_, line, _ = strings.Cut(line, "] ") // a narrow terminal omits the label and the bar
+		}
+	}
 	if b.interactive {
 		fmt.Fprintf(b.output, "%s%.*s", clearLine, max(0, getColumnCount(b.output)-1), line)
 	} else {

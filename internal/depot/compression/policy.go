@@ -5,8 +5,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/platform"
 
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -60,7 +61,7 @@ func (p *Policy) HasSpareCPU() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if elapsed := time.Since(p.measuredAt); elapsed >= loadInterval {
-		processTime, capacity := readProcessTime(), elapsed.Seconds()*float64(runtime.GOMAXPROCS(0))
+		processTime, capacity := platform.GetProcessTime(), elapsed.Seconds()*float64(runtime.GOMAXPROCS(0))
 		processLoad, codecLoad := (processTime-p.processTime).Seconds()/capacity, time.Duration(p.codecTime.Swap(0)).Seconds()/capacity
 		p.skippedShare = adjustSkippedShare(p.skippedShare, elapsed, processLoad, codecLoad)
 		p.measuredAt, p.processTime = time.Now(), processTime
@@ -79,9 +80,3 @@ func adjustSkippedShare(skippedShare float64, elapsed time.Duration, processLoad
 func (p *Policy) recordGain() { p.lastGain.Store(new(time.Now())) }
 
 func (p *Policy) recordWorkSince(startedAt time.Time) { p.codecTime.Add(int64(time.Since(startedAt))) }
-
-func readProcessTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}

@@ -41,7 +41,7 @@ func (s *Scheduler) runTransfer(t *transfer) {
 	t.fansOut = s.shouldFanOut(t.byteCount)
 	t.spreadTime = s.flow.GetSpreadTime(t.countUplinkBytes())
 	t.isReplaceable = t.spreadTime == 0 && !t.chain.includesAvoided && s.health.GetCondition(t.route.source) == link.Healthy
-	t.progress = make([]depotclient.HopProgress, len(t.chain.depots))
+	t.flow, t.progress = s.flow, make([]depotclient.HopProgress, len(t.chain.depots))
 	t.stream, t.progressedAt = s.flow.StartStream(t.chain.listDepots(), t.byteCount), time.Now()
 	s.pacer.lastStartTime = t.progressedAt
 	s.inFlightBytes += t.byteCount

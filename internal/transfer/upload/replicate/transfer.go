@@ -22,6 +22,7 @@ type transfer struct {
 	stallTimeout  time.Duration
 	spreadTime    time.Duration // of a store that exceeds a unit of the rate limit
 	failureCount  int           // the highest among its extents
+	flow          *link.Flow
 	stream        *link.Stream
 	cancel        context.CancelCauseFunc
 	isReplaceable bool // guarded by the scheduler's mutex
@@ -61,6 +62,7 @@ func (t *transfer) recordProgress(progress depotclient.HopProgress) {
 	}
 	t.progress[progress.Hop] = progress
 	t.stream.Advance(progress.Hop, progress.ReceivedBytes)
+	t.stream.RecordDepotWait(progress.Hop, progress.Activity == depotclient.ActivityThrottled, progress.Activity == depotclient.ActivityDisk)
 }
 
 func (t *transfer) getProgress() []depotclient.HopProgress {
@@ -95,7 +97,7 @@ func (t *transfer) storeExtents(ctx context.Context, client DepotClient, tag uin
 		Chain: t.chain.listDepots(), Items: make([]depotclient.StoreItem, len(t.extents)),
 		Lease: depotclient.LongestLease, Tag: tag, StallTimeout: t.stallTimeout, OnProgress: t.recordProgress,
 	}
-	bodies := newBodyReaders(t.extents, outcomes)
+	bodies := newBodyReaders(t.extents, outcomes, t.flow)
 	spread := spreader{ctx: ctx, startedAt: time.Now(), duration: t.spreadTime, totalBytes: t.byteCount}
 	for index, extent := range t.extents {
 		request.Items[index] = depotclient.StoreItem{Keys: outcomes[index].listWriteKeys(), Length: extent.Length, Body: spread.wrapBody(&bodies[index]), ExpectedDigest: extent.Digest}
