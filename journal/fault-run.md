@@ -111,7 +111,9 @@ the saved bytes are now also compared with the limit (commit b458af4, mapped bac
 | 8, 15, 23 | An accepted augment that then stalled was reported as refused |
 | 3 | A site with a manager stayed online while it refused connections, and repair kept choosing it |
 | 4, 18 | A manager that could not reach the depots went on serving clients, so `verify` hung or named good extents as missing |
-| 1, 2, 8, 9, 15, 18, 24 | Repair in a full pool was late or stuck; see [the reconciler](reconciler.md) |
+| 1, 2, 8, 9, 15, 18, 24, 108, 179, 204 | Repair in a full pool was late or stuck; see [admission](admission.md) |
+| 110, 125, 141 | A manager that had handed over within the last minute kept leading, although it reached no depot. The limit is now at most W/2 |
+| 153 | The room planner counted on optional moves, which run after every repair. This was read from the log and the code, and not isolated |
 | 1 | `chmod` of one entry exited 6 after it had taken effect, if the entry was then moved |
 
 ## Trees
@@ -123,6 +125,8 @@ listings, downloads and followers. Each listing and download is also compared wi
   concurrent with all that followed. One illegal project of 111 operations was still being searched after 20 s. Now the upload's start sets a flag, and
   the model advances the tree only when an operation looks at it. Whole runs are checked in seconds.
 - **The trash may forget** in a drawn cluster, because its space can be needed at any time. It may not with `-uniform`.
+- **The checks can fail.** With a catalog that does not end an upload when its directory is moved or removed, 30 s of seed 301 fail
+  9 of 13 projects, and 45 of 779 listings and downloads show a part of a tree as finished.
 - **Wrong checks.** The first runs failed most projects, and the model was wrong each time. A directory merges into another if no file
   clashes, which unfinished trees allow. `rm -r` succeeds with no entries if it finds only an upload. An upload that has saved every file
   finishes even after a move. A download by a client behind a partition names missing extents, and says nothing of the namespace.

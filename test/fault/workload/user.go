@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -58,7 +59,12 @@ func (w *Workload) createGroup(ctx context.Context, group string, memberNames ..
 
 // connect returns a client of the user at the site with the given index, modulo the count of sites.
 func (u user) connect(siteIndex int) (*client.Client, error) {
+	return u.connectAs(siteIndex, u.siteConfigs[siteIndex%len(u.siteConfigs)].Site)
+}
+
+// connectAs is connect for a client that names site as its own.
+func (u user) connectAs(siteIndex int, site exnode.Site) (*client.Client, error) {
 	config := u.siteConfigs[siteIndex%len(u.siteConfigs)]
-	config.CredentialsFile = u.credentialsPath
+	config.CredentialsFile, config.Site = u.credentialsPath, site
 	return client.New(config)
 }

@@ -34,6 +34,7 @@ type Workload struct {
 	*Observer
 	options   Options
 	busyRoot  string
+	writer    user
 	archive   *archive
 	projects  *projects
 	workers   []*worker
@@ -77,12 +78,11 @@ func New(ctx context.Context, record *history.History, options Options) (*Worklo
 	}
 	w := &Workload{Observer: observer, options: options, busyRoot: options.Root + "/busy"}
 	// The clients overwrite each other's files, so they are one user.
-	owner, err := w.enrollUser(ctx, "writer", 0)
-	if err != nil {
+	if w.writer, err = w.enrollUser(ctx, "writer", 0); err != nil {
 		return nil, err
 	}
 	for index := range options.ClientCount {
-		connection, err := owner.connect(index)
+		connection, err := w.writer.connect(index)
 		if err != nil {
 			return nil, err
 		}
@@ -209,10 +209,18 @@ func (w *Workload) RunPastPromise(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A site's cache could supply an extent that no replica has, so the requests come from a site without depots.
+	clients := make([]*client.Client, len(w.workers))
+	for index := range clients {
+		if clients[index], err = w.writer.connectAs(index, "no-depots"); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
 	runCopy := func(index int, send func(*worker) error) {
 		// Each request waits out its timeout, so they all run at once.
 		copied := *w.workers[index%len(w.workers)]
+		copied.client = clients[index%len(clients)]
 		copied.isPastPromise, copied.localPath = true, fmt.Sprint(copied.localPath, "-", index)
 		group.Go(func() error { return send(&copied) })
 	}
