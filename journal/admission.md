@@ -53,9 +53,32 @@ seeds. These causes were found in its logs and fixed together, so what each gain
 | Each group of copies read a depot's index from the start, so one pass over 30 sites took 7.8 s on a loaded machine | The searches of a pass share one scan of each depot |
 | Corrupt replicas stayed until k was met, and filled the only site that could take their replacements | They are delisted first in that case |
 
-**Open.** Seed 15 (30 sites, a full pool with surplus replicas, one large site cut off and the leader's site half cut off) still misses
-W on a 32-core machine with a load average above 100: by 35 of 17,992 checks in the last run, and by 99 to 954 in three before it. A
-pass took up to 4.5 s there. It was not run on an idle machine after these changes.
+After those, 3 of 26 runs on idle 4-core machines still missed W, by 1 to 17 extents. Their logs show room being made in rounds of 3 to
+6 s, each too small. Seed 179 had four rounds of about 2,000 displacements. These causes were again fixed together:
+
+| Cause | Change |
+|---|---|
+| A finished displacement counted as space to come for 2.5 s, also after its depot had reported it and copies had used it | It counts only as far as the depot still reports unlisted bytes |
+| An extent on its last replica was planned one copy's room | All copies up to k are planned |
+| Each depot's remainder below one extent counted as room | Only whole extents count |
+| Replicas were taken in index order, so thousands of 2 KiB files were moved while 300 KiB replicas above k stayed | Each page of the index is sorted: evictions first, then by length |
+| Uploads took part of exactly enough room | A margin of a quarter |
+| A repair counted on moves for augments, which run after it; planning those could also hold up the room maker | They are dropped, and their scans end, while a repair is short |
+| Evictions shared jobs with ordinary trims, and both waited 5 s for a site that accepted no connection | Evictions have their own jobs, and the leader's probes penalize a site before any request does |
+| Pacing to 3W/4 left 5 s for a shortage that the last copies revealed | W/4 while space is short |
+
+Keeping uploads off the reserved sites was considered and not built: clients place from a cached directory, and were admitted to that space.
+
+## Allocations of a rolled-back disk
+
+| Option | Result |
+|---|---|
+| Keep the rows of the free queue for L, and send them again when a depot restarts | Not built. Safe by construction, but the catalog keeps every freed key for L, and each new leader repeats them all |
+| Free every unlisted allocation | Wrong: running uploads and copies, and direct users, are unlisted too |
+| Free those whose tag proves that they cannot be listed | Chosen. It keeps no state, and costs nothing until a repair is short. A copy's tag holds its initial lease, and only a listed copy is extended |
+
+One race remains. `RefreshAll`, during the hold after a catalog restore, extends a copy that is in flight. If the hold is released and the
+copy freed between its confirmation and its commit, it is listed but absent, and the next sweep has it replaced.
 
 ## Found on the way
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -18,8 +19,10 @@ type inventoryService struct{ *Server }
 
 func (s inventoryService) ListAllocations(_ context.Context, request *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error) {
 	response := &pb.ListAllocationsResponse{}
-	response.NextCursor = s.store.List(request.GetCursor(), wire.MaxBatchItems, func(id exnode.AllocationID, digest exnode.Digest, length int64) {
-		response.Items = append(response.Items, &pb.ListAllocationsResponse_Item{Id: id[:], Digest: digest[:], Length: length})
+	response.NextCursor = s.store.List(request.GetCursor(), wire.MaxBatchItems, func(item store.InventoryItem) {
+		response.Items = append(response.Items, &pb.ListAllocationsResponse_Item{
+			Id: item.ID[:], Digest: item.Digest[:], Length: item.Length, Tag: item.Tag, LeaseNanos: int64(item.LeaseRemaining),
+		})
 	})
 	return response, nil
 }

@@ -117,7 +117,9 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
 	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
-	m.prober = reachability.Service{Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status}
+	m.prober = reachability.Service{
+		Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status, SilentSites: &reachability.SilentSites{},
+	}
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	m.watcher = &reachability.Watcher{
 		Directory: m.resolver.Directory, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
@@ -152,6 +154,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	logger := slog.Default()
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
+		ListSilentSites: m.prober.SilentSites.List,
 	})
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{

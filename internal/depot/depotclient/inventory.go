@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
@@ -16,6 +17,9 @@ type InventoryItem struct {
 	ID     exnode.AllocationID
 	Digest exnode.Digest
 	Length int64
+	// Tag and LeaseRemaining are zero if the depot is too old to report them.
+	Tag            uint64
+	LeaseRemaining time.Duration
 }
 
 // ListAllocations returns one page of a depot's allocations, and the cursor of
@@ -33,7 +37,7 @@ func (c *Client) ListAllocations(ctx context.Context, depot exnode.Depot, cursor
 		if err := cmp.Or(idErr, digestErr); err != nil {
 			return nil, 0, newUnreachableError(depot, err)
 		}
-		items[index] = InventoryItem{ID: id, Digest: digest, Length: item.GetLength()}
+		items[index] = InventoryItem{ID: id, Digest: digest, Length: item.GetLength(), Tag: item.GetTag(), LeaseRemaining: time.Duration(item.GetLeaseNanos())}
 	}
 	return items, response.GetNextCursor(), nil
 }

@@ -1,14 +1,30 @@
 package store
 
-import "github.com/suvela/depotfs/exnode"
+import (
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// InventoryItem is a stored allocation, as List describes it.
+type InventoryItem struct {
+	ID             exnode.AllocationID
+	Digest         exnode.Digest
+	Length         int64
+	Tag            uint64
+	LeaseRemaining time.Duration
+}
 
 // List calls visit, which must not use the store, for the stored allocations
 // among up to limit entries from cursor on. It returns the next cursor, or zero
 // at the end. An allocation that exists throughout a listing appears once.
-func (s *Store) List(cursor uint32, limit int, visit func(id exnode.AllocationID, digest exnode.Digest, length int64)) uint32 {
+func (s *Store) List(cursor uint32, limit int, visit func(InventoryItem)) uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.visitPageLocked(cursor, limit, func(listed *entry) { visit(listed.id, listed.digest, int64(listed.length)) })
+	now := s.clock.getTime()
+	return s.visitPageLocked(cursor, limit, func(listed *entry) {
+		visit(InventoryItem{ID: listed.id, Digest: listed.digest, Length: int64(listed.length), Tag: listed.tag, LeaseRemaining: time.Duration(listed.deadline - now)})
+	})
 }
 
 func (s *Store) visitPageLocked(cursor uint32, limit int, visit func(*entry)) (nextCursor uint32) {

@@ -63,8 +63,26 @@ func (r *reader) FindOrphans(depot DepotNumber, epochs []uint64, tagged []exnode
 			return nil, err
 		}
 	}
-	orphans := make(map[exnode.AllocationID]struct{}, len(tagged))
-	for _, id := range tagged {
+	return r.SubtractListed(depot, tagged)
+}
+
+// NewEndedEpochTest returns a function that reports whether a tag is an epoch that has ended in this view.
+func (r *reader) NewEndedEpochTest() (func(tag uint64) bool, error) {
+	isOpen := map[uint64]bool{}
+	for upload, err := range r.ScanUploads() {
+		if err != nil {
+			return nil, err
+		}
+		isOpen[upload.Epoch] = true
+	}
+	revision := uint64(r.revision)
+	return func(tag uint64) bool { return tag != 0 && tag <= revision && !isOpen[tag] }, nil
+}
+
+// SubtractListed returns those of ids that the catalog does not list on a depot.
+func (r *reader) SubtractListed(depot DepotNumber, ids []exnode.AllocationID) ([]exnode.AllocationID, error) {
+	orphans := make(map[exnode.AllocationID]struct{}, len(ids))
+	for _, id := range ids {
 		orphans[id] = struct{}{}
 	}
 	for row, err := range r.ScanDepotIndex(depot, IndexRow{}) {

@@ -3,6 +3,7 @@ package reachability
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -42,6 +43,8 @@ type Service struct {
 	Depots         *depotclient.Client
 	Directory      *directory.Directory
 	GetGroupStatus func() consensus.Status
+	// SilentSites, if set, receives the result of every probe.
+	SilentSites *SilentSites
 }
 
 func (s Service) getDepotTable() *catalog.DepotTable {
@@ -59,8 +62,12 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 	defer cancel()
 	table, answers := s.getDepotTable(), make(chan catalog.Depot, len(request.GetDepotNumbers()))
 	var probes sync.WaitGroup
+	isSilent := map[exnode.Site]bool{}
 	for _, number := range request.GetDepotNumbers() {
 		if depot, found := table.Get(catalog.DepotNumber(number)); found {
+			if s.Directory.Get(depot.ID).Online {
+				isSilent[depot.Site] = true
+			}
 			probes.Go(func() {
 				// Without a quorum, only the directory knows a depot's new address.
 				depot.Address = cmp.Or(s.Directory.Get(depot.ID).Address, depot.Address)
@@ -74,6 +81,7 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 	close(answers)
 	response, sites := &pb.ProbeDepotsResponse{ManagerSiteCount: uint32(s.GetGroupStatus().CountSites(isConnected))}, map[exnode.Site]bool{}
 	for depot := range answers {
+		isSilent[depot.Site] = false
 		response.AnsweredDepotNumbers = append(response.AnsweredDepotNumbers, uint32(depot.Number))
 		if s.Directory.IsHeard(depot.ID) {
 			response.DepotCount++
@@ -81,6 +89,9 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 		}
 	}
 	response.SiteCount = uint32(len(sites))
+	if s.SilentSites != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		s.SilentSites.recordProbes(isSilent)
+	}
 	return response, nil
 }
 

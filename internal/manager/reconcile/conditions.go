@@ -52,8 +52,9 @@ func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Sett
 }
 
 // getRepairDeadline allows 3/4 of the repair window from the start of the
-// extent's oldest outage, which leaves the rest for retries. Damage of any other
-// kind has an unknown age, so its deadline has already passed.
+// extent's oldest outage, which leaves the rest for retries. While space is short it allows 1/4,
+// because room may have to be made several times in turn. Damage of any other kind
+// has an unknown age, so its deadline has already passed.
 func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 	var outageStarts []time.Time
 	for _, replica := range extent.resolved {
@@ -67,5 +68,9 @@ func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 	if len(outageStarts) == 0 {
 		return time.Time{}
 	}
-	return slices.MinFunc(outageStarts, time.Time.Compare).Add(s.view.Settings().RepairWindow / 4 * 3)
+	allowance := s.view.Settings().RepairWindow / 4
+	if len(s.space.reservedSites) == 0 {
+		allowance *= 3
+	}
+	return slices.MinFunc(outageStarts, time.Time.Compare).Add(allowance)
 }

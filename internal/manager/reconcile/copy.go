@@ -45,7 +45,7 @@ type copyOutcome struct {
 
 func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, stallTimeout time.Duration) copyOutcome {
 	request := depotclient.CopyRequest{
-		Source: batch.source, Target: batch.target.Depot, Lease: batch.lease,
+		Source: batch.source, Target: batch.target.Depot, Lease: batch.lease, Tag: encodeCopyTag(batch.lease),
 		CallOptions: depotclient.CallOptions{Background: batch.background, StallTimeout: stallTimeout},
 	}
 	for _, item := range batch.items {

@@ -75,9 +75,13 @@ func (r *round) listSourceOptions(extent *extentState, sources []int, need copyN
 		if outbound := getOutboundLink(depot.Site); r.findBatch(depot, need) == nil {
 			hasRoom, load = r.pacer.admitsStream(outbound, need.pace), r.pacer.getLinkState(outbound).streamCount+1
 		}
+		penalty := r.sourcePenalties.getPenalty(depot.ID, r.pacer.now)
+		if slices.Contains(r.snapshot.silentSites, depot.Site) {
+			penalty = penaltyDuration
+		}
 		options[position] = sourceOption{
 			replicaIndex: index,
-			penalty:      r.sourcePenalties.getPenalty(depot.ID, r.pacer.now),
+			penalty:      penalty,
 			isAvailable:  r.sources.isReady(depot.ID, r.pacer.now) && hasRoom,
 			load:         load,
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,8 @@ func (d *dispatcher) run(ctx context.Context) {
 func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
 	current := newSnapshot(view, d.config.Resolver)
 	current.space.reservedSites, current.space.penalizedSites = d.displacements.getReservedSites(), d.targetPenalties.listSites(time.Now())
+	current.silentSites = d.config.ListSilentSites()
+	current.space.penalizedSites = slices.Concat(exnode.SubtractSites(current.space.penalizedSites, current.silentSites), current.silentSites)
 	return current
 }
 

@@ -59,14 +59,13 @@ type runningDisplacement struct {
 	displacement
 	policyVersion exnode.Version
 	expiresAt     time.Time
-	isFinished    bool // the replica is delisted, but its depot may not have reported the space yet
 }
 
 // applyTo returns the extent with its displacement, if it has one and its policy has not changed since.
 func (t *displacementTable) applyTo(extent *extentState) *extentState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if running, found := t.entries[extent.ExtentID]; found && !running.isFinished && running.policyVersion == extent.content.PolicyVersion {
+	if running, found := t.entries[extent.ExtentID]; found && running.policyVersion == extent.content.PolicyVersion {
 		return extent.applyDisplacement(running.displacement)
 	}
 	return extent

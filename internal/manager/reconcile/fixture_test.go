@@ -18,9 +18,10 @@ import (
 
 type fixture struct {
 	*audittest.Cluster
-	t          *testing.T
-	reconciler *Reconciler
-	registry   *prometheus.Registry
+	t           *testing.T
+	reconciler  *Reconciler
+	registry    *prometheus.Registry
+	silentSites []exnode.Site
 }
 
 // newFixture returns a cluster whose repair window is so short that no outage is waited out.
@@ -30,7 +31,10 @@ func newSizedFixture(t *testing.T, siteCount int, capacity int64) *fixture {
 	t.Parallel()
 	f := &fixture{Cluster: audittest.Start(t, siteCount, capacity), t: t, registry: prometheus.NewRegistry()}
 	f.SetRepairWindow(time.Nanosecond)
-	f.reconciler = New(Config{Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Auditor: f.Auditor, Depots: f.DepotClient, Logger: f.Logger, Registerer: f.registry})
+	f.reconciler = New(Config{
+		Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Auditor: f.Auditor, Depots: f.DepotClient, Logger: f.Logger, Registerer: f.registry,
+		ListSilentSites: func() []exnode.Site { return f.silentSites },
+	})
 	return f
 }
 

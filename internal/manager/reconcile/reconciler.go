@@ -5,10 +5,11 @@
 // queue. The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
 // removals as the site links allow (pacer.go). For a copy that no depot has space
-// for, other replicas are moved or evicted (room.go, roomplan.go).
+// for, other replicas are moved or evicted (room.go, roomplan.go), and allocations
+// that the catalog can never list are freed (reclaim.go).
 //
 // It runs on the leader, so that one process paces each site. Safety does not
-// depend on that: it keeps no state that matters, frees nothing itself, and the
+// depend on that: it keeps no state that matters, frees no listed replica, and the
 // catalog checks every removal against the health rule.
 package reconcile
 
@@ -22,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/audit"
@@ -40,6 +42,8 @@ type Config struct {
 	Depots     *depotclient.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// ListSilentSites returns the sites that did not answer this manager's last probe.
+	ListSilentSites func() []exnode.Site
 }
 
 // Reconciler is one manager's reconciler.
@@ -93,6 +97,7 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 		workers.Go(func() { d.runScanner(ctx, scanner) })
 	}
 	workers.Go(func() { d.runRoomMaker(ctx) })
+	workers.Go(func() { d.runReclaimer(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })
 	for r.config.Catalog.IsLeader() {
 		if wait.Sleep(ctx, pollInterval) != nil {

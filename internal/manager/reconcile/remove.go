@@ -19,11 +19,12 @@ const (
 	rereadStallTimeout = 5 * time.Second
 )
 
-// removalClass keeps the removals that depend on a slow depot from delaying the others.
+// removalClass has its own batches and jobs, so that the removals of one class delay no other.
 type removalClass int
 
 const (
 	removalNormal removalClass = iota
+	removalUrgent              // it makes room for a repair
 	removalSlow                // a survivor has a penalty and no substitute, so the batch waits for it
 	removalClassCount
 )

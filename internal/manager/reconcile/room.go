@@ -3,10 +3,10 @@ package reconcile
 import (
 	"cmp"
 	"context"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -21,8 +21,6 @@ const (
 	// A displacement is abandoned after this part of the repair window, but no less than minDisplacementTimeout.
 	displacementTimeoutDivisor = 4
 	minDisplacementTimeout     = 10 * time.Second
-	// maxOptionalRows bounds what one pass reads for copies that are not essential, so that it cannot delay a repair.
-	maxOptionalRows = 1 << 20
 )
 
 // getFreeReportDelay returns how long it may take until a depot has reported the space of a delisted replica.
@@ -35,6 +33,8 @@ type shortageBoard struct {
 	mutex   sync.Mutex
 	results [scannerCount]scanResult
 	version int
+
+	isRepairShort atomic.Bool
 }
 
 func (b *shortageBoard) publishResult(scanner int, result scanResult) {
@@ -44,6 +44,7 @@ func (b *shortageBoard) publishResult(scanner int, result scanResult) {
 		b.version++
 	}
 	b.results[scanner] = result
+	b.isRepairShort.Store(slices.ContainsFunc(b.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
 }
 
 func (b *shortageBoard) readResults() (shortages []shortage, hasEssentialWork bool, version int) {
@@ -61,8 +62,10 @@ type roomMaker struct {
 	*dispatcher
 	purger trashPurger
 	// stuckExcess is the depots above their capacity from which the last pass could displace nothing.
-	stuckExcess   []shortage
-	entries       map[catalog.ExtentID]runningDisplacement
+	stuckExcess []shortage
+	entries     map[catalog.ExtentID]runningDisplacement
+	// finished displacements have delisted their replica, but its depot may not have reported the space yet.
+	finished      []runningDisplacement
 	reservedSites []exnode.Site
 	// Without essential work, the planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
 	restUntil, idleUntil time.Time
@@ -89,18 +92,19 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	}
 	current := m.newSnapshot(view)
 	defer current.Close()
-	isRepairShort := slices.ContainsFunc(shortages, func(next shortage) bool { return next.isEssential && next.missingBytes > 0 })
-	tasks, err := m.updateEntries(current, isRepairShort)
+	isShort := isRepairShort(shortages)
+	tasks, err := m.updateEntries(current, isShort)
 	if err != nil {
 		return err
 	}
-	planner := roomPlanner{space: current.space, scanDepot: current.newDepotScanner(ctx, &err), running: map[catalog.ExtentID]bool{}}
+	candidates := newCandidateReader(ctx, current, func() bool { return !isShort && m.shortages.isRepairShort.Load() })
+	planner := roomPlanner{space: current.space, scanDepot: candidates.scanDepot, running: map[catalog.ExtentID]bool{}}
 	for id := range m.entries {
 		planner.running[id] = true
 	}
 	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
 	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(shortages, m.stuckExcess))
-	hasChanged := version != m.plannedVersion || len(m.entries) > 0
+	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0
 	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.restUntil)) && (hasChanged || startedAt.After(m.idleUntil)) {
 		if m.wasStuck {
 			current.space.penalizedSites = nil // a penalty is only a guess
@@ -112,7 +116,7 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 			m.config.Logger.Info("making room for repair", "new_displacements", len(planner.planned), "running_displacements", len(m.entries), "duration", duration)
 		}
 		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
-		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(planner.planned))
+		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(m.finished)+len(planner.planned))
 	}
 
 	expiresAt := time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/displacementTimeoutDivisor))
@@ -122,7 +126,7 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	}
 	m.displacedReplicas.Add(float64(len(planner.planned)))
 	// Space that was made for a repair stays reserved until the repair has used it.
-	if !hasEssentialWork && len(m.entries) == 0 {
+	if !hasEssentialWork && len(m.entries)+len(m.finished) == 0 {
 		m.reservedSites = nil
 	}
 	m.reservedSites = listDistinctSites(m.reservedSites, slices.Collect(maps.Keys(planner.reservedSites)))
@@ -130,7 +134,7 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	if len(tasks) > 0 {
 		m.postEvent(ctx, func() { m.queue.addTasks(tasks) })
 	}
-	return cmp.Or(err, purgeErr)
+	return cmp.Or(candidates.err, purgeErr)
 }
 
 // listStuckExcess describes the depots above their capacity as shortages, unless displacements are running.
@@ -148,9 +152,10 @@ func newDisplacementTask(extent *extentState, next displacement) task {
 }
 
 // updateEntries drops the displacements that have ended, and enters the others into the
-// snapshot's space. It returns a task for each that is unfinished, which retries failed work.
-// If isRepairShort, it also drops the moves for other copies. They run after every repair, so a repair must not count on their space.
-func (m *roomMaker) updateEntries(current *snapshot, isRepairShort bool) (tasks []task, err error) {
+// snapshot's space. It returns a task for each, which retries failed work.
+//
+// While isShort, moves for other copies are dropped too. They take free space, and a repair must not wait for their room.
+func (m *roomMaker) updateEntries(current *snapshot, isShort bool) (tasks []task, err error) {
 	depots := map[catalog.DepotNumber]*depotSpace{}
 	for _, depot := range current.space.listDepots(current.space.sites) {
 		depots[depot.number] = depot
@@ -161,51 +166,29 @@ func (m *roomMaker) updateEntries(current *snapshot, isRepairShort bool) (tasks 
 		if source == nil || now.After(running.expiresAt) || abandoned[id] {
 			continue
 		}
-		if isRepairShort && !running.isEssential && !running.isFinished && source.freeBytes >= 0 {
-			continue
-		}
-		if !running.isFinished {
-			extent, err := current.readExtent(id)
-			switch {
-			case err != nil:
-				return nil, err
-			case extent == nil || extent.findReplicaOn(running.depot) < 0:
-				running.isFinished, running.expiresAt = true, now.Add(m.getFreeReportDelay())
-			case extent.content.PolicyVersion != running.policyVersion:
-				continue
-			default:
-				tasks = append(tasks, newDisplacementTask(extent, running.displacement))
-				if target := depots[running.target]; target != nil && !slices.Contains(extent.listVerifiedLastingSites(), running.targetSite) {
-					target.freeBytes -= running.length
-				}
+		switch extent, err := current.readExtent(id); {
+		case err != nil:
+			return nil, err
+		case extent == nil || extent.findReplicaOn(running.depot) < 0:
+			running.expiresAt = now.Add(m.getFreeReportDelay())
+			m.finished = append(m.finished, running)
+		case extent.content.PolicyVersion != running.policyVersion, isShort && !running.isEssential && source.freeBytes >= 0:
+		default:
+			entries[id], tasks = running, append(tasks, newDisplacementTask(extent, running.displacement))
+			source.vacatedBytes += running.length
+			if target := depots[running.target]; target != nil && !slices.Contains(extent.listVerifiedLastingSites(), running.targetSite) {
+				target.freeBytes -= running.length
 			}
-		}
-		if entries[id] = running; !running.isFinished || source.freeBytes >= 0 {
-			source.vacatedBytes += running.length // an excess is measured in the catalog, which already shows a finished one
 		}
 	}
 	m.entries = entries
-	return tasks, nil
-}
-
-// newDepotScanner returns a roomPlanner's scanDepot, which stores its first error in scanErr.
-func (s *snapshot) newDepotScanner(ctx context.Context, scanErr *error) func(catalog.DepotNumber, bool) iter.Seq[*extentState] {
-	optionalRowCount := 0
-	return func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {
-		return func(yield func(*extentState) bool) {
-			for row, err := range s.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
-				var extent *extentState
-				if err == nil {
-					extent, err = s.readExtent(row.ExtentID)
-				}
-				if !isEssential {
-					optionalRowCount++
-				}
-				*scanErr = cmp.Or(*scanErr, err, ctx.Err())
-				if *scanErr != nil || !isEssential && optionalRowCount > maxOptionalRows || extent != nil && !yield(extent) {
-					return
-				}
-			}
+	m.finished = slices.DeleteFunc(m.finished, func(finished runningDisplacement) bool { return now.After(finished.expiresAt) })
+	for _, finished := range m.finished {
+		// Once the depot has reported the space, it is no longer unlisted, and must not count twice.
+		if source := depots[finished.depot]; source != nil {
+			pendingBytes := min(finished.length, source.unlistedBytes)
+			source.vacatedBytes, source.unlistedBytes = source.vacatedBytes+pendingBytes, source.unlistedBytes-pendingBytes
 		}
 	}
+	return tasks, nil
 }

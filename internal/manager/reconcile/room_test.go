@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -153,4 +154,60 @@ func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedBytes, current.space.depots["site-01"][0].vacatedBytes)
 	}
+}
+
+func TestReportedSpaceOfAFinishedDisplacementCountsOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	release := f.fillDepot(1, 0)
+	finished := runningDisplacement{displacement: displacement{depot: 1, length: audittest.ExtentLength}, expiresAt: time.Now().Add(time.Hour)}
+	maker := &roomMaker{dispatcher: newDispatcher(f.reconciler), finished: []runningDisplacement{finished}}
+	getVacatedBytes := func() int64 {
+		f.SendHeartbeat(1)
+		current := maker.newSnapshot(f.Catalog.GetView())
+		defer current.Close()
+		_, err := maker.updateEntries(current, true)
+		require.NoError(t, err)
+		return current.space.depots["site-01"][0].vacatedBytes
+	}
+
+	require.EqualValues(t, audittest.ExtentLength, getVacatedBytes())
+	release()
+	require.Zero(t, getVacatedBytes())
+}
+
+func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/movable", 8, 1)
+	f.SaveFile("/file", 8, 1)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
+	d := newDispatcher(f.reconciler)
+	f.runRoundsUntilReplicaCount(d, 2)
+	f.fillDepot(1, 0)
+	f.SendHeartbeat(1)
+	d.shortages.publishResult(affectedScanner, scanResult{hasEssentialWork: true, shortages: []shortage{{
+		sites: []exnode.Site{"site-01"}, isEssential: true, length: audittest.ExtentLength,
+		byteCount: 4 * audittest.ExtentLength, missingBytes: 4 * audittest.ExtentLength,
+	}}})
+	d.events = make(chan func(), 1)
+	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+
+	require.NoError(t, maker.runPass(t.Context()))
+
+	require.Len(t, maker.entries, 5)
+	for _, entry := range maker.entries {
+		require.Empty(t, entry.targetSite)
+	}
+}
+
+func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 32, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[2].Stop()
+	f.Depots[4].Stop()
+	f.silentSites = []exnode.Site{"site-02", "site-04"}
+
+	f.runRoundsUntilRepaired(newDispatcher(f.reconciler))
+
+	require.Zero(t, f.readMetric("failed_copies_total"))
 }

@@ -10,8 +10,12 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
-// maxDisplacements bounds the memory of the running displacements. Later passes plan the rest.
-const maxDisplacements = 1 << 15
+const (
+	// maxDisplacements bounds the memory of the running displacements. Later passes plan the rest.
+	maxDisplacements = 1 << 15
+	// marginDivisor gives the part by which the room for a repair exceeds its need.
+	marginDivisor = 4
+)
 
 // roomPlanner chooses the displacements that make room for blocked copies. It does no I/O of its own.
 //
@@ -80,14 +84,16 @@ type search struct {
 func (p *roomPlanner) planRoom(shortages []shortage) {
 	p.scans, p.reservedSites = map[scanKey]*depotScan{}, map[exnode.Site]bool{}
 	defer p.stopScans()
+	isShort := isRepairShort(shortages)
 	for _, next := range shortages {
-		if !next.isEssential && len(p.reservedSites) > 0 {
+		if !next.isEssential && (isShort || len(p.reservedSites) > 0) {
 			break // other copies must not delay the pass, nor use the links, while a repair is short of space
 		}
 		if current := startSearch(p.space, next); current.remainingBytes > 0 {
 			p.runSearch(current, p.space.listDepots(next.sites))
 		}
 	}
+	p.addMargin()
 	for _, depot := range p.space.listDepots(p.space.sites) {
 		// Replicas above k are evicted only if they cannot be moved.
 		for _, isEssential := range []bool{false, true} {
@@ -97,6 +103,23 @@ func (p *roomPlanner) planRoom(shortages []shortage) {
 					p.runSearch(current, p.expandSearch(current, []*depotSpace{depot}))
 				}
 			}
+		}
+	}
+}
+
+// addMargin displaces more from each depot than was planned for repairs, because uploads take some of
+// the space before the repair does, and a further pass would cost seconds. Nothing moves to a reserved site for it.
+func (p *roomPlanner) addMargin() {
+	plannedBytes := map[catalog.DepotNumber]int64{}
+	for _, next := range p.planned {
+		if next.isEssential {
+			plannedBytes[next.depot] += next.length
+		}
+	}
+	margin := &search{isEssential: true, fullSites: slices.Collect(maps.Keys(p.reservedSites))}
+	for _, depot := range p.space.listDepots(p.space.sites) {
+		if byteCount := plannedBytes[depot.number]; byteCount > 0 {
+			p.vacateDepot(margin, depot, 0, byteCount/marginDivisor)
 		}
 	}
 }
@@ -164,10 +187,11 @@ func (p *roomPlanner) expandSearch(current *search, depots []*depotSpace) []*dep
 	return depots
 }
 
-// claimSpace counts what a depot has or will have free toward the search, if that is enough for an extent.
+// claimSpace counts what a depot has or will have free toward the search, in whole extents.
 func (s *search) claimSpace(depot *depotSpace) {
-	if availableBytes := depot.freeBytes + depot.vacatedBytes; availableBytes >= s.lengths[depot.site] && s.remainingBytes > 0 {
-		claimedBytes := min(availableBytes, max(s.remainingBytes, s.lengths[depot.site]))
+	length := max(s.lengths[depot.site], 1)
+	if availableBytes := depot.freeBytes + depot.vacatedBytes; availableBytes >= length && s.remainingBytes > 0 {
+		claimedBytes := min(availableBytes/length*length, max(s.remainingBytes, length))
 		s.remainingBytes, depot.vacatedBytes = s.remainingBytes-claimedBytes, depot.vacatedBytes-claimedBytes
 		if depot.vacatedBytes < 0 {
 			depot.freeBytes, depot.vacatedBytes = depot.freeBytes+depot.vacatedBytes, 0

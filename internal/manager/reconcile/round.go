@@ -31,9 +31,15 @@ type round struct {
 }
 
 func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
+	survivorPenalties := d.survivorPenalties.listPenalties(d.pacer.now)
+	for _, depot := range current.view.Depots().List() {
+		if slices.Contains(current.silentSites, depot.Site) {
+			survivorPenalties[depot.ID] = penaltyDuration
+		}
+	}
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
-		currentSurvivorPenalties: d.survivorPenalties.listPenalties(d.pacer.now),
+		currentSurvivorPenalties: survivorPenalties,
 		copiesBySource:           map[exnode.DepotID][]*copyBatch{},
 	}
 }
@@ -109,6 +115,9 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 // addRemoval returns false if too many removals are running.
 func (r *round) addRemoval(extent *extentState, work plan) bool {
 	class := removalNormal
+	if extent.isUrgent {
+		class = removalUrgent
+	}
 	if slices.ContainsFunc(work.survivors, func(index int) bool { return extent.getSurvivorPenalty(index) > 0 }) {
 		class = removalSlow
 	}

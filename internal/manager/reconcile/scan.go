@@ -30,6 +30,8 @@ type snapshot struct {
 	resolver   *renewal.Resolver
 	conditions depotConditions
 	space      *spaceMap
+	// silentSites count as if a request to each of their depots had just failed. Only the leader sets them.
+	silentSites []exnode.Site
 }
 
 func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {

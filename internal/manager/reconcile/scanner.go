@@ -85,7 +85,7 @@ func (d *dispatcher) queueWork(ctx context.Context, scanner int, submit func(tas
 		work, isAffected := current.space.planWithinSpace(extent), extent.findAffectedReplica() >= 0
 		result.recordPlan(work, extent.Length)
 		if isAffected == (scanner == affectedScanner) { // both scanners may visit an extent
-			shortages.addCopy(current.space, work, extent.Length)
+			shortages.addCopies(current.space, work, extent)
 		}
 		if work.needsWork() {
 			tasks = append(tasks, newTask(extent, work.getPriority()))

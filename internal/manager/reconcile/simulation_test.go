@@ -155,7 +155,7 @@ func (s *simulation) reconcile() {
 			space := s.readSpace()
 			work := space.planWithinSpace(extent)
 			hasEssentialWork = hasEssentialWork || work.isEssential && len(work.targetSites) > 0
-			shortages.addCopy(space, work, extent.Length)
+			shortages.addCopies(space, work, extent)
 			hasWorked = s.applyPlan(extent, work) || hasWorked
 		}
 		if hasWorked {

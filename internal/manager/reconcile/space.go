@@ -22,6 +22,8 @@ type depotSpace struct {
 	freeBytes int64
 	// vacatedBytes will be free once the depot's displacements have finished.
 	vacatedBytes int64
+	// unlistedBytes were in use at the last heartbeat, beyond what the catalog lists now.
+	unlistedBytes int64
 }
 
 // spaceMap says where copies can go.
@@ -46,7 +48,9 @@ func newSpaceMap(depots []*depotSpace) *spaceMap {
 func readSpace(view *catalog.View, resolver *renewal.Resolver) *spaceMap {
 	var depots []*depotSpace
 	for _, candidate := range listCandidates(view, resolver.ListDepots(view)) {
-		depots = append(depots, &depotSpace{number: catalog.DepotNumber(candidate.Number), site: candidate.Site, freeBytes: candidate.FreeBytes})
+		number := catalog.DepotNumber(candidate.Number)
+		unlistedBytes := candidate.CapacityBytes - view.GetDepotUsage(number).Bytes - candidate.FreeBytes
+		depots = append(depots, &depotSpace{number: number, site: candidate.Site, freeBytes: candidate.FreeBytes, unlistedBytes: unlistedBytes})
 	}
 	return newSpaceMap(depots)
 }
@@ -136,6 +140,11 @@ type shortage struct {
 	missingBytes int64 // of byteCount, for which no space is free
 }
 
+// isRepairShort reports whether an essential copy lacks space.
+func isRepairShort(shortages []shortage) bool {
+	return slices.ContainsFunc(shortages, func(next shortage) bool { return next.isEssential && next.missingBytes > 0 })
+}
+
 type shortageKey struct {
 	sites       string
 	isEssential bool
@@ -145,18 +154,19 @@ type shortageKey struct {
 // shortageSet groups the copies that a scan finds, so that its size does not grow with their number.
 type shortageSet map[shortageKey]shortage
 
-// addCopy records one copy for a plan that has a target site that is known to be reachable.
-func (s shortageSet) addCopy(space *spaceMap, work plan, length int64) {
+// addCopies records the copies that take an extent to k, or else one, unless every target site has a penalty.
+func (s shortageSet) addCopies(space *spaceMap, work plan, extent *extentState) {
 	sites := exnode.SubtractSites(work.targetSites, space.penalizedSites)
 	if len(sites) == 0 {
 		return
 	}
+	length, copyCount := extent.Length, min(max(extent.content.Policy.MinReplicas-len(work.lastingSites), 1), len(sites))
 	var names strings.Builder
 	for _, site := range sites {
 		names.WriteString(string(site) + "/")
 	}
 	key := shortageKey{names.String(), work.isEssential, bits.Len64(uint64(length))}
-	s[key] = shortage{sites: sites, isEssential: work.isEssential, length: max(length, s[key].length), byteCount: length + s[key].byteCount}
+	s[key] = shortage{sites: sites, isEssential: work.isEssential, length: max(length, s[key].length), byteCount: int64(copyCount)*length + s[key].byteCount}
 }
 
 // listShortages returns nothing if all the copies fit into the free space. Otherwise it returns all

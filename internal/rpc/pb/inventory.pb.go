@@ -466,6 +466,8 @@ type ListAllocationsResponse_Item struct {
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Tag           uint64                 `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"`                                 // zero for none
+	LeaseNanos    int64                  `protobuf:"varint,5,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // remaining
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,20 @@ func (x *ListAllocationsResponse_Item) GetLength() int64 {
 	return 0
 }
 
+func (x *ListAllocationsResponse_Item) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *ListAllocationsResponse_Item) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
 var File_depotfs_v1_inventory_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_inventory_proto_rawDesc = "" +
@@ -528,15 +544,18 @@ const file_depotfs_v1_inventory_proto_rawDesc = "" +
 	"\x1adepotfs/v1/inventory.proto\x12\n" +
 	"depotfs.v1\"0\n" +
 	"\x16ListAllocationsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\rR\x06cursor\"\xc2\x01\n" +
+	"\x06cursor\x18\x01 \x01(\rR\x06cursor\"\xf5\x01\n" +
 	"\x17ListAllocationsResponse\x12>\n" +
 	"\x05items\x18\x01 \x03(\v2(.depotfs.v1.ListAllocationsResponse.ItemR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\rR\n" +
-	"nextCursor\x1aF\n" +
+	"nextCursor\x1ay\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"\x13\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
+	"\x03tag\x18\x04 \x01(\x04R\x03tag\x12\x1f\n" +
+	"\vlease_nanos\x18\x05 \x01(\x03R\n" +
+	"leaseNanos\"\x13\n" +
 	"\x11RefreshAllRequest\"\x14\n" +
 	"\x12RefreshAllResponse\">\n" +
 	"\x10FenceTagsRequest\x12\x12\n" +

@@ -1,0 +1,92 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+const (
+	// maxOptionalRows bounds what one pass reads for copies that are not essential.
+	maxOptionalRows = 1 << 20
+	// lookaheadRows is divided among the depots, and bounds what a pass reads only to choose better candidates.
+	lookaheadRows = 1 << 15
+)
+
+// candidateReader supplies one pass of a [roomPlanner] with the replicas that it could displace.
+type candidateReader struct {
+	ctx      context.Context
+	snapshot *snapshot
+	// isPreempted ends the scans for copies that are not essential, so that they cannot delay a repair.
+	isPreempted func() bool
+	// cache has extents that were read, since each appears in the index of several depots.
+	cache            map[catalog.ExtentID]*extentState
+	optionalRowCount int
+	err              error // the first, which ends all scans
+}
+
+func newCandidateReader(ctx context.Context, current *snapshot, isPreempted func() bool) *candidateReader {
+	return &candidateReader{ctx: ctx, snapshot: current, isPreempted: isPreempted, cache: map[catalog.ExtentID]*extentState{}}
+}
+
+// scanDepot iterates over the extents with a replica on depot. For an essential copy, it sorts each page of them by compareCandidates.
+func (r *candidateReader) scanDepot(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {
+	extents := r.readExtents(depot, isEssential)
+	if !isEssential {
+		return extents
+	}
+	return func(yield func(*extentState) bool) {
+		var page []*extentState
+		flushPage := func() bool {
+			slices.SortStableFunc(page, compareCandidates)
+			return !slices.ContainsFunc(page, func(extent *extentState) bool { return !yield(extent) })
+		}
+		pageSize := lookaheadRows / len(r.snapshot.view.Depots().List())
+		for extent := range extents {
+			if page = append(page, extent); len(page) >= pageSize {
+				if !flushPage() {
+					return
+				}
+				page = page[:0]
+			}
+		}
+		flushPage()
+	}
+}
+
+// compareCandidates puts extents with replicas above k first, because an eviction adds free space and a
+// move only relocates it. Of each kind the longest come first, which need the fewest displacements.
+func compareCandidates(a, b *extentState) int {
+	return cmp.Or(cmp.Compare(rankCandidate(a), rankCandidate(b)), cmp.Compare(b.Length, a.Length))
+}
+
+func rankCandidate(extent *extentState) int {
+	if k := extent.content.Policy.MinReplicas; len(extent.Replicas) > k && len(extent.listVerifiedLastingSites()) > k {
+		return 0
+	}
+	return 1
+}
+
+func (r *candidateReader) readExtents(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {
+	return func(yield func(*extentState) bool) {
+		for row, err := range r.snapshot.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
+			if !isEssential {
+				if r.optionalRowCount++; r.optionalRowCount > maxOptionalRows || r.isPreempted() {
+					return
+				}
+			}
+			extent, isCached := r.cache[row.ExtentID]
+			if err == nil && !isCached {
+				if extent, err = r.snapshot.readExtent(row.ExtentID); len(r.cache) < lookaheadRows {
+					r.cache[row.ExtentID] = extent
+				}
+			}
+			if r.err = cmp.Or(r.err, err, r.ctx.Err()); r.err != nil || extent != nil && !yield(extent) {
+				return
+			}
+		}
+	}
+}
