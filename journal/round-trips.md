@@ -39,6 +39,30 @@ trips in the lookup's row.
   to end, and 16 with up to 16 requests. On warm connections the files end together, and there was no gain (12.8 against 11.9 without).
 - **A first unit of 1 MiB** instead of 256 KiB took a put of 48 MiB from 39 to 31 round trips; 2 MiB gave 32. It costs a transfer of a few
   MiB about three round trips, because that uses fewer connections.
+- **No raise of the stream limit near the end of a short transfer.** The new streams started on new connections, and ended 10 round trips after
+  the others. On separate machines, 100 MiB took 2.45, 2.60, 2.96 and 2.99 s to put, against 2.48, 2.92, 3.01 and 3.24 s with the raise, and 1.78, 1.96,
+  2.19 and 2.58 s to get, against 2.24, 2.40, 2.57 and 2.65 s. The ranges overlap. Its cost on a lossy path was not measured.
+
+## On separate machines
+
+Twelve machines with a depot each, five of them with a manager, and one client; CUBIC and 78 ms. The data was random, on disk, and compared
+after each download. The two releases ran alternately, and the client had its hints from earlier commands. Every run, in seconds:
+
+| Work | First release | Now |
+|---|---|---|
+| 1 Gbit/s, put of 1 kB | 1.71, 1.72, 1.71 | 0.71, 0.72, 0.71 |
+| get of 1 kB | 0.60, 0.70, 0.69 | 0.45, 0.44, 0.45 |
+| put of 100 MiB | 5.16, 5.06, 5.32 | 2.38, 2.32, 2.54 |
+| get of 100 MiB | 3.04, 3.23, 3.53 | 2.37, 1.95, 1.82 |
+| 500 Mbit/s, put of 16 outputs of 48 MiB, two at a time | 38.5, 35.9, 39.0 | 25.1, 24.9, 25.6 |
+| Their delivery to one reader, on the writer's machine | 41.8, 38.6, 44.1 | 27.7, 27.4, 27.4 |
+
+The first put of 100 MiB to a new cluster, with no hints, took 4.3 s, and its get 2.6 s. That was before the last two changes to the tail.
+
+Delivery of the outputs is 47% of the link's rate, and the goal was 75%. Every put takes about 3.1 s, of which two outputs need the link for 1.6 s.
+So the two commands seem to stay in phase: they share the link, and then leave it idle together, for 8 round trips with the managers and for slow start
+and the chain's tail. In phase, the managers' steps and the last get alone would cap delivery near 65%. Reaching 75% needs one command to send while
+the other waits, which fair sharing does not bring about, or one process for the whole run, as with `put --watch`.
 
 ## Not built
 
