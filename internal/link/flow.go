@@ -26,6 +26,9 @@ const (
 	// A site is slow if its streams get less than slowStreamShare of the mean stream's rate, and
 	// sharing its goodput with one more stream would leave each less than slowSiteShare.
 	slowStreamShare, slowSiteShare = 0.7, 0.5
+	// coldIntervals are ignored if no stream completes in them.
+	coldIntervals = 4
+
 	// slowSiteRetention is how long an unused site stays slow before it is measured again.
 	slowSiteRetention = 15 * time.Second
 )
@@ -50,6 +53,7 @@ type Flow struct {
 	intervalStart  meter // f.all at the start of the interval
 	queueDelays    []time.Duration
 	unstartedBytes int64 // as of the last unit
+	hasMeasured    bool  // MeasurePath has sent its probes
 	isProbing      bool
 	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
@@ -97,7 +101,7 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes int64) int64 {
 	f.unstartedBytes = unstartedBytes
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
-		return f.pacer.limitUnit(minUnitBytes) // the path is unknown
+		return f.pacer.limitUnit(slowStartBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip {
 		streamBytes := int64(f.remote.completedRate * unitRoundTrips * roundTrip.Seconds())
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
@@ -152,8 +156,8 @@ func (f *Flow) updateLimit(change func()) {
 			IsQueued: len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 25) > queueThreshold,
 			IsEnding: f.unstartedBytes < int64(f.limit.Get())*endingBytesPerStream,
 		}
-		// Until a stream has completed, goodput shows mostly handshakes.
-		if f.remote.completedRate+f.local.completedRate > 0 {
+		// At first, goodput shows mostly handshakes.
+		if f.remote.completedRate+f.local.completedRate > 0 || f.all.totalActiveSeconds > coldIntervals*seconds {
 			f.limit.Update(measured)
 		}
 		f.intervalStart, f.queueDelays = f.all, f.queueDelays[:0]

@@ -22,7 +22,9 @@ const (
 
 	baseProbeBackoff  = 100 * time.Millisecond
 	depotProbeTimeout = 10 * time.Second
-	maxAvoidance      = time.Minute
+	// lateAvoidance is short, because chance makes some requests late.
+	lateAvoidance = 2 * time.Second
+	maxAvoidance  = time.Minute
 )
 
 // Condition is what is known of a depot, from best to worst.
@@ -76,8 +78,9 @@ type suspect struct {
 }
 
 type avoidance struct {
-	duration time.Duration
-	until    time.Time
+	duration      time.Duration
+	until         time.Time
+	isForLateness bool
 }
 
 func newHealth(ctx context.Context, config Config, paths *pathTable) *Health {
@@ -131,27 +134,36 @@ func (h *Health) RequireProbe(depot exnode.Depot) {
 	}
 }
 
-// RecordSuccess resets the backoff of a depot that has completed a request.
-func (h *Health) RecordSuccess(id exnode.DepotID) {
+// RecordSuccess resets the backoff of a depot that has completed a request. If that
+// was prompt, an earlier late request was not the depot's fault.
+func (h *Health) RecordSuccess(id exnode.DepotID, isPrompt bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.stallTimeout = max(BaseStallTimeout, h.stallTimeout-h.stallTimeout/stallDecayDivisor)
 	if entry := h.suspects[id]; entry != nil && entry.hasAnswered {
 		delete(h.suspects, id)
 	}
+	if isPrompt && h.avoided[id].isForLateness {
+		delete(h.avoided, id)
+	}
 }
 
+// RecordLate avoids a depot whose request had to be replaced, until another of its requests is prompt.
+func (h *Health) RecordLate(id exnode.DepotID) { h.avoid(id, lateAvoidance, true) }
+
 // Avoid prefers other depots for at least duration. That doubles if the depot has to be avoided again soon afterwards.
-func (h *Health) Avoid(id exnode.DepotID, duration time.Duration) {
+func (h *Health) Avoid(id exnode.DepotID, duration time.Duration) { h.avoid(id, duration, false) }
+
+func (h *Health) avoid(id exnode.DepotID, duration time.Duration, isForLateness bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	switch previous, now := h.avoided[id], time.Now(); {
-	case now.Before(previous.until) && previous.duration >= duration:
+	case now.Before(previous.until) && previous.duration >= duration && (isForLateness || !previous.isForLateness):
 		return
 	case now.Before(previous.until.Add(2 * previous.duration)):
 		duration = max(duration, min(2*previous.duration, maxAvoidance))
 	}
-	h.avoided[id] = avoidance{duration: duration, until: time.Now().Add(duration)}
+	h.avoided[id] = avoidance{duration: duration, until: time.Now().Add(duration), isForLateness: isForLateness}
 }
 
 // ListSilentDepots returns the depots that were unreachable and have not answered since.
@@ -171,7 +183,7 @@ func (h *Health) ListSilentDepots() (ids []exnode.DepotID) {
 func (h *Health) GetStallTimeout() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.stallTimeout + stallRoundTrips*h.paths.getTypicalRoundTrip()
+	return h.stallTimeout + stallRoundTrips*(h.paths.getTypicalRoundTrip()+h.paths.getQueueDelay())
 }
 
 // The methods below require h.mutex, except for probeDepot.

@@ -92,9 +92,11 @@ func (l *Limit) Get() int { return int(min(l.value, l.maxStreams)) }
 func (l *Limit) GetInterval() time.Duration { return max(minInterval, intervalRoundTrips*l.roundTrip) }
 
 // SetRoundTrip takes the typical round trip without queues.
-func (l *Limit) SetRoundTrip(roundTrip time.Duration) {
-	isFirst := l.roundTrip == 0
-	if l.roundTrip = roundTrip; isFirst {
+func (l *Limit) SetRoundTrip(roundTrip time.Duration) { l.roundTrip = roundTrip }
+
+// RecordIdlePath takes evidence that a path has no queue. Before the capacity is known, that starts the initial streams.
+func (l *Limit) RecordIdlePath() {
+	if !l.hasFoundCapacity {
 		l.value = max(l.value, l.getInitialStreams())
 	}
 }

@@ -51,6 +51,7 @@ func (l simulatedLink) runClients(random *rand.Rand, clientCount, intervalCount 
 		if index := interval / 10; interval%10 == 0 && index < clientCount {
 			clients[index] = NewLimit(baseReceiveStreams, 0)
 			clients[index].SetRoundTrip(l.roundTrip)
+			clients[index].RecordIdlePath()
 		}
 		var demand float64
 		for index, client := range clients {
@@ -106,6 +107,7 @@ func TestClientsShareALinkFairly(t *testing.T) {
 func TestIdleStreamsDoNotRaiseTheLimit(t *testing.T) {
 	limit := NewLimit(baseSendStreams, 0)
 	limit.SetRoundTrip(80 * time.Millisecond)
+	limit.RecordIdlePath()
 	initial := limit.Get()
 	for interval := range 100 {
 		limit.Update(Interval{Goodput: 1e6 * float64(interval), MeanStreams: 3})
@@ -116,6 +118,7 @@ func TestIdleStreamsDoNotRaiseTheLimit(t *testing.T) {
 func TestShortTransferEndsOnItsFirstStreams(t *testing.T) {
 	limit := NewLimit(baseSendStreams, 0)
 	limit.SetRoundTrip(80 * time.Millisecond)
+	limit.RecordIdlePath()
 	initial := limit.Get()
 	ending := Interval{Goodput: 50e6, MeanStreams: float64(initial), IsEnding: true}
 	for range startupIntervals {

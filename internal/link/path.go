@@ -9,8 +9,11 @@ import (
 	"github.com/suvela/depotfs/internal/base/statistics"
 )
 
-// pathSampleCount samples span at least several seconds, after which a longer route is the new base.
-const pathSampleCount = 256
+const (
+	// pathSampleCount samples span at least several seconds, after which a longer route is the new base.
+	pathSampleCount  = 256
+	firstSampleCount = 3
+)
 
 // path is the recent round-trip times to one site, oldest first.
 type path struct{ roundTrips []time.Duration }
@@ -21,6 +24,8 @@ type pathTable struct {
 	bySite map[exnode.Site]*path
 	// typicalRoundTrip is a moving average of the base round trips of the paths in use.
 	typicalRoundTrip time.Duration
+	// typicalQueueDelay is a moving average of what queues add to them.
+	typicalQueueDelay time.Duration
 }
 
 // addSample returns how much of roundTrip was queueing. The first sample of a site cannot show that.
@@ -36,6 +41,13 @@ func (t *pathTable) addSample(site exnode.Site, roundTrip time.Duration) (queueD
 	base := slices.Min(p.roundTrips)
 	if isKnown || t.typicalRoundTrip == 0 { // a first sample may include a repeated SYN
 		t.typicalRoundTrip = statistics.UpdateMovingAverage(t.typicalRoundTrip, base)
+	}
+	if len(p.roundTrips) <= firstSampleCount {
+		// A process that starts on a full link has not seen the base. There, any variation shows a queue.
+		roundTrip = slices.Max(p.roundTrips)
+	}
+	if isKnown {
+		t.typicalQueueDelay = statistics.UpdateMovingAverage(t.typicalQueueDelay, roundTrip-base)
 	}
 	return roundTrip - base, isKnown
 }
@@ -55,4 +67,24 @@ func (t *pathTable) getTypicalRoundTrip() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.typicalRoundTrip
+}
+
+// getQueueDelay returns the typical queueing. Timeouts grow with it, so that a congested
+// network does not cause the retries that would congest it further.
+func (t *pathTable) getQueueDelay() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.typicalQueueDelay
+}
+
+// findLongestQueue returns the most queueing that the last samples of the depots' sites have shown.
+func (t *pathTable) findLongestQueue(depots []exnode.Depot) (longest time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, depot := range depots {
+		if p := t.bySite[depot.Site]; p != nil {
+			longest = max(longest, p.roundTrips[len(p.roundTrips)-1]-slices.Min(p.roundTrips))
+		}
+	}
+	return longest
 }

@@ -12,8 +12,10 @@ import (
 
 const (
 	// queueThreshold is the added delay that shows a full link. It exceeds the jitter of an idle one.
-	queueThreshold   = 5 * time.Millisecond
-	pathProbeTimeout = 3 * time.Second
+	queueThreshold = 5 * time.Millisecond
+	// The first two probes of a process are secondProbeDelay apart. The path is idle if they differ by less than idleThreshold.
+	secondProbeDelay, idleThreshold = 15 * time.Millisecond, 3 * time.Millisecond
+	pathProbeTimeout                = 3 * time.Second
 	// probesPerInterval is enough for a percentile on a long path. minProbeInterval bounds the load on a short one.
 	probesPerInterval = 8
 	minProbeInterval  = 50 * time.Millisecond
@@ -32,8 +34,10 @@ func (f *Flow) MeasurePath(depot exnode.Depot) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
-		if !f.skipLocalPath(depot) && f.GetRoundTrip() == 0 {
+		if !f.skipLocalPath(depot) && !f.hasMeasured {
+			f.hasMeasured = true
 			go f.probePath(depot)
+			time.AfterFunc(secondProbeDelay, func() { f.probePath(depot) })
 		}
 	})
 }
@@ -76,12 +80,13 @@ func (f *Flow) sampleStreams() {
 		depots := f.streams[rand.IntN(len(f.streams))].depots
 		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
 		f.mutex.Unlock()
-		go f.probePath(depots[rand.IntN(len(depots))])
+		go f.probePath(depots[rand.IntN(len(depots))], depots...)
 	}
 }
 
-// probePath ignores a failure, which is no evidence of a queue.
-func (f *Flow) probePath(depot exnode.Depot) {
+// probePath ignores a failure, which is no evidence of a queue. If depot is a hop of chain, the sample
+// is the longest queue at any hop, since that one limits the stream.
+func (f *Flow) probePath(depot exnode.Depot, chain ...exnode.Depot) {
 	ctx, cancel := context.WithTimeout(f.ctx, pathProbeTimeout)
 	defer cancel()
 	roundTrip, err := f.config.MeasureRoundTrip(ctx, depot.Address)
@@ -91,11 +96,14 @@ func (f *Flow) probePath(depot exnode.Depot) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
-		if queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip); isKnown {
-			f.queueDelays = append(f.queueDelays, queueDelay)
+		queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip)
+		if f.limit.SetRoundTrip(f.GetRoundTrip()); isKnown {
+			f.queueDelays = append(f.queueDelays, max(queueDelay, f.paths.findLongestQueue(chain)))
 			f.profiler.recordProbe(depot.Site, queueDelay)
+			if max(queueDelay, f.paths.getQueueDelay()) < idleThreshold {
+				f.limit.RecordIdlePath()
+			}
 		}
-		f.limit.SetRoundTrip(f.GetRoundTrip())
 		f.all.advanceTime(time.Now())
 	})
 }

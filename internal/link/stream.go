@@ -141,12 +141,19 @@ func (s *Stream) Finish(hasSucceeded bool) {
 	})
 }
 
-// getRoundTrip returns that of the stream's farthest site.
+// IsPrompt reports whether the stream's size and age so far give at least half the usual rate.
+func (s *Stream) IsPrompt() bool {
+	s.flow.mutex.Lock()
+	defer s.flow.mutex.Unlock()
+	return 2*statistics.ComputeRate(s.size, time.Since(s.startedAt)) >= s.baseline.completedRate
+}
+
+// getRoundTrip returns that of the stream's farthest site, with queues.
 func (s *Stream) getRoundTrip() (longest time.Duration) {
 	for _, depot := range s.depots {
 		longest = max(longest, s.flow.paths.getRoundTrip(depot.Site))
 	}
-	return longest
+	return longest + s.flow.paths.getQueueDelay()
 }
 
 // Delay says how a stream compares with the others.
@@ -173,10 +180,14 @@ func (s *Stream) AssessDelay(isResumable bool) Delay {
 	}
 	remainingBytes := float64(s.size - s.deliveredBytes)
 	remainingSeconds := max(silence.Seconds(), age.Seconds()*min(remainingBytes/float64(s.deliveredBytes+1), maxExtrapolation))
-	newSeconds := startupTime.Seconds() + float64(s.size)/cmp.Or(peers.completedRate, initialRate)
+	newBytes, assumedRate := float64(s.size), float64(initialRate)
 	if isResumable {
-		newSeconds = startupTime.Seconds() + remainingBytes/cmp.Or(peers.completedRate, initialResumableRate)
+		newBytes, assumedRate = remainingBytes, initialResumableRate
 	}
+	if f.paths.getQueueDelay() > queueThreshold {
+		assumedRate = min(assumedRate, 1+peers.getStreamRate()) // on a full link, a new stream gets no more than the others
+	}
+	newSeconds := startupTime.Seconds() + newBytes/cmp.Or(peers.completedRate, assumedRate)
 	factor := float64(busyLateFactor)
 	if len(f.streams) <= (f.limit.Get()+1)/2 {
 		factor = idleLateFactor

@@ -12,9 +12,6 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 )
 
-// lateAvoidance applies to the depot of a request that was replaced. It is short, because chance makes some requests late.
-const lateAvoidance = 2 * time.Second
-
 // errReplaced ends a late attempt whose remaining bytes come from other replicas.
 var errReplaced = errors.New("another replica was faster")
 
@@ -124,11 +121,11 @@ func (a *attempt) applyResults(ctx context.Context) {
 	switch health := a.job.health; {
 	case ctx.Err() != nil:
 	case a.err == nil:
-		health.RecordSuccess(a.depot.ID)
+		health.RecordSuccess(a.depot.ID, a.stream.IsPrompt())
 	case errors.Is(a.err, depotclient.ErrUnreachable) || a.isSilent:
 		health.RecordFailure(a.depot, link.FailureUnreachable)
 	case a.isLate:
-		health.Avoid(a.depot.ID, lateAvoidance)
+		health.RecordLate(a.depot.ID)
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]

@@ -113,11 +113,11 @@ func (a *attempt) applyCachedResults(ctx context.Context) {
 		a.job.config.Cache.suspendDepot(a.route.cache.ID)
 	case a.cacheResult != wire.CacheMiss:
 	case isComplete:
-		health.RecordSuccess(a.depot.ID)
+		health.RecordSuccess(a.depot.ID, a.stream.IsPrompt())
 	case a.isSilent:
 		health.RequireProbe(a.depot)
 	case a.isLate:
-		health.Avoid(a.depot.ID, lateAvoidance)
+		health.RecordLate(a.depot.ID)
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]

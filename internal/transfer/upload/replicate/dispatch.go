@@ -126,7 +126,7 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 		case depotErr != nil:
 			s.suspectDepot(depot.Depot, depotErr)
 		case unusedBytes[hop] == 0:
-			s.health.RecordSuccess(depot.ID)
+			s.health.RecordSuccess(depot.ID, t.stream.IsPrompt())
 		}
 	}
 	if index := slices.IndexFunc(outcomes, func(o outcome) bool {

@@ -14,8 +14,6 @@ const (
 	repeatDivisor      = 128
 	// A transfer with this lateness is repeated whatever it costs.
 	maxLateness = 4
-	// Avoidance of the depot that a late transfer waited for. It is short, because chance makes some transfers late.
-	lateAvoidance = 2 * time.Second
 	// failedLinkAvoidance applies to a depot that answers this client, but fails with other nodes.
 	failedLinkAvoidance = 30 * time.Second
 )
@@ -38,8 +36,8 @@ func (s *Scheduler) cancelLateTransfers() {
 		hops := t.getProgress()
 		hop := findBottleneck(hops, t.byteCount)
 		depot := t.chain.depots[hop].Depot
-		if s.health.Avoid(depot.ID, lateAvoidance); t.route.method == methodCopy {
-			s.health.Avoid(t.route.source.ID, lateAvoidance) // either end may be the cause
+		if s.health.RecordLate(depot.ID); t.route.method == methodCopy {
+			s.health.RecordLate(t.route.source.ID) // either end may be the cause
 		} else if hops[hop].ReceivedBytes == 0 {
 			s.probeSite(depot.Site)
 		}
