@@ -215,12 +215,12 @@ func TestLenderRetiresADepotWithoutAnAdmin(t *testing.T) {
 	}
 
 	retired := retireDepot("site-01").RequireExitCode(0)
-	require.Contains(t, retired.Stderr, "left to move")
 	require.Contains(t, retired.Stdout, "take its disk")
 	f.Wipe(f.NodesAt("site-01")...)
 	f.MustRun("verify", "/")
 
 	blocked := retireDepot("site-02", "--timeout", "2s").RequireExitCode(1)
+	require.Contains(t, blocked.Stderr, "left to move") // the first depot may be empty before its first report
 	require.Contains(t, blocked.Stderr, "keep the disk for now")
 	require.Contains(t, blocked.Stderr, "too few sites")
 	f.MustRun("verify", "/")
