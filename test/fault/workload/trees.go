@@ -23,6 +23,8 @@ const (
 	maxTreeUploadDelay  = 600 * time.Millisecond
 	// maxInterruptDelay is about the duration of an upload, so that an interrupt can meet any of its steps.
 	maxInterruptDelay = 200 * time.Millisecond
+	// waitingFollowerTimeout ends a follower of a missing or unfinished tree, which may never be saved.
+	waitingFollowerTimeout = time.Second
 	// Every file of the tree with index i has minTreeFileSize+i bytes, so that a listing shows which tree it is.
 	minTreeFileSize = 1000
 )
@@ -196,9 +198,13 @@ func (c treeClient) downloadTree(ctx context.Context) error {
 
 // getTree asserts that a download that succeeds has delivered exactly one whole tree.
 func (c treeClient) getTree(ctx context.Context, operation history.TreeOperation) error {
-	if operation.Kind == history.FollowTree { // which waits for a missing tree, or for an interrupted upload to resume
+	if operation.Kind == history.FollowTree {
+		timeout := waitingFollowerTimeout
+		if entry, err := c.client.Stat(ctx, c.formatTreePath(operation.Project, operation.Name)); err == nil && len(entry.Tree.Unfinished) == 0 {
+			timeout = c.options.SiteConfigs[0].Timeout
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Second)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	c.recordTreeOperation(operation, func(operation *history.TreeOperation, path string) error {
