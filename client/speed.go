@@ -75,7 +75,7 @@ func (d depotLinks) startDownloadSpeedReports(options GetOptions, isCallingManag
 }
 
 func describeBottleneck(found link.Bottleneck, localDisk string) string {
-	depot, sites := "several depots", strings.Join(pbconv.ConvertStrings[string](found.Sites), " and ")
+	depot, sites := "several depots", strings.Join(pbconv.ConvertStrings[string](found.Sites), ", ")
 	if found.Depot != (exnode.Depot{}) {
 		depot = fmt.Sprintf("depot %s at %s", found.Depot.Address, found.Depot.Site)
 	}
@@ -86,7 +86,7 @@ func describeBottleneck(found link.Bottleneck, localDisk string) string {
 		link.CauseManagers:       "the managers",
 		link.CauseDepotRateLimit: "the --bwlimit of " + depot,
 		link.CauseDepotDisk:      "disk writes on " + depot,
-		link.CauseLocalLink:      "the link of this host or its site",
+		link.CauseLocalLink:      "the local link, or the links of all remote sites",
 		link.CauseSiteLink:       "the path to " + sites,
 		link.CauseSlowSite:       "site " + sites,
 	}[found.Cause]

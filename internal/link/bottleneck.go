@@ -36,7 +36,7 @@ const (
 	CauseManagers
 	CauseDepotRateLimit
 	CauseDepotDisk
-	// CauseLocalLink is a queue that all paths share: on the link of this host or of its site.
+	// CauseLocalLink is an equal queue on all paths. It is on the link of this host or its site, unless the links of all others are alike and full.
 	CauseLocalLink
 	CauseSiteLink
 	// CauseSlowSite is a site that is slow without a queue on its path.

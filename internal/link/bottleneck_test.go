@@ -78,14 +78,14 @@ func TestSamplerFollowsTheCurrentWait(t *testing.T) {
 		require.Equal(t, Bottleneck{Cause: CauseDepotDisk, Depot: chain[1]}, sampleWhile(func() { stream.RecordDepotWait(1, false, true) }))
 		require.Equal(t, Bottleneck{Cause: CauseDepotRateLimit, Depot: chain[0]}, sampleWhile(func() { stream.RecordDepotWait(0, true, false) }))
 		require.Zero(t, sampleWhile(func() {}), "a report expires")
-		flow.StartLocalRead()
+		flow.StartStreamRead()
 		require.Equal(t, Bottleneck{Cause: CauseLocalDisk}, sampleWhile(func() {}))
-		flow.FinishLocalRead()
+		flow.FinishStreamRead()
 
 		stream.Advance(0, 400)
 		stream.Finish(true)
 		require.EqualValues(t, 1000, sampler.GetProfile(0, 1).Sites["a"].DepotBytes)
-		flow.StartLocalWrite()
+		flow.StartDiskWait()
 		require.Equal(t, Bottleneck{Cause: CauseLocalDisk}, sampleWhile(func() {}))
 	})
 }

@@ -70,8 +70,8 @@ func subtractValues[K comparable, V any](later, earlier map[K]V, subtract func(V
 // profiler has the measurements of a flow that only its profiles need. The flow's mutex guards sites.
 type profiler struct {
 	sites map[exnode.Site]*SiteProfile
-	// The calls in progress that read a source file, and that write a destination file.
-	readCount, writeCount atomic.Int64
+	// The calls in progress that use a local file, inside a stream and outside one.
+	readCount, diskWaitCount atomic.Int64
 }
 
 func (p *profiler) getSite(site exnode.Site) *SiteProfile {
@@ -92,17 +92,17 @@ func (p *profiler) recordProbe(site exnode.Site, queueDelay time.Duration) {
 	}
 }
 
-// StartLocalRead records that a stream waits for its source, until the matching FinishLocalRead.
-func (f *Flow) StartLocalRead() { f.profiler.readCount.Add(1) }
+// StartStreamRead records that a stream waits for its source, until the matching FinishStreamRead.
+func (f *Flow) StartStreamRead() { f.profiler.readCount.Add(1) }
 
-// FinishLocalRead ends a StartLocalRead.
-func (f *Flow) FinishLocalRead() { f.profiler.readCount.Add(-1) }
+// FinishStreamRead ends a StartStreamRead.
+func (f *Flow) FinishStreamRead() { f.profiler.readCount.Add(-1) }
 
-// StartLocalWrite records that received bytes wait for their destination, until the matching FinishLocalWrite.
-func (f *Flow) StartLocalWrite() { f.profiler.writeCount.Add(1) }
+// StartDiskWait records that work outside a stream waits for a local file, until the matching FinishDiskWait.
+func (f *Flow) StartDiskWait() { f.profiler.diskWaitCount.Add(1) }
 
-// FinishLocalWrite ends a StartLocalWrite.
-func (f *Flow) FinishLocalWrite() { f.profiler.writeCount.Add(-1) }
+// FinishDiskWait ends a StartDiskWait.
+func (f *Flow) FinishDiskWait() { f.profiler.diskWaitCount.Add(-1) }
 
 // depotWait is the last wait that a depot of a stream has reported.
 type depotWait struct {
@@ -135,10 +135,10 @@ func (s *Sampler) AddSample(elapsed time.Duration, isCallingManager bool) {
 	f, p, seconds := s.flow, &s.sampled, elapsed.Seconds()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	streamCount, readCount, writeCount := int64(len(f.streams)), f.profiler.readCount.Load(), f.profiler.writeCount.Load()
+	streamCount, readCount, diskWaitCount := int64(len(f.streams)), f.profiler.readCount.Load(), f.profiler.diskWaitCount.Load()
 	p.Seconds += seconds
 	switch {
-	case readCount+writeCount > streamCount-readCount:
+	case readCount+diskWaitCount > streamCount-readCount:
 		p.LocalDiskSeconds += seconds
 	case streamCount > 0:
 		p.ActiveSeconds += seconds

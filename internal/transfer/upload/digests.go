@@ -14,6 +14,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 type hashBuffer [4 * exnode.BlockSize]byte
@@ -25,6 +26,17 @@ var getHashSlots = sync.OnceValue(func() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0), 8), max(1, budget.Get().LocalFiles/4))))
 })
 
+// flowKey is the context key of the [link.Flow] whose profile counts the reads for hashing.
+type flowKey struct{}
+
+func readSource(ctx context.Context, data io.ReaderAt, buffer []byte, offset int64) (int, error) {
+	if flow, hasFlow := ctx.Value(flowKey{}).(*link.Flow); hasFlow {
+		flow.StartDiskWait()
+		defer flow.FinishDiskWait()
+	}
+	return data.ReadAt(buffer, offset)
+}
+
 // hashRange returns the extent of up to length bytes of data at offset. It is shorter only if a read reached the end of data.
 func hashRange(ctx context.Context, data io.ReaderAt, offset, length int64) (exnode.Extent, error) {
 	if getHashSlots().Acquire(ctx, 1) != nil {
@@ -35,7 +47,7 @@ func hashRange(ctx context.Context, data io.ReaderAt, offset, length int64) (exn
 	defer hashBuffers.Put(buffer)
 	extent, hashes := exnode.Extent{Offset: offset}, exnode.BlockHashes(nil)
 	for extent.Length < length {
-		byteCount, err := data.ReadAt(buffer[:min(length-extent.Length, int64(len(buffer)))], extent.End())
+		byteCount, err := readSource(ctx, data, buffer[:min(length-extent.Length, int64(len(buffer)))], extent.End())
 		hashes, extent.Length = hashes.AppendBlocks(buffer[:byteCount]), extent.Length+int64(byteCount)
 		if errors.Is(err, io.EOF) {
 			break

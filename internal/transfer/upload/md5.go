@@ -35,7 +35,7 @@ func hashChunk(ctx context.Context, sum hash.Hash, data io.ReaderAt, offset, siz
 	buffer, _ := hashBuffers.Get().(*hashBuffer)
 	defer hashBuffers.Put(buffer)
 	chunk := buffer[:min(size-offset, int64(len(buffer)))]
-	if byteCount, err := data.ReadAt(chunk, offset); byteCount < len(chunk) {
+	if byteCount, err := readSource(ctx, data, chunk, offset); byteCount < len(chunk) {
 		return 0, err
 	}
 	sum.Write(chunk)

@@ -44,6 +44,7 @@ type treeSize struct {
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
 // interrupted Put of the same sources. The Result is meaningful with an error too.
 func (e *Engine) Put(ctx context.Context, localPaths []string, destination Destination, options Options) (Result, error) {
+	ctx = context.WithValue(ctx, flowKey{}, e.cluster.Network.Send)
 	if len(localPaths) == 0 {
 		return Result{}, newInvalidArgumentError("there is no local path to save")
 	}

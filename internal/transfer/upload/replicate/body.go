@@ -56,8 +56,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	if r.outcome.dataErr == nil {
-		r.flow.StartLocalRead()
-		defer r.flow.FinishLocalRead()
+		r.flow.StartStreamRead()
+		defer r.flow.FinishStreamRead()
 		if _, err := io.ReadFull(r.input, buffer); err != nil {
 			r.outcome.dataErr = wire.RejectEOF(err)
 		}
