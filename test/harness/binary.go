@@ -21,12 +21,14 @@ import (
 	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
 
+const binaryVariable = "DEPOTFS_TEST_BINARY"
+
 var binaryPath string
 
 // Main builds the binary, with the race detector if the tests have it, and runs the tests. Call it from TestMain.
 // DEPOTFS_TEST_BINARY names a binary to test instead, such as an earlier release.
 func Main(m *testing.M) int {
-	if binaryPath = os.Getenv("DEPOTFS_TEST_BINARY"); binaryPath != "" {
+	if binaryPath = os.Getenv(binaryVariable); binaryPath != "" {
 		return m.Run()
 	}
 	directory, err := os.MkdirTemp("", "depotfs-binary-")

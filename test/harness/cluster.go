@@ -38,6 +38,9 @@ func StartCluster(t testing.TB, options localcluster.Options) *Cluster {
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.Binary, options.Timeout = cmp.Or(options.Binary, binaryPath), cmp.Or(options.Timeout, Timeout)
 	options.StopWithCaller = true
+	if options.Binary == os.Getenv(binaryVariable) {
+		createWithOwnBinary(t, options)
+	}
 	local, err := localcluster.Up(t.Context(), options)
 	require.NoError(t, err)
 
