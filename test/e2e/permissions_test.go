@@ -114,6 +114,14 @@ func testGroups(t *testing.T, f treesFixture) {
 	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
 	require.Equal(t, expected, harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json")))
 
+	logPath := t.TempDir() + "/log"
+	require.NoError(t, os.WriteFile(logPath, []byte("first"), 0o640))
+	f.mira.MustRun("put", logPath, "/grown")
+	f.mira.MustRun("chown", ":flash", "/grown")
+	require.NoError(t, os.WriteFile(logPath, []byte("first, second"), 0o640))
+	f.mira.MustRun("put", logPath, "/grown")
+	require.Equal(t, "first, second", f.omar.MustRun("cat", "/grown").Stdout)
+
 	f.admin.Run("group", "remove", "flahs", "omar").RequireExitCode(3)
 	f.admin.MustRun("group", "remove", "flash", "omar")
 	f.omar.Run("cat", "/project/0/0").RequireExitCode(1)

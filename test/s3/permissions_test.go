@@ -62,6 +62,8 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	owner.completeUpload(replacement, formatPart(1, "part"))
 	owner.requireContent("secret", "part")
 	other.send("GET", "secret", "").requireError(403, "AccessDenied")
+	owner.mustSend("PUT", "copy", "", "X-Amz-Copy-Source", "run/secret", "X-Amz-Checksum-Algorithm", "SHA256")
+	other.send("GET", "copy", "").requireError(403, "AccessDenied")
 	owner.mustSend("DELETE", "hidden/file", "")
 	owner.mustSend("PUT", "hidden/file", "created again")
 	other.send("GET", "hidden/file", "").requireError(403, "AccessDenied")

@@ -151,7 +151,7 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	}
 	if len(prefix) > 0 {
 		t.takeOverPrefix(content, prefix, *destination.existing, replaced)
-		destination.existing = nil
+		destination.existing, destination.unlinked = nil, destination.existing
 	}
 	if !commit.GetIsSameContent() {
 		replaced = Content{}

@@ -50,7 +50,7 @@ func (t *transaction) concatenateFiles(command *pb.ConcatenateCommand) (*pb.Conc
 			content.Additions = fitAdditions(replaced.Additions, content.Policy)
 		}
 		if source.Path == path {
-			destination.existing = nil
+			destination.existing, destination.unlinked = nil, destination.existing
 		}
 		if err := t.appendExtents(&content, source, confirmed); err != nil {
 			return nil, err

@@ -17,6 +17,7 @@ type target struct {
 	path     string
 	ancestor Entry  // the parent, or the deepest ancestor that exists
 	existing *Entry // what is at path now, or nil
+	unlinked *Entry // what was at path until this command took over its extents, or nil
 }
 
 // findTarget looks up a canonical path. If it is unused, the caller must be allowed to create it.
@@ -98,8 +99,10 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
 	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
+	if replaced := cmp.Or(existing, destination.unlinked); replaced != nil {
+		entry.Group = replaced.Group
+	}
 	if existing != nil {
-		entry.Group = existing.Group
 		if err := t.discardReplacedEntry(*existing, entry); err != nil {
 			return Entry{}, err
 		}

@@ -126,7 +126,7 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 	for name, value := range p.Headers {
 		metadata[headerKeyPrefix+name] = value
 	}
-	return exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: p.ModTime, Metadata: metadata}
+	return exnode.Attributes{Type: exnode.TypeFile, Mode: defaultObjectMode, ModTime: p.ModTime, Metadata: metadata}
 }
 
 // StatObject returns an object without fetching its extents.

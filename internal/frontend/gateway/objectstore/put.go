@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/exnode"
@@ -16,6 +17,8 @@ import (
 
 // Up to maxUncheckedBytes are sent to depots without a lookup of their bucket, which only the commit checks.
 const maxUncheckedBytes = 1 << 20
+
+const defaultObjectMode = 0o644
 
 // Precondition decides whether a change may replace current, which is nil if the key does not
 // exist. The change then fails if the key changes first. A nil Precondition allows everything.
@@ -65,12 +68,17 @@ func (s Store) writeConditionally(ctx context.Context, destination Destination, 
 }
 
 // PutObject returns once content is saved.
-func (s Store) PutObject(ctx context.Context, destination Destination, content *payload.Reader, headers Headers) (saved Properties, err error) {
+func (s Store) PutObject(ctx context.Context, destination Destination, content *payload.Reader, headers Headers) (Properties, error) {
+	return s.putObjectWithMode(ctx, destination, content, headers, defaultObjectMode)
+}
+
+// putObjectWithMode uses mode only for a new key. An existing one keeps its own.
+func (s Store) putObjectWithMode(ctx context.Context, destination Destination, content *payload.Reader, headers Headers, mode fs.FileMode) (saved Properties, err error) {
 	err = s.writeObject(ctx, destination, content.Size(), func(ifVersion *exnode.Version) (err error) {
 		if destination.isDirectoryMarker() {
 			saved, err = s.saveDirectoryMarker(ctx, destination.Name, content, headers)
 		} else {
-			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, s.newObjectOptions(destination.Name, ifVersion))
+			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, mode, s.newObjectOptions(destination.Name, ifVersion))
 		}
 		return err
 	})
@@ -85,15 +93,13 @@ func describeContent(content *payload.Reader, headers Headers) Properties {
 	return newProperties(hex.EncodeToString(content.MD5()), content.Checksum(), headers)
 }
 
-func (s Store) saveFile(ctx context.Context, remotePath string, content *payload.Reader, headers Headers, options client.PutOptions) (saved Properties, err error) {
+func (s Store) saveFile(ctx context.Context, remotePath string, content *payload.Reader, headers Headers, mode fs.FileMode, options client.PutOptions) (saved Properties, err error) {
 	_, err = s.Client.PutStream(ctx, content, remotePath, client.PutStreamOptions{
 		Options: options, SizeHint: content.Size(), SkipMD5: true,
 		GetAttributes: func() (exnode.Attributes, error) {
 			saved = describeContent(content, headers)
 			attributes := saved.encodeAttributes()
-			if exnode.IsWithin(remotePath, partDirectory) {
-				attributes.Mode = uploadFileMode
-			}
+			attributes.Mode = mode
 			return attributes, nil
 		},
 	})
@@ -119,7 +125,7 @@ func newMarkerContentError(name Name) error {
 func (s Store) CopyObject(ctx context.Context, destination Destination, source Object, headers Headers, algorithm checksum.Algorithm) (Properties, error) {
 	if algorithm != "" && algorithm != source.Checksum.Algorithm || source.Size == 0 || destination.isDirectoryMarker() {
 		return s.pipeRange(ctx, source, Range{Length: source.Size}, algorithm, func(content *payload.Reader) (Properties, error) {
-			return s.PutObject(ctx, destination, content, headers)
+			return s.putObjectWithMode(ctx, destination, content, headers, source.entry.Mode)
 		})
 	}
 	saved := newProperties(source.ETag, source.Checksum, headers)

@@ -141,7 +141,7 @@ func (s Store) PutPart(ctx context.Context, upload Upload, number int, content *
 		return Properties{}, err
 	}
 	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention, ExtentSize: choosePartExtentSize(number, content.Size())}
-	return s.saveFile(ctx, upload.getPartPath(number), content, nil, options)
+	return s.saveFile(ctx, upload.getPartPath(number), content, nil, uploadFileMode, options)
 }
 
 // choosePartExtentSize keeps an object of up to 5 TiB within the 131,072 extents that Concatenate accepts.
