@@ -341,3 +341,39 @@ Findings 35 and 36 came from reading the code after every scripted check had pas
 For finding 35, a manager decodes without unknown fields and compares the command's size, which avoids a walk by reflection. In three
 alternating runs, the catalog applied 48,500 to 51,700 files/s before and 51,200 to 53,500 after. The proposer's extra decoding was not
 timed. A version prefix on each command would also have stopped the earlier builds, but changes the log's format; it was not built.
+
+## Fifth check: trees, permissions, watches and the upgrade
+
+A model that wrote none of the code drove the binary as ordinary users, with a new black-box program of nine scenarios, on one loaded
+machine. Three of them kill, pause or wipe two of seven sites at a time for 70 s, always including the leader's.
+
+| Scenario | Promises |
+|---|---|
+| Namespace | A listing or `get` during `mv`, `rm -r` and restore has all of a tree or fails. Killed puts resume. A colleague gets no private name or pending byte |
+| One busy file | `cat`, the gateway and two mounts, one of them paused at times, return exact bytes, never older than an acknowledged write. The trash keeps every version |
+| Watch | Every line that a writer appends is saved, while `put --watch --remove-source` is killed, on ext4 and tmpfs. A follower gets the whole run |
+| Space | Four users fill unequal sites and refill them over the trash, within an independent limit. The two largest sites are lost, and two more after the repair |
+| Shrinking | Five managers are lost one by one down to two. Three outdated ones return while those two are paused. No acknowledged file is lost |
+| Upgrade | A cluster of the first release, with a lagging manager, a writing client and an interrupted `put`, keeps every file, version and lease |
+| Readers | Five readers at two sites download new random and compressible data while depots there fail and cache files are damaged |
+| Trash | An outage with a waiting upload purges nothing from a nearly empty pool |
+| Probes | Single sequences of commands, each aimed at an assumption found by reading the code |
+
+Nothing is compressed on loopback, so the upgrade and the readers use 10 ms links of `bench/wan`.
+Node faults exposed no loss and no wrong byte. Every finding came from reading the code, and needs no fault:
+
+| # | Finding | Fix |
+|---|---|---|
+| 38 | **Loss.** After `--remove-source`, a new file that equalled or extended the removed one was taken for it. Three logs kept 18 of 40, 31 of 47 and 33 of 51 equal lines | Another mtime makes it another file. The inode would not do, since ext4 reuses it at once |
+| 39 | **Loss.** `--remove-source` replaced a file that another host had saved and removed since the comparison, which left it only in the trash | The commit is conditional on the version that was examined |
+| 40 | **Leak.** An overwrite through S3 or `put -` made a file of mode 600 or 660 public. So did a CopyObject with a new checksum | The replaced file's mode, or the source's, is kept |
+| 41 | **Leak.** Restoring one file of a private tree created its parents with mode 1777 | The trash records the outermost private ancestor |
+| 42 | **Leak.** The gateway pruned an empty private directory, and the next key created it with mode 1777 | It is not pruned |
+| 43 | `put DIR /runs` by the first user of `/runs` gave it mode 755. Colleagues could no longer save there, and that user could purge their files | A sticky directory with others' entries keeps its mode |
+| 44 | **False success.** `put --include` cleared the marks of an interrupted `put` of the whole tree, so `get` exited 0 with a part | A selection supersedes only itself |
+| 45 | A file lost its group when `put` appended to it | It is kept, as in any other replacement |
+| 46 | The documents called the mount linearizable, but a change is visible to others while it still waits for the mount's lease. From reading the code | They now promise what the brief does: no acknowledged change is missed |
+
+Left as they are: the owner of a shared parent can still `chmod` or move it on purpose. A multipart copy of a private object has mode 644,
+like any new multipart object. `trash restore` does not wait when it is refused, as it was once, just after nodes had restarted. A wrong
+guess: a new leader that has not heard from its depots was expected to purge the trash for a waiting upload, and did not in three outages.
