@@ -78,7 +78,7 @@ func New(config Config) (*Client, error) {
 	c.exNodes = &listing.StatBatcher{Files: c.files, IncludeExtents: true}
 	c.downloads = download.NewEngine(download.Config{
 		Network: c.depots.network,
-		Depots:  c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
+		Depots:  c.depots, Caches: c.depots, Files: c.files, Maintenance: c.maintenance, Site: config.Site, Timeout: config.Timeout,
 	})
 	c.uploads = upload.NewEngine(session.Cluster{
 		Uploads: c.uploadService,

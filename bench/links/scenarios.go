@@ -39,6 +39,8 @@ var scenarios = []scenario{
 	{name: "new-process", description: "1 Gbit/s; one file of 1 kB, and one of 100 MiB", network: "-mbit 1000", run: measureNewProcess},
 	{name: "outputs", description: "500 Mbit/s; 16 outputs of 48 MiB, one command each, two at a time, fetched at two sites", network: "-mbit 500", run: measureOutputs},
 	{name: "real-data", description: "100 Mbit/s; copies of the directory -data, which may compress", network: "-mbit 100", run: measureRealData},
+	{name: "site-cache", description: "100 Mbit/s; eight readers of one run at a site with depots, and a later one", network: "-mbit 100", run: measureSiteCache},
+	{name: "lossy-cache", description: "the same with 0.1% loss", network: "-mbit 100 -loss 0.001", run: measureSiteCache},
 	{name: "lossy-faults", description: "lossy, with a tenth of the depots silent and a site lost on the way", network: lossyNetwork, depotsPerSite: 5, run: measureFaults},
 	{name: "unequal-faults", description: "unequal, with the same faults", network: unequalNetwork, depotsPerSite: 5, run: measureFaults},
 }

@@ -122,14 +122,16 @@ func saveProfiles(admin *access.Connection, managers []localcluster.Node) error 
 	return group.Wait()
 }
 
-// describeFreeSpace returns a manager's view of each depot, which helps to explain a missed repair.
+// describeFreeSpace returns a manager's view of each depot, which helps to explain a missed repair, and the use of the caches.
 func describeFreeSpace(ctx context.Context, admin *client.Client) string {
 	depots, err := admin.ListDepots(ctx)
 	if err != nil {
 		return err.Error()
 	}
 	freeBytes := make(map[exnode.Site]int64)
+	var hitBytes, missBytes int64
 	for _, depot := range depots {
+		hitBytes, missBytes = hitBytes+depot.CacheHitBytes, missBytes+depot.CacheMissBytes
 		if depot.Online {
 			freeBytes[depot.Site] += depot.FreeBytes
 		}
@@ -138,7 +140,7 @@ func describeFreeSpace(ctx context.Context, admin *client.Client) string {
 	for _, site := range slices.Sorted(maps.Keys(freeBytes)) {
 		words = append(words, fmt.Sprintf("%s=%d", site, freeBytes[site]>>20))
 	}
-	return strings.Join(words, " ")
+	return fmt.Sprintf("%s; the site caches have served %d MiB of hits and %d MiB of misses", strings.Join(words, " "), hitBytes>>20, missBytes>>20)
 }
 
 // readExpiries adds the expiry records in the depots' logs to the history.

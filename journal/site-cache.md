@@ -1,0 +1,45 @@
+# The site cache
+
+## Problem
+
+Eight readers of one run at one site took 9.2 times the link time of one copy, although the site lent depots. The aim was 1.3 times,
+no link use for a later reader, and no cost for a lone one. [The site cache](../docs/site-cache.md) describes the result.
+
+## Decisions
+
+Only the chosen options were built. The others were rejected on the reasons given, not measured.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a client finds its site's depots | `ListDepots` with a site filter, in parallel with the listing. Depots without a cache report none in their heartbeats, which leaves out the first release | Adding them to every listing page: many message types, for a list that rarely changes |
+| Who may read a block | Blocks are filed under (least read key, digest, length). The key is the capability, so there is no state to authorize | By digest, with a set of keys that a source has confirmed: a round trip for each new key, and a wait when readers start together on different replicas. By the source's key: k copies |
+| Unit of fetching | Exactly the blocks that a reader asked for, one load per request. The reader's link layer so still sets the number of wide-area streams | Whole extents: a range read would fetch 64 MiB, and the depot would need a stream controller of its own |
+| Storage | Append-only segments, deleted oldest first, with the index in memory | Allocations in the store: they are whole, synced and journaled, and a cache needs none of that. A sparse file per extent: an inode for each small file |
+| A slow source | The request carries its attempt number, and takes over only from a lower one, so eight late readers cause one new fetch | Going direct at once, which makes eight |
+| A failed cache | A suspension table of its own | `link.Health`: a depot that is overloaded as a cache would also be avoided for its replicas and for uploads |
+
+A cache says at once whether a request is a hit, a miss or shared, because the link layer judges a stream against its peers. Hits at
+memory speed would make every miss look late. So a hit becomes a local stream, and a shared one counts as goodput but is no sample of a rate.
+
+## Measurements
+
+`go run ./bench/links -scale 0.2 site-cache lossy-cache`: 100 Mbit/s, 80 ms, 140 MiB of random data, two depots at the readers' site. The
+32-core machine had a load average of 100 to 170 from other work. Times are multiples of the link time of one copy, and include start-up.
+
+| | No loss, three runs | 0.1% loss, one run |
+|---|---|---|
+| One reader at a site without depots | 1.21, 1.16, 1.20 | 1.07 |
+| One reader through the cache | 1.14, 1.19, 1.17 | 1.10 |
+| Eight readers | 1.32, 1.34, 1.35 | 1.34 |
+| Copies that the sources read for them | 1.11, 1.10, 1.12 | 1.10 |
+| A later reader | 0.15, 0.18, 0.14 | 0.16 |
+| Copies read for it | 0.00, 0.00, 0.01 | 0.00 |
+
+## What went wrong
+
+The first version went direct when a second attempt through the cache was as late as any other request, and suspended the cache as well.
+At a load average of 450 the eight readers all did so, and never recovered: 3,000 connections were in their handshakes, round trips in the
+emulator took 8 s, and nothing arrived. Silence on a congested link is no evidence against a cache, and leaving it multiplies the load. The last
+attempt now gets four times as long, and the cache is suspended only after a direct read has delivered what it did not. The change was not
+measured at that load. The first guess was that the cache caused the collapse, but eight direct readers without any cache collapsed in the same way
+at a load average of 130.
