@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/version"
 	"github.com/suvela/depotfs/internal/depot"
+	"github.com/suvela/depotfs/internal/depot/cache"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -88,7 +89,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
-				Cache: &pb.CacheStatus{SizeBytes: status.Cache.SizeBytes, HitBytes: status.Cache.HitBytes, MissBytes: status.Cache.MissBytes},
+				Cache: n.advertiseCache(status.Cache),
 			}
 		},
 		OnManagersChanged: func(addresses []string) {
@@ -103,4 +104,12 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 			}
 		},
 	}
+}
+
+// advertiseCache returns nil for a depot with a rate limit, since as a cache it would limit every reader at its site.
+func (n *runningNode) advertiseCache(status cache.Status) *pb.CacheStatus {
+	if n.config.MaxRate > 0 {
+		return nil
+	}
+	return &pb.CacheStatus{SizeBytes: status.SizeBytes, HitBytes: status.HitBytes, MissBytes: status.MissBytes}
 }

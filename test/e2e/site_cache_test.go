@@ -147,3 +147,13 @@ func TestCacheGivesItsSpaceToReplicas(t *testing.T) {
 	})
 	c.requireGet()
 }
+
+func TestDepotWithARateLimitIsNotUsedAsACache(t *testing.T) {
+	t.Parallel()
+	c := startCacheCluster(t, 64<<20)
+	c.Stop(c.cache)
+	c.Command("depot", "run", "--dir", string(c.cache.Directory), "--stop-on-eof", "--bwlimit", "1MB").WithStdin(bytes.NewReader(nil)).Run().RequireExitCode(0)
+	c.restartCache()
+	c.requireGet()
+	require.Zero(t, c.getCacheMetric("cache_miss_bytes_total"))
+}
