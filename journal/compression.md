@@ -54,3 +54,28 @@ An on/off switch on CPU load would alternate between the link's rate and the com
 A depot whose CPU is saturated by decoding stores has no way to tell the sender.
 
 Wrong guess: that a hop's first write is a usable sample. Under load it was sometimes only the item's header, and the body stayed plain. A stream now waits for 4 KiB.
+
+## Measurements
+
+Commit f0d7054 against its parent, alternately. `bench/links real-data` at 100 Mbit/s, in seconds, as minimum / median / maximum of three.
+The machine's load average was between 30 and 450 on 32 cores, so the maxima and some medians measure the machine. The openPMD data was not used for tuning.
+
+| Data | put before | put after | get before | get after |
+|---|---|---|---|---|
+| `example_plt_2d` | 44 / 47 / 52 | 31 / 37 / 63 | 44 / 46 / 64 | 30 / 31 / 43 |
+| `example_plt_3d` | 94 / 96 / 118 | 31 / 33 / 70 | 92 / 92 / 124 | 31 / 31 / 32 |
+| openPMD `example-3d` | 44 / 47 / 76 | 24 / 28 / 75 | 42 / 44 / 47 | 25 / 26 / 34 |
+| Random | 29 / 32 / 52 | 29 / 58 / 61 | 28 / 30 / 31 | 27 / 28 / 39 |
+
+The random puts were inconclusive, so they were repeated on a separate machine, with the case of a client short of CPU. Every run, in seconds:
+
+| Case | put before | put after | get before | get after |
+|---|---|---|---|---|
+| 100 MiB random, 100 Mbit/s | 12.8, 11.8, 10.6 | 10.5, 12.1 | 11.0, 10.7, 10.6 | 12.6, 10.8 |
+| 2 GiB random, 4 Gbit/s, 20 ms, client on 2 cores | 13.4, 5.9, 5.9 | 5.5, 5.5 | 7.8, 5.2, 4.8 | 4.8, 5.0 |
+| The client's user CPU time in these | 4.7, 5.8, 5.5 | 5.4, 5.6 | 2.7, 2.6, 2.6 | 2.4, 2.6 |
+| 2 GiB of noisy floats, the same client | 5.2, 15.0, 5.8 | 14.3, 6.1 | 7.9, 4.7, 7.1 | 4.6, 4.6 |
+
+A third run of the new commit exceeded the 45 s allowed for all three cases and left no output; the parent's runs took 34 to 44 s, and both
+commits had puts of 14 s. Its cause is unknown, and eight further puts and gets of mixed data showed no stall. This noise cannot resolve a
+difference of 2%. The client short of CPU spent about 30% more CPU time on floats, and may lose a few percent on `put`.
