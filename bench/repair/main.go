@@ -29,7 +29,7 @@ const largeSiteDepots = 40
 type options struct {
 	siteCount, lostSiteCount int
 	dataSize, extentSize     units.Size
-	megabits                 float64
+	megabits, lossRate       float64
 	roundTrip                time.Duration
 	repairWindow, outage     time.Duration
 	hasUsers                 bool
@@ -44,6 +44,7 @@ func main() {
 	flag.Var(&o.dataSize, "size", "bytes saved from the failing sites")
 	flag.Var(&o.extentSize, "extent-size", "length of an extent")
 	flag.Float64Var(&o.megabits, "mbit", 50, "capacity of each site's link, in Mbit/s")
+	flag.Float64Var(&o.lossRate, "loss", 0, "fraction of packets lost in each direction")
 	flag.DurationVar(&o.roundTrip, "rtt", 80*time.Millisecond, "round-trip time between sites")
 	flag.DurationVar(&o.repairWindow, "repair-window", 2*time.Minute, "W")
 	flag.DurationVar(&o.outage, "outage", 0, "restart the failed sites after this long (default never)")
@@ -70,19 +71,19 @@ func (o options) runPhases() error {
 	if _, err := testbinary.Build(directory); err != nil {
 		return err
 	}
-	if err := runInNetwork("save", directory, 10000, 0); err != nil {
+	if err := runInNetwork("save", directory, 10000, 0, 0); err != nil {
 		return err
 	}
-	return runInNetwork("measure", directory, o.megabits, o.roundTrip)
+	return runInNetwork("measure", directory, o.megabits, o.lossRate, o.roundTrip)
 }
 
-func runInNetwork(phase, directory string, megabits float64, roundTrip time.Duration) error {
+func runInNetwork(phase, directory string, megabits, lossRate float64, roundTrip time.Duration) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	command := exec.Command("go", "run", "github.com/suvela/depotfs/bench/wan", "-mbit", fmt.Sprint(megabits), "-rtt", roundTrip.String(),
-		self, "-phase", phase, "-directory", directory)
+		"-loss", fmt.Sprint(lossRate), self, "-phase", phase, "-directory", directory)
 	command.Args = append(command.Args, os.Args[1:]...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	return command.Run()
