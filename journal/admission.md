@@ -67,6 +67,10 @@ After those, 3 of 26 runs on idle 4-core machines still missed W, by 1 to 17 ext
 | Evictions shared jobs with ordinary trims, and both waited 5 s for a site that accepted no connection | Evictions have their own jobs, and the leader's probes penalize a site before any request does |
 | Pacing to 3W/4 left 5 s for a shortage that the last copies revealed | W/4 while space is short |
 
+With those, 28 of 30 runs passed. Seed 15 failed two of three: a partition took 4 s to detect, the wait of W/8 followed, and "evictions
+first" then chose 3,863 displacements in a pool with 8,000 files of 2 KiB, which took four busy cores 9 s to plan and run. So the wait now
+counts from the missed heartbeat, and an eviction is preferred only to the move of an extent up to eight times as long.
+
 Keeping uploads off the reserved sites was considered and not built: clients place from a cached directory, and were admitted to that space.
 
 ## Allocations of a rolled-back disk

@@ -13,7 +13,9 @@ const (
 	// maxOptionalRows bounds what one pass reads for copies that are not essential.
 	maxOptionalRows = 1 << 20
 	// lookaheadRows is divided among the depots, and bounds what a pass reads only to choose better candidates.
-	lookaheadRows = 1 << 15
+	lookaheadRows = 1 << 16
+	// evictionWeight is how many evictions are preferred to one move. An eviction adds free space, and a move only relocates it.
+	evictionWeight = 8
 )
 
 // candidateReader supplies one pass of a [roomPlanner] with the replicas that it could displace.
@@ -57,17 +59,16 @@ func (r *candidateReader) scanDepot(depot catalog.DepotNumber, isEssential bool)
 	}
 }
 
-// compareCandidates puts extents with replicas above k first, because an eviction adds free space and a
-// move only relocates it. Of each kind the longest come first, which need the fewest displacements.
+// compareCandidates puts the longest extents first, which need the fewest displacements.
 func compareCandidates(a, b *extentState) int {
-	return cmp.Or(cmp.Compare(rankCandidate(a), rankCandidate(b)), cmp.Compare(b.Length, a.Length))
+	return cmp.Compare(weighCandidate(b), weighCandidate(a))
 }
 
-func rankCandidate(extent *extentState) int {
+func weighCandidate(extent *extentState) int64 {
 	if k := extent.content.Policy.MinReplicas; len(extent.Replicas) > k && len(extent.listVerifiedLastingSites()) > k {
-		return 0
+		return extent.Length * evictionWeight
 	}
-	return 1
+	return extent.Length
 }
 
 func (r *candidateReader) readExtents(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {

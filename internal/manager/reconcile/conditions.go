@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/renewal"
 )
 
@@ -33,10 +34,20 @@ func readConditions(view *catalog.View, resolver *renewal.Resolver) depotConditi
 			conditions[depot.Number] = conditionDraining
 		case entry.IsOffline():
 			leaseAtOutage := resolver.Leases.GetCoverage(depot.ID).EarliestDeadline.Sub(entry.OfflineSince)
-			conditions[depot.Number] = classifyOutage(time.Since(entry.OfflineSince), leaseAtOutage, view.Settings())
+			conditions[depot.Number] = classifyOutage(time.Since(findOutageStart(entry, resolver.Directory.GetHeartbeatInterval())), leaseAtOutage, view.Settings())
 		}
 	}
 	return conditions
+}
+
+// findOutageStart returns when an offline depot's next heartbeat was due, or when it was marked
+// offline if that is sooner. So the time that it took to detect a silent depot is part of the wait for it.
+func findOutageStart(entry directory.Entry, heartbeatInterval time.Duration) time.Time {
+	dueAt := slices.MaxFunc([]time.Time{entry.LastHealthyAt.Add(heartbeatInterval), entry.LastGrantAt}, time.Time.Compare)
+	if !entry.LastHealthyAt.IsZero() && dueAt.Before(entry.OfflineSince) {
+		return dueAt
+	}
+	return entry.OfflineSince
 }
 
 // classifyOutage waits for a depot for half of the lease that it had when it

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/manager/renewal/lease"
 )
 
@@ -28,4 +29,19 @@ func TestRepairDeadlineCountsFromTheOldestOutageNotFromItsDetection(t *testing.T
 	f.Resolver.Directory.SetRenewalFailing(f.Depots[2].ID, true)
 	f.SendHeartbeat(2)
 	require.Equal(t, sweptAt.Add(3*time.Hour), current.getRepairDeadline(extent))
+}
+
+func TestOutageStartsWhenAHeartbeatWasDue(t *testing.T) {
+	heardAt := time.Now()
+	for name, test := range map[string]struct {
+		entry    directory.Entry
+		expected time.Duration
+	}{
+		"a timeout":           {directory.Entry{LastHealthyAt: heardAt, OfflineSince: heardAt.Add(5 * time.Second)}, time.Second},
+		"a later grant":       {directory.Entry{LastHealthyAt: heardAt, LastGrantAt: heardAt.Add(2 * time.Second), OfflineSince: heardAt.Add(5 * time.Second)}, 2 * time.Second},
+		"a closed connection": {directory.Entry{LastHealthyAt: heardAt, OfflineSince: heardAt.Add(time.Millisecond)}, time.Millisecond},
+		"no heartbeat":        {directory.Entry{OfflineSince: heardAt}, 0},
+	} {
+		require.Equal(t, test.expected, findOutageStart(test.entry, time.Second).Sub(heardAt), name)
+	}
 }
