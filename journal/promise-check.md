@@ -360,7 +360,7 @@ machine. Three of them kill, pause or wipe two of seven sites at a time for 70 s
 | Probes | Single sequences of commands, each aimed at an assumption found by reading the code |
 
 Nothing is compressed on loopback, so the upgrade and the readers use 10 ms links of `bench/wan`.
-Node faults exposed no loss and no wrong byte. Every finding came from reading the code, and needs no fault:
+No run returned a wrong byte. Every finding began with reading the code, and only the last needs a fault:
 
 | # | Finding | Fix |
 |---|---|---|
@@ -373,7 +373,8 @@ Node faults exposed no loss and no wrong byte. Every finding came from reading t
 | 44 | **False success.** `put --include` cleared the marks of an interrupted `put` of the whole tree, so `get` exited 0 with a part | A selection supersedes only itself |
 | 45 | A file lost its group when `put` appended to it | It is kept, as in any other replacement |
 | 46 | The documents called the mount linearizable, but a change is visible to others while it still waits for the mount's lease. From reading the code | They now promise what the brief does: no acknowledged change is missed |
+| 47 | **Loss of the trash.** A leader that had just started counted the depots that it had not heard from as full, and purged the trash for an open upload | No purge until every depot has reported or timed out |
 
 Left as they are: the owner of a shared parent can still `chmod` or move it on purpose. A multipart copy of a private object has mode 644,
-like any new multipart object. `trash restore` does not wait when it is refused, as it was once, just after nodes had restarted. A wrong
-guess: a new leader that has not heard from its depots was expected to purge the trash for a waiting upload, and did not in three outages.
+like any new multipart object. `trash restore` does not wait when it is refused, as it was once, just after nodes had restarted. Finding 47 was first taken for a wrong
+guess: its scenario passed four times, and failed twice in the fifth run, at a load average above 200.

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -34,6 +35,9 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shor
 		}
 		return p.isPlentiful, err
 	}
+	if current.hasUnreportedDepot() {
+		return false, nil
+	}
 	hasTrash, trashErr := current.view.HasTrash()
 	neededBytes, err := current.estimatePurgeBytes(shortages)
 	if neededBytes == 0 && time.Since(p.reportedAt) > p.getFreeReportDelay() {
@@ -51,6 +55,15 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shor
 	p.config.Logger.Info("purged trash to make room", "bytes", purgedBytes)
 	p.reportedAt, p.collectedAt = time.Now().Add(p.getFreeReportDelay()), time.Now().Add(current.view.Settings().RepairWindow/graceDivisor)
 	return p.isPlentiful, nil
+}
+
+// hasUnreportedDepot reports whether a depot has neither sent this manager a heartbeat nor timed out, as just
+// after a start. Its free space then counts as zero, which must not cost the trash.
+func (s *snapshot) hasUnreportedDepot() bool {
+	return slices.ContainsFunc(s.view.Depots().List(), func(depot catalog.Depot) bool {
+		entry := s.resolver.Directory.Get(depot.ID)
+		return !entry.Online && !entry.IsOffline()
+	})
 }
 
 func hasUncollectedFiles(view *catalog.View) (bool, error) {

@@ -1,0 +1,37 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func TestDepotsThatHaveNotReportedDoNotCostTheTrash(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/removed", 1, 1, 2, 3)
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
+	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: 1000, Policy: &pb.Policy{MinReplicas: 3}}, 1<<20)
+	require.NoError(t, err)
+	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
+	hasTrashAfterPass := func() bool {
+		current := d.newSnapshot(f.Catalog.GetView())
+		defer current.Close()
+		_, err := purger.purgeForSpace(t.Context(), current, nil)
+		require.NoError(t, err)
+		hasTrash, err := f.Catalog.GetView().HasTrash()
+		require.NoError(t, err)
+		return hasTrash
+	}
+
+	f.Resolver.Directory = directory.New(f.Logger, &f.Revocations) // as after a restart
+	f.SendHeartbeat(1)
+	f.SendHeartbeat(2)
+	require.True(t, hasTrashAfterPass())
+
+	f.fillDepot(3, 0)
+	f.SendHeartbeat(3)
+	require.False(t, hasTrashAfterPass(), "a depot that is really full needs the space")
+}
