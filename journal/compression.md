@@ -79,3 +79,6 @@ The random puts were inconclusive, so they were repeated on a separate machine, 
 A third run of the new commit exceeded the 45 s allowed for all three cases and left no output; the parent's runs took 34 to 44 s, and both
 commits had puts of 14 s. Its cause is unknown, and eight further puts and gets of mixed data showed no stall. This noise cannot resolve a
 difference of 2%. The client short of CPU spent about 30% more CPU time on floats, and may lose a few percent on `put`.
+
+Nine more transfers of 60 MiB of random data at 100 Mbit/s showed no loss. As minimum / median / maximum, `put` took 7.1 / 7.6 / 8.1 s before and
+6.9 / 7.4 / 8.5 s after, and `get` 6.9 / 7.2 / 7.5 s before and 6.8 / 7.1 / 7.9 s after.
