@@ -119,8 +119,8 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 			}
 		}
 		switch {
-		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable):
-			// Either end may be the cause: a site that cannot connect outward reaches no target.
+		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable) && !slices.Contains(s.flow.ListSlowSites(), depot.Site):
+			// Unless the target's full link explains it, either end may be the cause: a site that cannot connect outward reaches no target.
 			s.health.Avoid(t.getSender(hop).ID, failedLinkAvoidance)
 			s.health.RequireProbe(depot.Depot)
 		case depotErr != nil:
