@@ -116,6 +116,13 @@ the saved bytes are now also compared with the limit (commit b458af4, mapped bac
 | 153 | The room planner counted on optional moves, which run after every repair. This was read from the log and the code, and not isolated |
 | 1 | `chmod` of one entry exited 6 after it had taken effect, if the entry was then moved |
 
+**Open: a commit that outlives its leases** (seed 211). Six of seven managers paused for 13.5 s, with L = 12 s, within 50 ms of the start
+of an upload, which was never acknowledged. When they resumed, a file of it appeared, and the managers logged lapsed replicas; a later
+`verify` found no good one. The commit was presumably in the paused managers' logs only, so nobody renewed it. The state machine cannot reject
+such an entry, because it has no clock but the log's. This is past the promise (fewer than k sites, acknowledged files), but it contradicted
+"whole or unchanged" in the guarantees, which now state the exception. A fix would commit in two steps, and cost every upload a round of consensus.
+The `verify` that points out bit rot no longer fails the run for the projects; their finished trees are still all read at the end.
+
 ## Trees
 
 Eight clients race on projects of 12 trees and 15 names. One Porcupine model covers uploads, moves, removals, restores, mode changes,
