@@ -7,7 +7,7 @@ no link use for a later reader, and no cost for a lone one. [The site cache](../
 
 ## Decisions
 
-Only the chosen options were built. The others were rejected on the reasons given, not measured.
+Only the chosen options in this table were built. The others were rejected on the reasons given, not measured.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -34,6 +34,17 @@ memory speed would make every miss look late. So a hit becomes a local stream, a
 | Copies that the sources read for them | 1.11, 1.10, 1.12 | 1.10 |
 | A later reader | 0.15, 0.18, 0.14 | 0.16 |
 | Copies read for it | 0.00, 0.00, 0.01 | 0.00 |
+
+The extra tenth of a copy came from attempts that were taken for late. Two variants, one run each, beside a run that gave 1.39 and 1.07 copies:
+
+| Variant | Time | Copies | Why it was not kept |
+|---|---|---|---|
+| `cachedLateFactor` for every attempt | 1.29 | 1.02 | A lone reader would leave a slow source four times later |
+| `cachedLateFactor` of 16 | 1.31 | 1.02 | A cache that is paused at the end of a download would cost over 10 s |
+
+The link layer then began to scale its timeouts with the queue, and to wait for agreeing probes before it starts its streams. After that, eight readers
+took 1.30 and 1.33 with 1.01 copies, and the older build 1.41 with 1.14 at the same time. But a lone reader took 1.24 and 1.29, against 1.17 and 1.18 at a site
+without depots and 1.14 for the older build. That loss has not been explained. With a load average up to 300, eight readers took 1.67 to 1.87 (1.66 with loss), and a lone one 1.20 to 1.44.
 
 ## What went wrong
 
