@@ -2,6 +2,7 @@ package depot_test
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,9 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	defer manager.Close()
 	items, nextCursor, err := manager.ListAllocations(t.Context(), depot, 0)
 	require.NoError(t, err)
+	require.Len(t, items, 1)
+	require.InDelta(t, time.Hour, items[0].LeaseRemaining, float64(10*time.Minute))
+	stored.LeaseRemaining = items[0].LeaseRemaining
 	require.Equal(t, []depotclient.InventoryItem{stored}, items)
 	require.Zero(t, nextCursor)
 	items, _, err = manager.ListAllocations(t.Context(), depot, 1000)
