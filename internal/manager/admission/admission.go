@@ -163,8 +163,8 @@ func (p Pool) checkTargets(total Demand, needsSlack bool) error {
 		getBytes = getRepairBytes
 	}
 	if capacities := listBytes(p.Sites, getBytes); !canPlace(capacities, total.listLoads(getTargetReplicas)) {
-		return fmt.Errorf("too little space: %s of files would have %s of replicas at distinct sites, which do not fit on %d sites that can hold %s",
-			formatSize(total.CountBytes()), formatSize(total.countReplicatedBytes(getTargetReplicas)), len(p.Sites), formatSize(sumBytes(capacities)))
+		return fmt.Errorf("too little space: %s of files would have %s of replicas at distinct sites, which do not fit on %s",
+			formatSize(total.CountBytes()), formatSize(total.countReplicatedBytes(getTargetReplicas)), formatCapacities(capacities))
 	}
 	return nil
 }
@@ -188,8 +188,17 @@ func (p Pool) checkLoss(total Demand, lostCount int) error {
 	if lostCount > 0 {
 		shortage += fmt.Sprintf(" would remain to repair the loss of the largest %d of %d sites", lostCount, len(p.Sites))
 	}
-	return fmt.Errorf("%s: %s of files need their replicas at distinct sites, which do not fit on %d sites that can hold %s",
-		shortage, formatSize(total.CountBytes()), len(capacities), formatSize(sumBytes(capacities)))
+	return fmt.Errorf("%s: %s of files need their replicas at distinct sites, which do not fit on %s",
+		shortage, formatSize(total.CountBytes()), formatCapacities(capacities))
+}
+
+// formatCapacities includes the smallest of unequal capacities, because it can be the limit when their sum is not.
+func formatCapacities(capacities []float64) string {
+	text := fmt.Sprintf("%d sites that can hold %s", len(capacities), formatSize(sumBytes(capacities)))
+	if len(capacities) > 0 && slices.Min(capacities) < slices.Max(capacities) {
+		text += ", the smallest only " + formatSize(slices.Min(capacities))
+	}
+	return text
 }
 
 // getRequiredLosses returns the highest min(k - 1, sites - k) of any class. The

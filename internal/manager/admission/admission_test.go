@@ -115,3 +115,10 @@ func TestRuleMatchesMaxFlow(t *testing.T) {
 	}
 	require.InDelta(t, caseCount/2, admittedCount, caseCount/3, "the cases must test both answers")
 }
+
+func TestRefusalGivesTheSmallestOfUnequalSites(t *testing.T) {
+	policy := newPolicy(3, 3)
+	require.ErrorContains(t, newPool(1<<30, 1<<30, 1<<30, 1<<30, 1<<20).CheckUpload(policy, 2<<20), "the smallest only 1.0 MiB")
+	require.NotContains(t, newPool(1<<20, 1<<20, 1<<20).CheckUpload(policy, 2<<20).Error(), "smallest")
+	require.Error(t, newPool().CheckUpload(policy, 1))
+}
