@@ -73,6 +73,7 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 	sources := []exnode.File{upload.record}
 	for _, part := range selected {
 		sources = append(sources, part.entry.File)
+		attributes.Mode &= part.getPermittedMode()
 	}
 	err = s.writeObject(ctx, completion.Destination, 0, func(ifVersion *exnode.Version) error {
 		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath(), KeepMode: true})

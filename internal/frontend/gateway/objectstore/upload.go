@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"path"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	uploadIDLength  = 40
 	// uploadFileMode is private, because the destination may be in a directory that others cannot search.
 	uploadFileMode = 0o600
+	// sourceModeHeader is stored with a copied part, so that a copy of a private object is private too.
+	sourceModeHeader = "source-mode"
 
 	// MaxPartNumber is the highest number of a part. The lowest is 1.
 	MaxPartNumber = 10000
@@ -137,11 +140,15 @@ func (s Store) ListUploads(ctx context.Context, bucket string, query ListQuery, 
 
 // PutPart saves or replaces a part, with the k of the gateway that created the upload.
 func (s Store) PutPart(ctx context.Context, upload Upload, number int, content *payload.Reader) (Properties, error) {
+	return s.savePart(ctx, upload, number, content, nil)
+}
+
+func (s Store) savePart(ctx context.Context, upload Upload, number int, content *payload.Reader, headers Headers) (Properties, error) {
 	if err := content.RequireAlgorithm(upload.ChecksumAlgorithm); err != nil {
 		return Properties{}, err
 	}
 	options := client.PutOptions{Replicas: upload.record.Policy.MinReplicas, Retention: uploadRetention, ExtentSize: choosePartExtentSize(number, content.Size())}
-	return s.saveFile(ctx, upload.getPartPath(number), content, nil, uploadFileMode, options)
+	return s.saveFile(ctx, upload.getPartPath(number), content, headers, uploadFileMode, options)
 }
 
 // choosePartExtentSize keeps an object of up to 5 TiB within the 131,072 extents that Concatenate accepts.
@@ -157,8 +164,17 @@ func choosePartExtentSize(number int, partSize int64) int64 {
 // CopyPart saves a range of source as a part. The bytes pass through the gateway, which must compute their MD5.
 func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source Object, byteRange Range) (Properties, error) {
 	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
-		return s.PutPart(ctx, upload, number, content)
+		return s.savePart(ctx, upload, number, content, Headers{sourceModeHeader: strconv.FormatUint(uint64(source.entry.Mode.Perm()), 8)})
 	})
+}
+
+// getPermittedMode returns the permission bits that an object may have if it contains the part.
+func (p Part) getPermittedMode() fs.FileMode {
+	mode, err := strconv.ParseUint(p.Headers[sourceModeHeader], 8, 32)
+	if err != nil {
+		return fs.ModePerm // the part was not copied
+	}
+	return fs.FileMode(mode)
 }
 
 // ListParts returns, in order, up to limit parts whose numbers exceed startAfter.
