@@ -119,7 +119,9 @@ func (f sourceFixture) testEditDuringUpload(t *testing.T) {
 	const size = 48 << 20
 	for name, directory := range mountUntrustedFileSystems(t) {
 		overwriteKeepingTimes(t, directory+"/file", 'a', size)
-		put := f.newUpload(t, directory+"/file", "/overwritten/"+name).Start()
+		put := f.newUpload(t, directory+"/file", "/overwritten/"+name)
+		put.Args = append(put.Args, "--bwlimit", "12MB") // the edit then comes seconds before the end
+		put.Start()
 		process, err := procfs.NewProc(put.Process.Pid)
 		require.NoError(t, err)
 		for startedAt := time.Now(); ; {
@@ -135,7 +137,7 @@ func (f sourceFixture) testEditDuringUpload(t *testing.T) {
 		require.NoError(t, put.Process.Signal(syscall.SIGCONT))
 		put.Wait().RequireExitCode(0)
 		saved := f.readRemoteFile(t, "/overwritten/"+name)
-		require.Equal(t, size, max(strings.Count(saved, "a"), strings.Count(saved, "b")), "%s: two versions are mixed", name)
+		require.Equal(t, size, strings.Count(saved, "b"), "%s: the edit was not noticed", name)
 	}
 }
 
