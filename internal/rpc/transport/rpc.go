@@ -15,8 +15,8 @@ func NewHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
 }
 
-// LeaderHeader, in a manager's response, has the address of the manager that it takes for the leader.
+// LeaderHeader has, in a manager's response, the address of the manager that it takes for the leader.
 const LeaderHeader = "Depotfs-Leader"
 
-// BusySiteHeader, in a response of the file service, has one value for each site whose uplink an upload needs.
+// BusySiteHeader has, in a response of the file service, one value for each site whose uplink an upload needs.
 const BusySiteHeader = "Depotfs-Busy-Site"
