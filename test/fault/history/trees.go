@@ -337,7 +337,11 @@ func (h *History) CountTreeOutcomes() map[OperationKind]map[Outcome]int {
 // checkTreeAvailability keeps checkTrees from passing because nothing succeeded, or because the final state went unread.
 func (h *History) checkTreeAvailability(result *Result) {
 	for kind, counts := range h.CountTreeOutcomes() {
-		result.require(counts[Succeeded] > 0, "no %s request succeeded: %v", kind, counts)
+		// As for files, a refusal during a shortage is a right answer.
+		wasDueRefusal := slices.ContainsFunc(h.TreeOperations, func(o TreeOperation) bool {
+			return o.Kind == kind && o.Outcome == Refused && slices.ContainsFunc(h.Shortages, o.overlaps)
+		})
+		result.require(counts[Succeeded] > 0 || wasDueRefusal, "no %s request succeeded: %v", kind, counts)
 	}
 	for _, operation := range h.TreeOperations {
 		if operation.IsFinal {
