@@ -78,6 +78,8 @@ func (p Pool) CheckUpload(policy exnode.Policy, byteCount int64) error {
 // refuses what would make it worse, and nothing else.
 func (p Pool) CheckChange(change Demand) error {
 	total := SumDemands(p.Stored, p.Reserved, change)
+	// A change that lost a race can subtract from a class that is gone. Its commit reports the conflict.
+	maps.DeleteFunc(total.Classes, func(_ Class, byteCount int64) bool { return byteCount < 0 })
 	for _, pinned := range slices.Sorted(maps.Keys(change.Pins)) {
 		if change.Pins[pinned] > 0 {
 			if err := p.checkPin(pinned, total.Pins[pinned]); err != nil {

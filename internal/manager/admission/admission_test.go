@@ -80,6 +80,11 @@ func TestOvercommittedPoolRefusesOnlyGrowth(t *testing.T) {
 	require.Equal(t, []int{0, 1}, []int{repairable, required})
 }
 
+func TestStaleChangeIsNotRefusedForSpace(t *testing.T) {
+	pool := newPool(100, 100, 100, 100, 100, 100).withStored(newPolicy(3, 3), 1)
+	require.NoError(t, pool.CheckChange(SumDemands(NewDemand(newPolicy(3, 4), -1), NewDemand(newPolicy(3, 5), 1))))
+}
+
 // The oracle tries every set of lost sites, and knows nothing of the rule's formula.
 func TestRuleMatchesMaxFlow(t *testing.T) {
 	random, admittedCount := rand.New(rand.NewPCG(1, 0)), 0
