@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -75,6 +74,7 @@ func TestReaderSparesASiteThatIsWriting(t *testing.T) {
 	harness.WriteRandomFile(t, source, 2<<20)
 	writer := cluster.AdminAt(sites[0])
 	writer.MustRun("put", source, "/saved", "--extent-size", "64KiB", "--site", string(sites[0]), "--site", string(sites[1]), "--site", string(sites[2]))
+	cluster.Kill(cluster.Depots()[3]) // the reader's site cache would answer every read after the first
 	countReadsFromWriter := func() (count int) {
 		for range 20 {
 			reader := cluster.NewClient(sites[3])
@@ -89,7 +89,7 @@ func TestReaderSparesASiteThatIsWriting(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the idle site is read", func() bool { return countReadsFromWriter() > 0 })
 
-	require.NoError(t, os.Truncate(source, 100<<20))
+	harness.WriteRandomFile(t, source, 100<<20)
 	upload := writer.Command("put", source, "/large", "--bwlimit", "100kB").Start()
 	harness.WaitUntil(t, "the writing site is not read", func() bool { return countReadsFromWriter() == 0 })
 	require.NoError(t, upload.Process.Kill())
