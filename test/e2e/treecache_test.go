@@ -72,7 +72,10 @@ func TestTreeCacheShowsEveryAcknowledgedChange(t *testing.T) {
 	var background errgroup.Group
 	background.Go(func() error {
 		for index := 0; ctx.Err() == nil; index++ {
-			for range cache.List(ctx, path.Dir(paths[index%len(paths)])) { //nolint:errcheck,revive // only the requests matter
+			for _, err := range cache.List(ctx, path.Dir(paths[index%len(paths)])) {
+				if err != nil {
+					break // the directory may be gone; only the requests matter
+				}
 			}
 			time.Sleep(time.Millisecond)
 		}
