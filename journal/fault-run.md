@@ -123,6 +123,27 @@ such an entry, because it has no clock but the log's. This is past the promise (
 "whole or unchanged" in the guarantees, which now state the exception. A fix would commit in two steps, and cost every upload a round of consensus.
 The `verify` that points out bit rot no longer fails the run for the projects; their finished trees are still all read at the end.
 
+### New seeds on successive code
+
+Each ran once for 4 minutes on a 4-core virtual machine. Every failure is explained above or below.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| a0d9311 | 101 to 130 | 108, 110, 125 |
+| 98f7e23 | 131 to 160 | 141, 153 |
+| 2bfb8d8 | 161 to 190 | 179 |
+| 2497879 | 191 to 204 | 204 |
+| f8df6af, before its rebase | 205 to 234 | 211 |
+| a9435da, with a trial of the link layer's limit for repair | 235 to 254 | 237: the trial divided by zero, and was not merged. 251: a wrong check |
+| 39eec73 | 401 to 430 | None |
+
+**Open: seed 15** misses W in its second round in most runs, and in all three on 39eec73 (1, 10 and 53 extents). In an earlier run, 10 s
+passed before the first plan, which had 3,863 displacements of mostly 2 KiB files, and a second round began 3 s before the end. In one run
+of six on a9435da, a manager that had been cut off for 35 s was also still 4,860 entries behind 20 s later, with half a core to itself.
+
+**A wrong check, twice.** "Each kind of request on trees succeeds at least once" failed seeds 251 and 237 (the latter on 39eec73), whose full
+pools had lost sites and rightly refused uploads and restores. The rule now yields to such refusals, as the one for files does.
+
 ## Trees
 
 Eight clients race on projects of 12 trees and 15 names. One Porcupine model covers uploads, moves, removals, restores, mode changes,

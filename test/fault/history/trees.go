@@ -337,9 +337,9 @@ func (h *History) CountTreeOutcomes() map[OperationKind]map[Outcome]int {
 // checkTreeAvailability keeps checkTrees from passing because nothing succeeded, or because the final state went unread.
 func (h *History) checkTreeAvailability(result *Result) {
 	for kind, counts := range h.CountTreeOutcomes() {
-		// As for files, a refusal during a shortage is a right answer.
+		// As for files, a refusal during a shortage is a right answer. Without uploads, the other requests may find no tree.
 		wasDueRefusal := slices.ContainsFunc(h.TreeOperations, func(o TreeOperation) bool {
-			return o.Kind == kind && o.Outcome == Refused && slices.ContainsFunc(h.Shortages, o.overlaps)
+			return (o.Kind == kind || o.Kind == PutTree) && o.Outcome == Refused && slices.ContainsFunc(h.Shortages, o.overlaps)
 		})
 		result.require(counts[Succeeded] > 0 || wasDueRefusal, "no %s request succeeded: %v", kind, counts)
 	}
