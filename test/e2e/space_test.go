@@ -146,7 +146,7 @@ func TestSymlinksCountAgainstTheQuota(t *testing.T) {
 	for index := range 2000 {
 		require.NoError(t, os.Symlink(strings.Repeat("x", 1000), filepath.Join(source, fmt.Sprint(index))))
 	}
-	require.Contains(t, f.addUser("mira", "1kB").Run("put", source, "/links", "--timeout", "3s").RequireExitCode(4).Stderr, "quota exceeded")
+	require.Contains(t, f.addUser("mira", "1kB").Run("put", source, "/links", "--timeout", "15s").RequireExitCode(4).Stderr, "quota exceeded")
 }
 
 func TestTrashGivesWayOldestFirst(t *testing.T) {

@@ -80,13 +80,19 @@ func TestPutFindsSilentDamageBeyondItsRereadBudget(t *testing.T) {
 			_ = os.Chtimes(path, time.Time{}, modTime) // a replica of the previous content may have just been freed
 		}
 	}
+	// A running depot could copy a replica that is still intact over one that was just overwritten.
+	overwriteWhilePaused := func(modTime time.Time) {
+		cluster.Pause(cluster.Depots()...)
+		defer cluster.Resume(cluster.Depots()...)
+		overwriteReplicas(modTime)
+	}
 	require.True(t, isSent())
 	require.False(t, isSent())
-	overwriteReplicas(time.Now())
+	overwriteWhilePaused(time.Now())
 	require.True(t, isSent())
 
 	// A budget that is smaller than the file still covers its first bytes.
-	overwriteReplicas(time.Now().Add(-time.Hour))
+	overwriteWhilePaused(time.Now().Add(-time.Hour))
 	engine.RereadBytes = 1
 	require.True(t, isSent())
 	engine.RereadBytes = 0
