@@ -62,6 +62,26 @@ cover; and a first hop that fans out, or hops decoupled by the disk, of which th
 The first of these alone made the lossy `put` hold 380 Mbit/s, and then wait 26 s for seven extents of 32 MiB that had been cut while
 the limit was 2. The least slow site alone changed little (4.7 GB).
 
+## Open misses
+
+Every run, in seconds. A row without faults ran on 700ff44, and one with followers or on slow disks on 39eec73.
+
+| Work | Runs | What the client's trace shows |
+|---|---|---|
+| Lossy `put` of 2,880 MiB; its `get` | 67.5, 67.8, 68.8; 65.2, 64.9, 65.1 | The link needs 62.6 |
+| Its delivery to three followers | 78.7, 74.9, 74.4 | The `put` takes 69 to 74, and the last reader 5 more. On 700ff44: 75.2, 110.5, 99.2, not explained |
+| Unequal `put` of 7 GiB | 66.2, 65.6, 65.6, 66.0, 73.6 | The slow run was not examined |
+| Slow disks, `put` of 7 GiB | 38.3, 36.1, 36.1 | The link needs 30.1. Not examined |
+| Lossy `put`, with a site lost at 30 s, 700ff44 | 79.2, 79.6, 104.9 | In the slow run, requests to the lost site failed again at 93 s, a minute after it was first avoided |
+| Unequal `put`, with a site lost at 30 s, 39eec73 | 147.4, 95.7, 148.1 | See below |
+| The same, with the site lost before the start, or at about 5 s | 70.9; 75.0 | |
+
+With one of four fast sites lost, every chain needs all three others, and one of those has a single depot left. In the first slow run that depot
+was avoided for 30 s, although it was healthy, so the chains went through the sites of 100 and 50 Mbit/s. One way to blame a fast depot, a late copy from it
+to a slow one, was removed in 094e14a. Before that the runs took 147, 161, 132 and 181 s. Another way remains.
+
+Compression was first measured on an overloaded machine, where `put` had 112% (66%), 268% (128%) and 146% (54%) of the link for the three data sets.
+
 ## Wrong guesses
 
 - **That 42 streams at once are harmless.** For one client they are. With 60 clients the first version was three times slower than the

@@ -45,6 +45,7 @@ The extra tenth of a copy came from attempts that were taken for late. Two varia
 The link layer then began to scale its timeouts with the queue, and to wait for agreeing probes before it starts its streams. After that, eight readers
 took 1.30 and 1.33 with 1.01 copies, and the older build 1.41 with 1.14 at the same time. But a lone reader took 1.24 and 1.29, against 1.17 and 1.18 at a site
 without depots and 1.14 for the older build. That loss has not been explained. With a load average up to 300, eight readers took 1.67 to 1.87 (1.66 with loss), and a lone one 1.20 to 1.44.
+On an idle machine the loss is gone: a lone reader takes 1.15, and eight take 1.20.
 
 ## What went wrong
 
