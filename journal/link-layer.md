@@ -64,7 +64,7 @@ the limit was 2. The least slow site alone changed little (4.7 GB).
 
 ## Open misses
 
-Every run, in seconds. A row without faults ran on 700ff44, and one with followers or on slow disks on 39eec73.
+Every run, in seconds. The runs with followers, and those on the unequal network with a site lost, are of 39eec73, and the others of 700ff44.
 
 | Work | Runs | What the client's trace shows |
 |---|---|---|
