@@ -31,6 +31,10 @@ type spaceFixture struct {
 }
 
 func startSpaceFixture(t *testing.T, capacityUnits ...int) spaceFixture {
+	return startSpaceFixtureWithWindow(t, 8*time.Second, capacityUnits...)
+}
+
+func startSpaceFixtureWithWindow(t *testing.T, repairWindow time.Duration, capacityUnits ...int) spaceFixture {
 	t.Parallel()
 	topology := &localcluster.Topology{}
 	for index, unitCount := range capacityUnits {
@@ -40,7 +44,7 @@ func startSpaceFixture(t *testing.T, capacityUnits ...int) spaceFixture {
 	for index := range 3 {
 		topology.Sites = append(topology.Sites, localcluster.Site{Name: exnode.Site(fmt.Sprint("managers-", index)), Manager: true})
 	}
-	return spaceFixture{harness.StartCluster(t, localcluster.Options{Topology: topology, MaxLease: time.Minute, RepairWindow: 8 * time.Second}), t}
+	return spaceFixture{harness.StartCluster(t, localcluster.Options{Topology: topology, MaxLease: time.Minute, RepairWindow: repairWindow}), t}
 }
 
 func getSiteName(number int) exnode.Site { return exnode.Site(fmt.Sprintf("site-%02d", number)) }
@@ -229,7 +233,8 @@ func TestLenderRetiresADepotWithoutAnAdmin(t *testing.T) {
 }
 
 func TestLoweredCapacityMovesTheExcess(t *testing.T) {
-	f := startSpaceFixture(t, 100, 100, 100, 100)
+	// With a short window, repair would replace the depot's replicas while it restarts.
+	f := startSpaceFixtureWithWindow(t, 3*time.Minute, 100, 100, 100, 100)
 	f.preparePut("/run", 60).Run().RequireExitCode(0)
 	depot := f.NodesAt("site-01")[0]
 	config, err := depot.Directory.LoadConfig()
