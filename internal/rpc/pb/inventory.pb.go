@@ -119,6 +119,7 @@ func (x *ListAllocationsResponse) GetNextCursor() uint32 {
 
 type RefreshAllRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaseNanos    int64                  `protobuf:"varint,1,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // zero, or more than the depot's maximum, means that maximum
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +152,13 @@ func (x *RefreshAllRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RefreshAllRequest.ProtoReflect.Descriptor instead.
 func (*RefreshAllRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_inventory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RefreshAllRequest) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
 }
 
 type RefreshAllResponse struct {
@@ -555,8 +563,10 @@ const file_depotfs_v1_inventory_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x04R\x03tag\x12\x1f\n" +
 	"\vlease_nanos\x18\x05 \x01(\x03R\n" +
-	"leaseNanos\"\x13\n" +
-	"\x11RefreshAllRequest\"\x14\n" +
+	"leaseNanos\"4\n" +
+	"\x11RefreshAllRequest\x12\x1f\n" +
+	"\vlease_nanos\x18\x01 \x01(\x03R\n" +
+	"leaseNanos\"\x14\n" +
 	"\x12RefreshAllResponse\">\n" +
 	"\x10FenceTagsRequest\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\x04R\x04tags\x12\x16\n" +

@@ -54,7 +54,7 @@ const (
 type InventoryServiceClient interface {
 	// ListAllocations pages through the stored allocations.
 	ListAllocations(context.Context, *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error)
-	// RefreshAll extends every unexpired lease to the depot's maximum.
+	// RefreshAll extends every unexpired lease.
 	RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error)
 	// FenceTags makes the depot refuse further stores with these tags, and pages
 	// through the allocations that have one of them.
@@ -167,7 +167,7 @@ func (c *inventoryServiceClient) FindExpired(ctx context.Context, req *pb.FindEx
 type InventoryServiceHandler interface {
 	// ListAllocations pages through the stored allocations.
 	ListAllocations(context.Context, *pb.ListAllocationsRequest) (*pb.ListAllocationsResponse, error)
-	// RefreshAll extends every unexpired lease to the depot's maximum.
+	// RefreshAll extends every unexpired lease.
 	RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error)
 	// FenceTags makes the depot refuse further stores with these tags, and pages
 	// through the allocations that have one of them.
