@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-// The portable format is JSON Lines. It is specified in docs/exnode-format.md.
+// The portable format is JSON Lines. It is specified in docs/formats.md.
 const (
 	portableFormatName = "depotfs-exnode"
 	// PortableVersion is the version of the portable format.

@@ -6,7 +6,7 @@ The defaults described here were later replaced by an [automatic limit](stream-l
 
 With 100 clients of 40 MiB each on 1,000 depots, and every machine capped at 500 Mbit/s, the links allow a put in 20.3 s and a get in
 6.8 s. The median client came close, but the slowest took two to four times as long. The set-up is in
-[the catalog's manual](../docs/catalog.md#many-clients). Its tunnels use BBR and 60,000-byte packets, and dropped heavily: one client
+[the first release's figures](first-release-figures.md#many-clients). Its tunnels use BBR and 60,000-byte packets, and dropped heavily: one client
 machine counted 642 repeated SYNs for 4,988 connections, and 3,366 retransmission timeouts.
 
 ## Tried: a limit on TCP's retransmission backoff

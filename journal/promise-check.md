@@ -155,7 +155,7 @@ those before an error, and checked each path's history with Porcupine. Each run 
 | The first check's scripts | As above | 36,439 assertions | 13 failed: findings 19 and 20, and 11 explained below |
 | `test/fault -seed 8801 -duration 2m` | Its own | 14 checks | No violation |
 
-Within the promise, every failed read overlapped a replacement or removal of its file, as `docs/downloads.md` allows.
+Within the promise, every failed read overlapped a replacement or removal of its file, as the manual allows.
 
 | # | Finding | Outcome |
 |---|---|---|

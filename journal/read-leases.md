@@ -3,7 +3,7 @@
 ## The problem
 
 The exact mount made one linearizable read for each component of each path: `ls -lR` of 40 files took 52 s at 80 ms
-([the mount](mount.md)). `--name-cache` was fast, but showed replaced files. [Managing files](../docs/files.md#speed) has today's figures.
+([the mount](mount.md)). `--name-cache` was fast, but showed replaced files. [Managing files](../docs/performance.md#trees-of-small-files) has today's figures.
 
 ## Keeping a cache exact
 

@@ -7,7 +7,7 @@
 controller of its own: [Little's law](upload-streams.md) and [hill climbing](download-scheduling.md).
 
 All figures are from virtual machines joined by tunnels with BBR and 60,000-byte packets, each capped at 500 Mbit/s. "100 clients" is
-the set-up of [the catalog's manual](../docs/catalog.md#many-clients), as a percentage of 618 MB/s. "Wide area" is a 2.12 GB run at 80 ms
+the set-up of [the first release's figures](first-release-figures.md#many-clients), as a percentage of 618 MB/s. "Wide area" is a 2.12 GB run at 80 ms
 and 0.1% loss with three followers, for which the link needs 34 s.
 
 ## Which signal

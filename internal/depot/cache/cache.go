@@ -4,7 +4,7 @@
 // A block is first pending, while a fetch runs for it. It is then served from memory until it is
 // appended to a segment file, so no reader waits for the disk, and concurrent readers share a fetch
 // even when there is no space. Segments are deleted whole, oldest first. Nothing is synced, and
-// nothing survives a restart. docs/site-cache.md describes the design.
+// nothing survives a restart. docs/architecture.md describes the design.
 package cache
 
 import (
