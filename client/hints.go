@@ -34,7 +34,8 @@ func (c *Client) loadHints() {
 
 func (c *Client) saveHints() {
 	h := &c.hints
-	if h.stopWarmer(); h.file == nil {
+	h.stopWarmer()
+	if h.file == nil {
 		return
 	}
 	learned := hints.Hints{Managers: c.managers.GetHistory(), Depots: h.loaded.Depots}

@@ -132,7 +132,8 @@ func (c *Client) waitForPolicy(ctx context.Context, request *pb.WaitForPolicyReq
 		}
 		version, doneBytes = max(version, exnode.Version(response.GetVersion())), doneBytes+response.GetBytes()
 		reportProgress(doneBytes)
-		if lost = append(lost, response.GetLostExtents()...); response.GetNextCursor() == nil {
+		lost = append(lost, response.GetLostExtents()...)
+		if response.GetNextCursor() == nil {
 			return version, reportLostExtents(lost)
 		}
 		if response.GetVersion() != previous.GetVersion() || !proto.Equal(response.GetNextCursor(), request.Cursor) {

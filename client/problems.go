@@ -150,7 +150,8 @@ func listDepotProblems(depots []DepotStatus) (problems problemList) {
 			offlineNames = append(offlineNames, depot.Name)
 		}
 	}
-	if slices.Sort(offlineNames); len(offlineNames) > 0 {
+	slices.Sort(offlineNames)
+	if len(offlineNames) > 0 {
 		problems.addProblem(CheckDepots, `Start each one, and let it connect to the managers. For one that is gone for good, run "depotfs node revoke NAME".`,
 			"offline: %s", formatNames(offlineNames))
 	}
@@ -195,7 +196,8 @@ func listVersionProblems(versions map[string]string) (problems problemList) {
 			oldNames = append(oldNames, name)
 		}
 	}
-	if slices.Sort(oldNames); len(oldNames) > 0 {
+	slices.Sort(oldNames)
+	if len(oldNames) > 0 {
 		problems.addProblem(CheckVersions, "Upgrade them, in the order that the changelog gives.", "older than %s: %s", newest, formatNames(oldNames))
 	}
 	return problems

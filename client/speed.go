@@ -54,7 +54,8 @@ func startSpeedReports(flow *link.Flow, localDisk string, isCallingManager func(
 	}
 	window := []link.Profile{first}
 	stopSampling := wait.RunPeriodically(sampleInterval, func() {
-		if addSample(); sampleCount%samplesPerReport == 0 {
+		addSample()
+		if sampleCount%samplesPerReport == 0 {
 			window = append(window[max(0, len(window)-reportsPerWindow):], getProfile())
 			report(window[len(window)-1].Subtract(window[0]), false)
 		}

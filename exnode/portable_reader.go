@@ -95,7 +95,8 @@ func (p *Portable) validateBody(scanner *recordScanner) error {
 		if err := tree.validateNext(ExNode{File: file, Extents: scanner.readExtents(file.ExtentCount)}); err != nil {
 			return fmt.Errorf("entry %q: %w", file.Path, err)
 		}
-		if p.IsTree = p.IsTree || file.Type == TypeDirectory; file.Type == TypeFile {
+		p.IsTree = p.IsTree || file.Type == TypeDirectory
+		if file.Type == TypeFile {
 			p.FileCount, p.ByteCount = p.FileCount+1, p.ByteCount+file.Size
 		}
 	}
@@ -198,7 +199,8 @@ func newLineScanner(input io.Reader, offset int64) *recordScanner {
 // readLine returns the next line that is not blank, without its line end.
 func (s *recordScanner) readLine() ([]byte, error) {
 	for {
-		if s.lineNumber++; !s.lines.Scan() {
+		s.lineNumber++
+		if !s.lines.Scan() {
 			return nil, cmp.Or(s.lines.Err(), errTruncated)
 		}
 		if line := bytes.TrimSpace(bytes.TrimPrefix(s.lines.Bytes(), []byte(byteOrderMark))); len(line) > 0 {

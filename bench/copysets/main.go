@@ -63,7 +63,8 @@ func printRisk(name string, choose func() combination) {
 	for range extentCount {
 		sites := choose()
 		slices.Sort(sites[:])
-		if used[sites] = true; sites[0] == 0 {
+		used[sites] = true
+		if sites[0] == 0 {
 			partnersOfFirstSite[sites[1]], partnersOfFirstSite[sites[2]] = true, true
 		}
 	}

@@ -68,7 +68,8 @@ func runScenarios(ctx context.Context) error {
 		flag.Visit(func(set *flag.Flag) { arguments = append(arguments, "-"+set.Name+"="+set.Value.String()) })
 		command := exec.Command(*wanBinary, append(arguments, s.name)...)
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
-		if err = errors.Join(err, command.Run()); ctx.Err() != nil {
+		err = errors.Join(err, command.Run())
+		if ctx.Err() != nil {
 			break
 		}
 	}

@@ -60,7 +60,8 @@ func runTrial(ctx context.Context, s scenario, binary string, control roofline, 
 func (t *trial) startCluster(binary string, depotsPerSite int) (err error) {
 	topology := testbed.NewTopology(firstReaderIndex+readerCount, depotsPerSite, true)
 	for index := range topology.Sites {
-		if topology.Sites[index].Manager = index < managerCount; index >= storageSiteCount {
+		topology.Sites[index].Manager = index < managerCount
+		if index >= storageSiteCount {
 			topology.Sites[index].Depots = nil
 		}
 	}
@@ -98,7 +99,8 @@ func (t *trial) runClient(siteIndex int, arguments ...string) ([]byte, time.Dura
 	command := exec.CommandContext(t.ctx, t.Binary(), append([]string{"--config", t.ClientConfigPath(site)}, arguments...)...)
 	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.joinPath("cache-"+string(site)))
 	var stderr strings.Builder
-	if command.Stderr = &stderr; *isVerbose {
+	command.Stderr = &stderr
+	if *isVerbose {
 		command.Stderr = io.MultiWriter(&stderr, os.Stderr)
 	}
 	startedAt := time.Now()
@@ -140,7 +142,8 @@ func (t *trial) checkDownloads(source tree, count int) (err error) {
 }
 
 func (t *trial) addFigure(name string, value float64) {
-	if t.figures.AddValue(name, value); *isVerbose {
+	t.figures.AddValue(name, value)
+	if *isVerbose {
 		fmt.Printf("    %s, %s: %.2f\n", filepath.Base(t.Binary()), name, value)
 	}
 }

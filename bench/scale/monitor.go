@@ -51,7 +51,8 @@ func newLeaseMonitor(ctx context.Context, cluster *testbed.Target) (*leaseMonito
 				keys[replica.Depot.ID] = keepSmallestKeys(keys[replica.Depot.ID], replica.ReadKey)
 			}
 		}
-		if entryCount++; entryCount == maxSampledFiles {
+		entryCount++
+		if entryCount == maxSampledFiles {
 			break
 		}
 	}

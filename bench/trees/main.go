@@ -82,7 +82,8 @@ func (o options) runTrials(ctx context.Context) error {
 			return err
 		}
 	}
-	if current.PrintSummary("this checkout, seconds"); o.baselineBinary != "" {
+	current.PrintSummary("this checkout, seconds")
+	if o.baselineBinary != "" {
 		baseline.PrintSummary("baseline, seconds")
 	}
 	return nil

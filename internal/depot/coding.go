@@ -52,7 +52,8 @@ func newEncodedBody(hop *storeHop, bodySize int64) *encodedBody {
 
 // recordBytes fails before a frame that exceeds the declared length is decoded or forwarded.
 func (b *encodedBody) recordBytes(byteCount int) error {
-	if b.remainingBytes -= int64(byteCount); b.remainingBytes < 0 {
+	b.remainingBytes -= int64(byteCount)
+	if b.remainingBytes < 0 {
 		return fmt.Errorf("body decodes to more bytes than header %s declares", wire.DecodedLengthHeader)
 	}
 	return b.hop.transfer.recordReceived(byteCount)

@@ -106,7 +106,8 @@ func TestSlowBodyIsNotChargedToDepotsOrLease(t *testing.T) {
 		reportedHops := make(map[int]bool)
 		chainIsOpen := make(chan struct{}, 1)
 		request.OnProgress = func(progress depotclient.HopProgress) {
-			if reportedHops[progress.Hop] = true; progress.Hop == 1 {
+			reportedHops[progress.Hop] = true
+			if progress.Hop == 1 {
 				wait.Notify(chainIsOpen)
 			}
 		}

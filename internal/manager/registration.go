@@ -68,7 +68,8 @@ func (m *manager) forgetDepots(ctx context.Context, previous []uint32) (gone []u
 		// A held catalog may need what such a depot holds, although it lists none of it.
 		hasExpired := entry.IsOffline() && time.Since(entry.OfflineSince) > max(depot.MaxLease, view.Settings().RepairWindow) && !isHeld && err == nil
 		if (isRemoved || hasExpired) && view.GetDepotUsage(depot.Number).Replicas == 0 {
-			if gone = append(gone, uint32(depot.Number)); slices.Contains(previous, uint32(depot.Number)) {
+			gone = append(gone, uint32(depot.Number))
+			if slices.Contains(previous, uint32(depot.Number)) {
 				command.DepotNumbers = append(command.DepotNumbers, uint32(depot.Number))
 			}
 		}

@@ -101,7 +101,8 @@ func (p *Pool) ChargeSpace(depot exnode.DepotID, length int64) {
 
 // FinishTransfer ends a transfer, and returns to depot the unusedBytes that it did not store.
 func (p *Pool) FinishTransfer(depot exnode.DepotID, unusedBytes int64) {
-	if p.ownTransfers[depot]--; p.ownTransfers[depot] <= 0 {
+	p.ownTransfers[depot]--
+	if p.ownTransfers[depot] <= 0 {
 		delete(p.ownTransfers, depot)
 	}
 	p.addUsage(depot, usage{freeBytes: unusedBytes, transfers: -1})

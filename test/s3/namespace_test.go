@@ -140,7 +140,8 @@ func testListing(t *testing.T, f fixture) {
 	for range 400 {
 		prefix, delimiter, startAfter := generateBound(), chooseValue("", "/", "/", ".", "b", "/a"), generateBound()
 		query := url.Values{"prefix": {prefix}, "delimiter": {delimiter}, "max-keys": {chooseValue("1", "1", "3", "1000")}}
-		if query.Set(chooseValue("marker", "start-after"), startAfter); query.Has("start-after") {
+		query.Set(chooseValue("marker", "start-after"), startAfter)
+		if query.Has("start-after") {
 			query.Set("list-type", "2")
 		}
 		description := query.Encode()

@@ -26,7 +26,8 @@ func ResolveLinks(path string) (string, error) {
 		if err != nil {
 			return filepath.Join(directory, name), nil
 		}
-		if path = target; !filepath.IsAbs(target) {
+		path = target
+		if !filepath.IsAbs(target) {
 			path = directory + "/" + target
 		}
 	}

@@ -73,7 +73,8 @@ func listControlGroups(root fs.FS, controller string) (directories []string) {
 			continue
 		}
 		for group := path.Join("/", fields[2]); ; group = path.Dir(group) {
-			if directories = append(directories, path.Join("sys/fs/cgroup", fields[1], group)); group == "/" {
+			directories = append(directories, path.Join("sys/fs/cgroup", fields[1], group))
+			if group == "/" {
 				break
 			}
 		}

@@ -165,7 +165,8 @@ func (c *Cache) planWrite(segmentBytes int64) (blocks []*block, target *segment,
 	defer c.mutex.Unlock()
 	var byteCount int64
 	for _, candidate := range c.backlog {
-		if byteCount += int64(len(candidate.data)); byteCount > min(segmentBytes, maxWriteBytes) {
+		byteCount += int64(len(candidate.data))
+		if byteCount > min(segmentBytes, maxWriteBytes) {
 			break
 		}
 		blocks = append(blocks, candidate)

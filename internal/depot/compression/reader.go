@@ -89,7 +89,8 @@ func (r *Reader) readPayload(payload []byte, decodedLength int) error {
 			return wire.RejectEOF(err)
 		}
 		progress := decodedLength - reportedLength
-		if receivedLength += count; receivedLength < len(payload) {
+		receivedLength += count
+		if receivedLength < len(payload) {
 			progress = count * decodedLength / len(payload)
 		}
 		reportedLength += progress

@@ -171,7 +171,8 @@ func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
 		if _, err := io.ReadFull(c.body, hashes); err != nil {
 			return err
 		}
-		if result.verifyHashes(hashes, item.Digest); result.Err == nil && item.OnHashes != nil {
+		result.verifyHashes(hashes, item.Digest)
+		if result.Err == nil && item.OnHashes != nil {
 			item.OnHashes(hashes)
 		}
 	}
@@ -180,7 +181,8 @@ func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
 		if _, err := io.ReadFull(c.body, block); err != nil {
 			return err
 		}
-		if result.verifyBlock(int(offset/exnode.BlockSize), block, item.Digest); result.Err != nil {
+		result.verifyBlock(int(offset/exnode.BlockSize), block, item.Digest)
+		if result.Err != nil {
 			continue
 		}
 		if err := c.deliver(c.itemIndex, offset, block); err != nil {

@@ -93,7 +93,8 @@ func (s *Stream) startRequest(prefersEncoding bool) (err error) {
 	}
 	go func() { s.finishResponse(s.readResponse()) }()
 	target, bodyHeaders := wire.StorePath+"?"+s.request.Options.EncodeQuery(), fmt.Sprintf("Content-Length: %d", s.request.BodySize)
-	if s.body = transport.NewBulkWriter(s.conn.Conn); isEncoded {
+	s.body = transport.NewBulkWriter(s.conn.Conn)
+	if isEncoded {
 		bodyHeaders = fmt.Sprintf("Transfer-Encoding: chunked\r\nContent-Encoding: %s\r\n%s: %d", compression.Coding, wire.DecodedLengthHeader, s.request.BodySize)
 		s.frames = transport.NewBulkRequestWriter(chunkedBody{s}, s.conn.Conn)
 		s.body = s.client.compression.NewWriter(s.frames, s.inspectPath)

@@ -197,7 +197,8 @@ func (s *Store) releaseItems(items []*batchItem) {
 		if item.file == nil {
 			continue
 		}
-		if item.file.close(); !item.isListed {
+		item.file.close()
+		if !item.isListed {
 			item.file.remove()
 		}
 	}

@@ -38,7 +38,8 @@ func (w *fileWriter) Write(data []byte) (count int, err error) {
 		return err
 	})
 	unitStart := w.offset - w.offset%writebackSize
-	if w.offset += int64(count); w.offset >= unitStart+writebackSize {
+	w.offset += int64(count)
+	if w.offset >= unitStart+writebackSize {
 		w.file.StartWriteback(unitStart, writebackSize)
 	}
 	return count, w.err

@@ -90,7 +90,8 @@ func (r *Reader) openEntry(value *entry) (Content, error) {
 		if err != nil {
 			return Content{}, r.store.recordOpenError(value, err)
 		}
-		if r.file = file; value.kind == inSegment {
+		r.file = file
+		if value.kind == inSegment {
 			r.segment = value.number
 		}
 	}

@@ -56,7 +56,8 @@ func TestLeaseTimeAcrossRestart(t *testing.T) {
 			time.Sleep(uptime)
 			s.restart(func() {
 				time.Sleep(downtime)
-				if s.wallOffset = test.clockStep; test.newUptime > 0 {
+				s.wallOffset = test.clockStep
+				if test.newUptime > 0 {
 					s.rebootMachine(test.newUptime)
 				}
 			})

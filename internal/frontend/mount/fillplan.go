@@ -58,7 +58,8 @@ func (p *fillPlan) recordRead(offset, end int64, now time.Time) (planned []*wind
 		current := p.getWindow(index)
 		partEnd := min(end, current.end)
 		current.readEnd = max(current.readEnd, partEnd)
-		if current.remainingBytes -= partEnd - offset; current.remainingBytes <= 0 {
+		current.remainingBytes -= partEnd - offset
+		if current.remainingBytes <= 0 {
 			planned = append(planned, p.completeWindow(index, now)...)
 		}
 		offset = partEnd

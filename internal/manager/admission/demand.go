@@ -55,7 +55,8 @@ func addEntry[K comparable](byteCounts *map[K]int64, key K, delta int64) {
 	if *byteCounts == nil {
 		*byteCounts = map[K]int64{}
 	}
-	if (*byteCounts)[key] += delta; (*byteCounts)[key] == 0 {
+	(*byteCounts)[key] += delta
+	if (*byteCounts)[key] == 0 {
 		delete(*byteCounts, key)
 	}
 }

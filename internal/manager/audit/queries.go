@@ -62,7 +62,8 @@ func (a *Auditor) probeReplicas(ctx context.Context, depot exnode.Depot, checks 
 	allocations, err := a.config.Depots.Probe(ctx, depot, listReadKeys(checks))
 	for index, allocation := range allocations {
 		answered := checks[index]
-		if answered.state, answered.deadline = answered.stored.State, allocation.Deadline; allocation.Err != nil {
+		answered.state, answered.deadline = answered.stored.State, allocation.Deadline
+		if allocation.Err != nil {
 			answered.state = classifyResult(allocation.Err)
 		}
 	}
@@ -140,7 +141,8 @@ func (a *Auditor) newLoadQuery(selectBlocks blockSelector) query {
 		})
 		for index, result := range results {
 			// Good blocks do not clear a replica whose other blocks were found bad.
-			if checks[index].state = checks[index].stored.State; result.Err != nil {
+			checks[index].state = checks[index].stored.State
+			if result.Err != nil {
 				checks[index].state = classifyResult(result.Err)
 			}
 		}

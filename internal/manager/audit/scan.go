@@ -64,7 +64,8 @@ func readBatch(view *catalog.View, depot catalog.DepotNumber, selected shard, li
 		if err != nil || len(batch.extents) == limits.replicaCount || batch.byteCount >= limits.byteCount {
 			return batch, err
 		}
-		if *cursor = row; !selected.contains(row.Key) {
+		*cursor = row
+		if !selected.contains(row.Key) {
 			continue
 		}
 		_, extent, found, err := view.GetLiveExtent(row.ExtentID)

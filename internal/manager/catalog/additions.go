@@ -63,7 +63,8 @@ func fitAdditions(additions []ReplicaAddition, policy exnode.Policy) (kept []Rep
 	for _, addition := range additions {
 		addition.Replicas = min(addition.Replicas, surplusCount)
 		addition.PinnedSites = exnode.SubtractSites(addition.PinnedSites, exnode.SubtractSites(addition.PinnedSites, policy.PinnedSites))
-		if surplusCount -= addition.Replicas; addition.Replicas+len(addition.PinnedSites) > 0 {
+		surplusCount -= addition.Replicas
+		if addition.Replicas+len(addition.PinnedSites) > 0 {
 			kept = append(kept, addition)
 		}
 	}

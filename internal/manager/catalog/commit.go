@@ -90,7 +90,8 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 		return err
 	}
 	updated := *existing
-	if updated.Attributes = proto.CloneOf(entry.Attributes); !s.mayModify(existing.Owner) {
+	updated.Attributes = proto.CloneOf(entry.Attributes)
+	if !s.mayModify(existing.Owner) {
 		updated.Attributes.Mode = existing.Attributes.GetMode() // only the owner changes it
 	}
 	content.Version = s.revision

@@ -35,7 +35,8 @@ func TestCompletionRequiresEveryCommitThatItCounts(t *testing.T) {
 				return update
 			}
 			earlier := s.NewSaveCommand(s.ctx, s.token, newFile("/run/earlier", test.isEarlierDeficient))
-			if earlier.RequestId = []byte("earlier"); test.isEarlierApplied {
+			earlier.RequestId = []byte("earlier")
+			if test.isEarlierApplied {
 				s.MustPropose(s.ctx, earlier)
 			}
 			completion := &pb.UploadCompletion{EarlierRequestIds: [][]byte{earlier.RequestId}, CommitCount: 2}

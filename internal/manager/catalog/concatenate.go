@@ -100,7 +100,8 @@ func (t *transaction) appendExtents(content *Content, source Content, confirmed 
 		if err != nil {
 			return err
 		}
-		if health.addExtent(extent); len(health.deficient) > 0 {
+		health.addExtent(extent)
+		if len(health.deficient) > 0 {
 			return reject(connect.CodeResourceExhausted, "the extent of %q at offset %d is confirmed at fewer than %d sites", source.Path, extent.Offset, health.minReplicas)
 		}
 		t.deleteExtent(extent)

@@ -163,7 +163,8 @@ func (r *reader) PlanConcatenate(request *pb.ConcatenateRequest) (*ConfirmationP
 		if index == 0 && found {
 			plan.Policy = content.Policy
 		}
-		if extentCount += content.ExtentCount; found && extentCount <= maxConcatenatedExtents {
+		extentCount += content.ExtentCount
+		if found && extentCount <= maxConcatenatedExtents {
 			err = plan.addContent(content.ID, r.ScanExtents(content.ID, 0), nil)
 		}
 		if err != nil {

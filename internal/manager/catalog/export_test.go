@@ -24,7 +24,8 @@ func (r *reader) ScanContents(after exnode.ContentID) Scan[Content] {
 func (r *reader) ListHiddenEntries() (entries []Entry, err error) {
 	for _, id := range []DirectoryID{trashDirectory, purgedDirectory} {
 		found, _, err := Collect(r.NewAccess(nil).ScanTree(newRootEntry(id), ""), math.MaxInt)
-		if entries = append(entries, found...); err != nil {
+		entries = append(entries, found...)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -65,7 +66,8 @@ func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory
 		if err != nil {
 			return nil, err
 		}
-		if rowCounts[tableEntry]++; entry.Directory == trashDirectory {
+		rowCounts[tableEntry]++
+		if entry.Directory == trashDirectory {
 			rowCounts[tableTrash]++
 			rowCounts[tableTrashPath]++
 		}

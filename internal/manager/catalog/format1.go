@@ -97,7 +97,8 @@ func (t *transaction) moveFormat1Entry(entry Entry, path string, replacesFile bo
 		return t.attachEntry(entry, destination)
 	case existing.IsDirectory():
 		if updated := *existing; t.mayModify(existing.Owner) {
-			if updated.Attributes = entry.Attributes; existing.Owner == t.caller.GetName() {
+			updated.Attributes = entry.Attributes
+			if existing.Owner == t.caller.GetName() {
 				updated.Owner = entry.Owner
 			}
 			t.updateEntry(*existing, updated)

@@ -77,7 +77,8 @@ func (t *transaction) admitFormat1Upload(upload Upload, byteCount int64) error {
 			return err
 		}
 		if other.ID != upload.ID && !other.Interrupted {
-			if demands = append(demands, format1Demand{other.RemainingBytes, other.Policy.TargetReplicas}); other.Owner == upload.Owner {
+			demands = append(demands, format1Demand{other.RemainingBytes, other.Policy.TargetReplicas})
+			if other.Owner == upload.Owner {
 				ownerBytes += min(other.RemainingBytes, math.MaxInt64-ownerBytes)
 			}
 		}

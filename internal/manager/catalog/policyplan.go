@@ -151,7 +151,8 @@ func (r *reader) sampleSites(content exnode.ContentID) (usedSites, completeSites
 	for _, extent := range extents {
 		for _, replica := range extent.Replicas {
 			depot, _ := r.depots.Get(replica.Depot)
-			if replicaCounts[depot.Site]++; replicaCounts[depot.Site] == 1 {
+			replicaCounts[depot.Site]++
+			if replicaCounts[depot.Site] == 1 {
 				usedSites = append(usedSites, depot.Site)
 			}
 			if replicaCounts[depot.Site] == len(extents) {

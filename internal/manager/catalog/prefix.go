@@ -38,7 +38,8 @@ func (t *transaction) checkPrefix(commit *pb.FileCommit, existing *Entry, replac
 		return nil, reject(connect.CodeFailedPrecondition, "prefix_length %d is not the end of one of the first %d extents", commit.GetPrefixLength(), maxConcatenatedExtents)
 	}
 	for _, extent := range prefix {
-		if health.addExtent(extent); len(health.deficient) > 0 {
+		health.addExtent(extent)
+		if len(health.deficient) > 0 {
 			health.deficient = nil // the client cannot add replicas to another content
 			return nil, reject(connect.CodeFailedPrecondition, "the prefix's extent at offset %d is confirmed at fewer than %d sites", extent.Offset, health.minReplicas)
 		}

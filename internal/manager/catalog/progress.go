@@ -246,7 +246,8 @@ func (t *transaction) abandonUploads(path string) (uploadCount int, err error) {
 	for upload, err := range t.ScanUploads() {
 		if err == nil && exnode.IsWithin(upload.Root, path) && t.mayModify(upload.Owner) {
 			uploadCount++
-			if upload.RootRemoved = true; upload.Interrupted {
+			upload.RootRemoved = true
+			if upload.Interrupted {
 				err = t.abortRemovedUpload(upload)
 			} else {
 				t.writeUpload(upload)

@@ -75,7 +75,8 @@ func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes 
 	for {
 		command := &pb.PurgeTrashCommand{Bytes: byteCount - purgedBytes}
 		result, err := c.Propose(ctx, &pb.Command{Operation: &pb.Command_PurgeTrash{PurgeTrash: command}})
-		if purgedBytes += result.GetPurgeTrash().GetBytes(); !result.GetPurgeTrash().GetMore() {
+		purgedBytes += result.GetPurgeTrash().GetBytes()
+		if !result.GetPurgeTrash().GetMore() {
 			return purgedBytes, err
 		}
 	}
@@ -91,7 +92,8 @@ func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashR
 		if err != nil || item.GetExpiryTime(t.settings) > t.time && result.GetBytes() >= command.GetBytes() {
 			return result, err
 		}
-		if itemCount++; itemCount > BatchLimit {
+		itemCount++
+		if itemCount > BatchLimit {
 			result.More = true
 			break
 		}

@@ -64,7 +64,8 @@ func (e *replicaEditor) editReplicas(reference *pb.ExtentReference, edit func(Co
 	if id.Content != e.content.ID {
 		e.flush()
 		content, found, err := e.t.GetContent(id.Content)
-		if e.content = content; !found {
+		e.content = content
+		if !found {
 			return err
 		}
 	}

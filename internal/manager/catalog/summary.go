@@ -54,7 +54,8 @@ func (s *summary) addShare(user string, change userShare, sign int64) {
 	share := s.users[user]
 	share.totals = share.totals.add(change.totals, sign)
 	share.account = share.account.add(account{sign * change.account.dataBytes, sign * change.account.catalogBytes})
-	if s.users[user] = share; share == (userShare{}) {
+	s.users[user] = share
+	if share == (userShare{}) {
 		delete(s.users, user)
 	}
 }
@@ -63,7 +64,8 @@ func (s *summary) addMarks(upload UploadID, count int64) {
 	if s.marks == nil {
 		s.marks = map[UploadID]int64{}
 	}
-	if s.marks[upload] += count; s.marks[upload] == 0 {
+	s.marks[upload] += count
+	if s.marks[upload] == 0 {
 		delete(s.marks, upload)
 	}
 }

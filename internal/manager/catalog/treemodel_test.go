@@ -182,7 +182,8 @@ func (m *namespaceModel) restore(root, destination string) bool {
 		if !m.mayCreate(destination) {
 			return false
 		}
-		if m.insertSubtree(item.entries.extractSubtree(root), root, destination); root == item.root {
+		m.insertSubtree(item.entries.extractSubtree(root), root, destination)
+		if root == item.root {
 			m.trash = slices.Delete(m.trash, index, index+1)
 		}
 		return true
@@ -227,7 +228,8 @@ func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
 		update := catalogtest.NewFile(first, 1)
 		update.Commit.Attributes.Mode = mode
 		result := s.saveFile(update)
-		if isExpected = m.putFile(first, mode, exnode.ContentID(result.GetContentId())); result.GetVersion() == 0 {
+		isExpected = m.putFile(first, mode, exnode.ContentID(result.GetContentId()))
+		if result.GetVersion() == 0 {
 			err = fmt.Errorf("%v", result)
 		}
 	case "move":

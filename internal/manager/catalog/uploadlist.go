@@ -127,7 +127,8 @@ func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDi
 	}
 	if string(info.GetRoot()) == path { // the mark of a single file is on its parent
 		mark, markErr := t.getMark(id)
-		if err = cmp.Or(err, markErr); len(mark.record.GetFileName()) > 0 {
+		err = cmp.Or(err, markErr)
+		if len(mark.record.GetFileName()) > 0 {
 			path, _ = splitPath(path)
 		}
 	}

@@ -220,7 +220,8 @@ func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
 	case err != nil:
 		return err
 	case request.GetKeepResumable():
-		if t.setInterrupted(upload, true); upload.IsResumable() {
+		t.setInterrupted(upload, true)
+		if upload.IsResumable() {
 			return nil
 		}
 		return t.discardPendingFiles(upload)

@@ -103,7 +103,8 @@ func (f *faultInjector) loseDisk(member *testMember) {
 	if !exists {
 		disk = newTestDisk()
 	}
-	if f.lostDiskUser = member; member.stopProcess != nil {
+	f.lostDiskUser = member
+	if member.stopProcess != nil {
 		member.restartWithDisk(disk.cloneSynced())
 	}
 }

@@ -193,7 +193,8 @@ func (l *eventLoop) resignIfStalled() {
 		l.leader.stalledIndex, l.leader.stalledTickCount = l.applied.GetIndex(), 0
 		return
 	}
-	if l.leader.stalledTickCount++; l.leader.stalledTickCount%stallTicks == 0 && l.transferLeadership() {
+	l.leader.stalledTickCount++
+	if l.leader.stalledTickCount%stallTicks == 0 && l.transferLeadership() {
 		l.config.Logger.Warn("transferring leadership because local storage is stalled", "applied_index", l.applied.GetIndex())
 	}
 }

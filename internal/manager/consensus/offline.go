@@ -109,7 +109,8 @@ func (n stoppedNode) startEpoch(epoch uint64) error {
 	position := &pb.RaftPosition{Term: n.log.HardState().GetTerm() + 1, Index: epoch<<epochShift + 1}
 	membership := &pb.RaftMembership{GroupId: newNonce(), Index: position.GetIndex(), Members: []*pb.RaftMember{encodeMember(self)}}
 	for _, member := range decodeMembers(n.membership) {
-		if member.Voter = false; member.Name != self.Name {
+		member.Voter = false
+		if member.Name != self.Name {
 			membership.Members = append(membership.Members, encodeMember(member))
 		}
 	}

@@ -182,7 +182,8 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		return
 	}
 	if record := d.ensureRecord(id); grantedAt.After(record.LastGrantAt) {
-		if record.LastGrantAt = grantedAt; !d.acceptGrantAsHeartbeat(record) {
+		record.LastGrantAt = grantedAt
+		if !d.acceptGrantAsHeartbeat(record) {
 			return
 		}
 		record.heardAt = max(record.heardAt, d.runningTime-age)

@@ -34,7 +34,8 @@ func (d *Directory) SetPortClosed(id exnode.DepotID, isClosed bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(id)
-	if record.isPortClosed = isClosed; isClosed {
+	record.isPortClosed = isClosed
+	if isClosed {
 		d.markOffline(id, record.getBlocker())
 	}
 }
@@ -61,7 +62,8 @@ func (l *problemLog) recordReply(logger *slog.Logger, manager, problem string) {
 	for _, known := range l.problems {
 		isKnown = isKnown || known == problem
 	}
-	if l.problems[manager] = problem; !isKnown {
+	l.problems[manager] = problem
+	if !isKnown {
 		logger.Error("this depot is unusable", "reason", problem, "manager", manager)
 	}
 }

@@ -176,11 +176,13 @@ func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit in
 		if err != nil {
 			return err
 		}
-		if scannedCount++; scannedCount > 1 && (len(response.GetFiles()) == limit || page.isFull() || scannedCount > maxScannedEntries) {
+		scannedCount++
+		if scannedCount > 1 && (len(response.GetFiles()) == limit || page.isFull() || scannedCount > maxScannedEntries) {
 			response.NextStartAfter = []byte(l.after)
 			break
 		}
-		if l.after = entry.SortKey(); !l.isSelected(entry) {
+		l.after = entry.SortKey()
+		if !l.isSelected(entry) {
 			continue
 		}
 		file, err := page.addEntry(entry, l.request.GetIncludeExtents() && (sizeLimit == 0 || entry.Size <= sizeLimit))

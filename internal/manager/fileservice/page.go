@@ -97,7 +97,8 @@ func (p *page) addSavedFile(entry catalog.Entry, isReadable, includeExtents bool
 	if !isReadable {
 		return file, nil
 	}
-	if file.Checksums = saved.Checksums; !includeExtents {
+	file.Checksums = saved.Checksums
+	if !includeExtents {
 		return file, nil
 	}
 	if p.extentReader == nil {

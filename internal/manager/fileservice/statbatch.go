@@ -26,7 +26,8 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		if err != nil {
 			return nil, err
 		}
-		if files = append(files, file); page.isFull() {
+		files = append(files, file)
+		if page.isFull() {
 			break
 		}
 	}
@@ -66,7 +67,8 @@ func (p *page) readOverlappingExtents(file *pb.File, offset, length int64) error
 		if err != nil {
 			return err
 		}
-		if p.addExtents(&file.Extents, extent); extent.End()-offset >= length || p.isFull() {
+		p.addExtents(&file.Extents, extent)
+		if extent.End()-offset >= length || p.isFull() {
 			break
 		}
 	}

@@ -38,7 +38,8 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 		if err != nil {
 			return nil, err
 		}
-		if scannedCount++; page.isFull() || scannedCount == maxScannedEntries {
+		scannedCount++
+		if page.isFull() || scannedCount == maxScannedEntries {
 			response.NextCursor = []byte(item.GetCursor())
 			break
 		}

@@ -86,7 +86,8 @@ func addDepot(status *pb.GetStatusResponse, depot *pb.DepotInfo) {
 	if depot.GetProblem() != "" {
 		status.UnusableDepots++
 	}
-	if status.Depots++; !depot.GetOnline() {
+	status.Depots++
+	if !depot.GetOnline() {
 		return
 	}
 	status.OnlineDepots++

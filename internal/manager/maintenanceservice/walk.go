@@ -33,14 +33,16 @@ func walkPage(view *catalog.View, files catalog.Scan[catalog.File], cursor *pb.E
 			next.Offset = max(cursor.GetOffset(), 0)
 		}
 		includeExtents, err := page.visitFile(file, isResumed)
-		if rowCount++; err != nil || rowCount > maxPageRows {
+		rowCount++
+		if err != nil || rowCount > maxPageRows {
 			return next, err
 		}
 		if !includeExtents {
 			continue
 		}
 		for extent, err := range extents.ScanSavedExtents(file.Content, next.GetOffset()) {
-			if rowCount++; err != nil || rowCount > maxPageRows || !page.visitExtent(&file, extent) {
+			rowCount++
+			if err != nil || rowCount > maxPageRows || !page.visitExtent(&file, extent) {
 				return next, err
 			}
 			next.Offset = extent.End()

@@ -97,7 +97,8 @@ func (m simulatedManager) ProbeDepots(_ context.Context, request *pb.ProbeDepots
 	defer m.mutex.Unlock()
 	response, sites := &pb.ProbeDepotsResponse{}, map[uint32]bool{}
 	for _, depot := range request.GetDepotNumbers() {
-		if m.probeCount++; !m.isBlocked(m.name, depot, time.Since(m.startedAt)) {
+		m.probeCount++
+		if !m.isBlocked(m.name, depot, time.Since(m.startedAt)) {
 			sites[depot/testDepotsPerSite] = true
 			response.DepotCount++
 		}

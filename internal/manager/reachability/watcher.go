@@ -164,10 +164,12 @@ func (w *Watcher) scheduleSite(depots []catalog.Depot, site exnode.Site) {
 }
 
 func (l *link) recordCheck(isSilent, hasFailed bool, interval time.Duration) {
-	if l.failureCount++; !hasFailed {
+	l.failureCount++
+	if !hasFailed {
 		l.failureCount = 0
 	}
-	if l.isSilent = isSilent; isSilent {
+	l.isSilent = isSilent
+	if isSilent {
 		interval /= 10
 	}
 	l.nextCheckAt = time.Now().Add(interval/2 + rand.N(interval)) // spreads the checks of a site

@@ -75,13 +75,15 @@ func (r *candidateReader) readExtents(depot catalog.DepotNumber, isEssential boo
 	return func(yield func(*extentState) bool) {
 		for row, err := range r.snapshot.view.ScanDepotIndex(depot, catalog.IndexRow{}) {
 			if !isEssential {
-				if r.optionalRowCount++; r.optionalRowCount > maxOptionalRows || r.isPreempted() {
+				r.optionalRowCount++
+				if r.optionalRowCount > maxOptionalRows || r.isPreempted() {
 					return
 				}
 			}
 			extent, isCached := r.cache[row.ExtentID]
 			if err == nil && !isCached {
-				if extent, err = r.snapshot.readExtent(row.ExtentID); len(r.cache) < lookaheadRows {
+				extent, err = r.snapshot.readExtent(row.ExtentID)
+				if len(r.cache) < lookaheadRows {
 					r.cache[row.ExtentID] = extent
 				}
 			}

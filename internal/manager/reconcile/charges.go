@@ -27,7 +27,8 @@ func (t chargeTable) sumUnreportedBytes(depot exnode.DepotID, reportedAt time.Ti
 	charges := slices.DeleteFunc(t[depot], func(charge *spaceCharge) bool {
 		return !charge.finishedAt.IsZero() && charge.finishedAt.Before(reportedAt)
 	})
-	if t[depot] = charges; len(charges) == 0 {
+	t[depot] = charges
+	if len(charges) == 0 {
 		delete(t, depot)
 	}
 	for _, charge := range charges {

@@ -80,7 +80,8 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 	var commitErr error
 	if len(outcome.copied) > 0 {
 		deadline, err := r.confirmCopies(ctx, batch, outcome.copied, minLease)
-		if outcome.targetErr = cmp.Or(err, outcome.targetErr); err == nil {
+		outcome.targetErr = cmp.Or(err, outcome.targetErr)
+		if err == nil {
 			commitErr = r.commitCopies(ctx, batch.target, outcome.copied, confirmedAt, deadline)
 		}
 	}

@@ -73,7 +73,8 @@ func (d *dispatcher) run(ctx context.Context) {
 		d.queueLength.Store(int64(len(d.queue.tasks)))
 		select {
 		case event := <-d.events:
-			if event(); afterEvent == nil && len(d.queue.tasks) > 0 {
+			event()
+			if afterEvent == nil && len(d.queue.tasks) > 0 {
 				afterEvent = time.After(roundDelay)
 			}
 			continue
@@ -83,7 +84,8 @@ func (d *dispatcher) run(ctx context.Context) {
 			return
 		}
 		d.runRound(ctx)
-		if afterEvent, afterPoll = nil, nil; len(d.queue.tasks) > 0 {
+		afterEvent, afterPoll = nil, nil
+		if len(d.queue.tasks) > 0 {
 			afterPoll = time.After(pollInterval)
 		}
 	}
@@ -191,7 +193,8 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 }
 
 func (d *dispatcher) releaseCopy(id catalog.ExtentID) {
-	if d.copyCounts[id]--; d.copyCounts[id] == 0 {
+	d.copyCounts[id]--
+	if d.copyCounts[id] == 0 {
 		delete(d.copyCounts, id)
 	}
 }

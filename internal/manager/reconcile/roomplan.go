@@ -171,7 +171,8 @@ func (p *roomPlanner) expandSearch(current *search, depots []*depotSpace) []*dep
 	current.fullSites = slices.Collect(maps.Keys(current.lengths))
 	for _, depot := range depots {
 		for site, length := range p.ensureScan(depot.number, current.isEssential).reachable {
-			if length = max(length, current.lengths[depot.site]); !slices.Contains(current.fullSites, site) {
+			length = max(length, current.lengths[depot.site])
+			if !slices.Contains(current.fullSites, site) {
 				current.lengths[site] = min(length, cmp.Or(current.lengths[site], length))
 			}
 		}
@@ -217,7 +218,8 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 			continue
 		}
 		p.running[extent.ExtentID], p.planned, targets = true, append(p.planned, plannedDisplacement{next, extent}), append(targets, target)
-		if vacatedBytes += extent.Length; vacatedBytes >= targetBytes || vacatedBytes >= minBytes && len(p.running) >= maxDisplacements {
+		vacatedBytes += extent.Length
+		if vacatedBytes >= targetBytes || vacatedBytes >= minBytes && len(p.running) >= maxDisplacements {
 			depot.vacatedBytes += vacatedBytes
 			return vacatedBytes
 		}
@@ -228,7 +230,8 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 		return vacatedBytes
 	}
 	for index, undone := range p.planned[firstIndex:] {
-		if delete(p.running, undone.extent.ExtentID); targets[index] != nil {
+		delete(p.running, undone.extent.ExtentID)
+		if targets[index] != nil {
 			targets[index].freeBytes += undone.length
 		}
 	}

@@ -89,7 +89,8 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
 		}
 		site, next := r.addCopy(extent, work.sources, sites, pace)
-		if result = max(result, next); next == attemptStarted {
+		result = max(result, next)
+		if next == attemptStarted {
 			usedSites = append(usedSites, site)
 		}
 		if next != attemptImpossible {

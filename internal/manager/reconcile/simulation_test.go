@@ -203,7 +203,8 @@ func (s *simulation) loseSites() {
 		slices.SortStableFunc(sites, func(a, b admission.SiteSpace) int { return int(b.CapacityBytes - a.CapacityBytes) })
 	}
 	for _, site := range sites[:min(2, len(sites)-3)] {
-		if s.setCondition(site.Site, conditionFailed); s.random.IntN(2) == 0 {
+		s.setCondition(site.Site, conditionFailed)
+		if s.random.IntN(2) == 0 {
 			s.reconcile()
 		}
 	}

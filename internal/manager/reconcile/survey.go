@@ -90,7 +90,8 @@ func SurveyDamage(ctx context.Context, view *catalog.View, resolver *renewal.Res
 	var survey Survey
 	files := map[exnode.ContentID]Damage{}
 	countExtent := func(extent *extentState) error {
-		if maxExtents--; maxExtents < 0 {
+		maxExtents--
+		if maxExtents < 0 {
 			return errSurveyLimit
 		}
 		health, minReplicas := exnode.AssessHealth(extent.resolved, 0), extent.content.Policy.MinReplicas

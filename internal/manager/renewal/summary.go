@@ -26,7 +26,8 @@ func (r *Renewer) Summarize() (summary Summary) {
 		if remaining == 0 || r.ensureState(depot.ID).overdue || r.config.Resolver.Directory.Get(depot.ID).IsOffline() {
 			continue
 		}
-		if summary.RenewedDepotCount++; summary.RenewedDepotCount == 1 || remaining < summary.MinLeaseRemaining {
+		summary.RenewedDepotCount++
+		if summary.RenewedDepotCount == 1 || remaining < summary.MinLeaseRemaining {
 			summary.MinLeaseRemaining = remaining
 		}
 	}

@@ -52,7 +52,8 @@ func (b *budget) changeUserCount(caller string, change int64) (*budgetShare, int
 		share = &budgetShare{Weighted: semaphore.NewWeighted(b.callerLimit)}
 		b.shares[caller] = share
 	}
-	if share.userCount += change; share.userCount == 0 {
+	share.userCount += change
+	if share.userCount == 0 {
 		delete(b.shares, caller)
 	}
 	return share, share.userCount

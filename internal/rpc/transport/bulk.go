@@ -51,7 +51,8 @@ func (w coalescingWriter) Write(data []byte) (int, error) {
 	w.conn.writeMutex.Lock()
 	defer w.conn.writeMutex.Unlock()
 	records := w.conn.pending
-	if w.conn.pending = nil; len(records) == 0 {
+	w.conn.pending = nil
+	if len(records) == 0 {
 		return count, err
 	}
 	if _, err := w.conn.Conn.Write(records); err != nil {

@@ -39,7 +39,8 @@ func TestDialWaitsWhileEveryConnectionIsInUse(t *testing.T) {
 	require.NoError(t, err)
 	evictionCount := 0
 	limit.AddPool(func() {
-		if evictionCount++; evictionCount == 3 {
+		evictionCount++
+		if evictionCount == 3 {
 			require.NoError(t, first.Close())
 		}
 	})

@@ -58,7 +58,8 @@ func (g connectionGroups) removeConn(conn *inboundConn) {
 	if conn.element == nil {
 		return
 	}
-	if g[conn.owner].Remove(conn.element); g[conn.owner].Len() == 0 {
+	g[conn.owner].Remove(conn.element)
+	if g[conn.owner].Len() == 0 {
 		delete(g, conn.owner)
 	}
 	conn.element = nil
@@ -128,7 +129,8 @@ func (c *inboundConn) beginRequest(caller string, isEssential bool) bool {
 func (c *inboundConn) endRequest() {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	if c.requestCount--; c.element != nil {
+	c.requestCount--
+	if c.element != nil {
 		c.table.clients[c.owner].MoveToBack(c.element)
 	}
 }
@@ -149,7 +151,8 @@ func (t *inboundTable) admitConn(conn *inboundConn, caller string, isEssential b
 	}
 	t.fresh.removeConn(conn)
 	t.freshCount--
-	if conn.isAdmitted = true; !isEssential {
+	conn.isAdmitted = true
+	if !isEssential {
 		t.clients.addConn(caller, conn)
 	}
 	return true
@@ -165,7 +168,8 @@ func (t *inboundTable) forgetConn(conn *inboundConn) {
 		return
 	}
 	conn.isClosed = true
-	if t.count--; conn.isAdmitted {
+	t.count--
+	if conn.isAdmitted {
 		t.clients.removeConn(conn)
 	} else {
 		t.fresh.removeConn(conn)

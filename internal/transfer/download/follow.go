@@ -138,7 +138,8 @@ func (f *follower) pollChanges(ctx context.Context, wait time.Duration) (*pb.Lis
 	}
 	err = f.applyFiles(ctx, response.GetFiles(), response.GetDepots())
 	f.needsResync = f.needsResync || response.GetResyncRequired()
-	if f.hasJustListed = f.needsResync; f.needsResync && err == nil {
+	f.hasJustListed = f.needsResync
+	if f.needsResync && err == nil {
 		err = f.resyncTree(ctx)
 	}
 	return response, err

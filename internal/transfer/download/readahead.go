@@ -118,7 +118,8 @@ func (c *segmentCache) releaseIfIdle() {
 func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.activeReadCount++; c.isClosed {
+	c.activeReadCount++
+	if c.isClosed {
 		return nil, fs.ErrClosed
 	}
 	run := &sequentialRun{start: end}
@@ -219,7 +220,8 @@ func (c *segmentCache) releaseEntries() {
 func (c *segmentCache) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed = true; c.idleTimer != nil {
+	c.isClosed = true
+	if c.idleTimer != nil {
 		c.idleTimer.Stop()
 	}
 	c.releaseEntries()

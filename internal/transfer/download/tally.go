@@ -32,7 +32,8 @@ func (t *tally) update(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	before := t.progress
-	if change(); t.onProgress != nil && t.progress != before {
+	change()
+	if t.onProgress != nil && t.progress != before {
 		t.onProgress(t.progress)
 	}
 }
@@ -86,7 +87,8 @@ func (t *tally) addError(err error) {
 		return
 	}
 	t.update(func() {
-		if t.errorCount++; t.errorCount <= maxReportedErrors {
+		t.errorCount++
+		if t.errorCount <= maxReportedErrors {
 			t.errs = append(t.errs, err)
 		}
 	})

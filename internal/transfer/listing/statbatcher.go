@@ -103,10 +103,12 @@ func (b *StatBatcher) joinBatch(ctx context.Context, path string, byteRange *pb.
 func (b *StatBatcher) leaveBatch(batch *statBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if batch.waiterCount--; batch.waiterCount > 0 {
+	batch.waiterCount--
+	if batch.waiterCount > 0 {
 		return
 	}
-	if batch.cancel(); b.unsent == batch {
+	batch.cancel()
+	if b.unsent == batch {
 		b.unsent = nil
 	}
 }
@@ -132,7 +134,8 @@ func (b *StatBatcher) sendBatch(batch *statBatch) {
 	defer close(batch.done)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.sentPathCount -= len(batch.paths); b.unsent != nil && b.sentPathCount < maxPromptPaths {
+	b.sentPathCount -= len(batch.paths)
+	if b.unsent != nil && b.sentPathCount < maxPromptPaths {
 		b.startRequestLocked()
 	}
 }

@@ -37,11 +37,13 @@ func (r Reader) ResolvePath(ctx context.Context, remotePath string, followsLast 
 				resolved = path.Join(resolved, name)
 				continue
 			}
-			if symlinkCount++; symlinkCount > maxSymlinkCount {
+			symlinkCount++
+			if symlinkCount > maxSymlinkCount {
 				return "", connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q: too many levels of symbolic links", remotePath))
 			}
 			target := string(file.GetAttributes().GetLinkTarget())
-			if remaining = append(splitPath(target), remaining...); path.IsAbs(target) {
+			remaining = append(splitPath(target), remaining...)
+			if path.IsAbs(target) {
 				resolved = "/"
 			}
 			break
@@ -78,7 +80,8 @@ func (r Reader) listThroughSymlinks(ctx context.Context, root string, options Op
 				return false
 			}
 			isSkipped := isFirst && !includesRoot && entry.Type == exnode.TypeDirectory
-			if isFirst = false; err == nil {
+			isFirst = false
+			if err == nil {
 				entry.Path = ReplaceRoot(entry.Path, actualRoot, root)
 			}
 			if !isSkipped && !yield(entry, err) {

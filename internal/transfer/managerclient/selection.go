@@ -37,7 +37,8 @@ func (c *Client) SelectFastest(ctx context.Context) {
 func (e *endpoint) measureReadLatency(ctx context.Context) time.Duration {
 	var sentAt time.Time
 	for range 2 {
-		if sentAt = time.Now(); !e.sendProbe(ctx, selectionProbeTimeout) {
+		sentAt = time.Now()
+		if !e.sendProbe(ctx, selectionProbeTimeout) {
 			return selectionProbeTimeout
 		}
 	}

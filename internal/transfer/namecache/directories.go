@@ -75,7 +75,8 @@ func (t *directoryTable) evictUnused() {
 		return
 	}
 	for _, evicted := range slices.SortedFunc(maps.Values(t.byPath), func(a, b *directory) int { return a.usedAt.Compare(b.usedAt) }) {
-		if t.remove(evicted.self.Path); t.entryCount <= t.maxEntries*3/4 {
+		t.remove(evicted.self.Path)
+		if t.entryCount <= t.maxEntries*3/4 {
 			return
 		}
 	}

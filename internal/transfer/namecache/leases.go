@@ -67,7 +67,8 @@ func (c *Cache) requestLease(s scope) *request {
 	scopes := slices.SortedFunc(maps.Keys(c.leases), func(a, b scope) int { return c.leases[b].usedAt.Compare(c.leases[a].usedAt) })
 	message, renewed := c.newRevalidation(), []*lease(nil)
 	for _, s := range scopes[:min(len(scopes), maxLeaseScopes)] {
-		if renewed = append(renewed, c.leases[s]); c.config.MaxStaleness == 0 {
+		renewed = append(renewed, c.leases[s])
+		if c.config.MaxStaleness == 0 {
 			message.Scopes = append(message.Scopes, &pb.CacheScope{Path: []byte(s.path), IsTree: s.isTree})
 		}
 	}
@@ -97,7 +98,8 @@ func (c *Cache) renewLeases(message *pb.RevalidateRequest, renewed []*lease) err
 	defer c.mutex.Unlock()
 	c.dropOutdated(response)
 	for _, l := range renewed {
-		if l.renewal = nil; err == nil && sentAt.Add(length).After(l.validUntil) {
+		l.renewal = nil
+		if err == nil && sentAt.Add(length).After(l.validUntil) {
 			l.renewAt, l.validUntil = sentAt.Add(length/renewalDivisor), sentAt.Add(length)
 		}
 	}

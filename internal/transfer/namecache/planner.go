@@ -37,7 +37,8 @@ func (p *loadPlanner) planLoad(missedPath string, estimateTreeSize func(string) 
 	for directory := missedPath; ; directory = path.Dir(directory) {
 		history := p.getHistory(directory)
 		allowance := min(history.missCount*entriesPerRoundTrip, p.maxEntries)
-		if history.missCount++; directory == missedPath {
+		history.missCount++
+		if directory == missedPath {
 			allowance = min(allowance+entriesPerRoundTrip, p.maxEntries)
 			plan, ok = loadPlan{scope{path: directory}, allowance}, history.permitsRetry(false, allowance)
 		}

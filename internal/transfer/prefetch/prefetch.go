@@ -112,7 +112,8 @@ func (p *Prefetcher) recordRead(requested exnode.File) *file {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer p.changed.Broadcast()
-	if p.idleTimer.Reset(idleTimeout); len(p.used) == maxUsedContents {
+	p.idleTimer.Reset(idleTimeout)
+	if len(p.used) == maxUsedContents {
 		clear(p.used)
 	}
 	p.used[requested.Content] = true
@@ -225,7 +226,8 @@ func (p *Prefetcher) admitEntry(w *walk, entry listing.Entry) (added *file, isCu
 		w.isStalled = true
 		p.changed.Wait()
 	}
-	if w.isStalled = false; p.walk != w {
+	w.isStalled = false
+	if p.walk != w {
 		return nil, false
 	}
 	if !isSmallFile(entry.File) || len(entry.FirstExtents) != 1 || p.used[entry.Content] || p.files[entry.Content] != nil {

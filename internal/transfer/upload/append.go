@@ -36,9 +36,11 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, entry *localsource.En
 	}
 	source.replacedPolicy = &remote.Policy
 	var shortCount, shortOffset int64 // of the last run of short extents
-	if err = errMismatch; remote.Size <= entry.Size() && !remote.Unreadable && !u.isOnlyCopyOfOtherFile(remote.File, entry) {
+	err = errMismatch
+	if remote.Size <= entry.Size() && !remote.Unreadable && !u.isOnlyCopyOfOtherFile(remote.File, entry) {
 		err = checkDigests(u.ctx, data, observeExtents(u.reader.Extents(u.ctx, remote), func(extent exnode.Extent) {
-			if shortCount++; extent.Length >= shortExtentSize {
+			shortCount++
+			if extent.Length >= shortExtentSize {
 				shortCount, shortOffset = 0, extent.End()
 			}
 		}))
@@ -63,7 +65,8 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, entry *localsource.En
 func observeExtents(extents iter.Seq2[exnode.Extent, error], observe func(exnode.Extent)) iter.Seq2[exnode.Extent, error] {
 	return func(yield func(exnode.Extent, error) bool) {
 		for extent, err := range extents {
-			if observe(extent); !yield(extent, err) {
+			observe(extent)
+			if !yield(extent, err) {
 				return
 			}
 		}

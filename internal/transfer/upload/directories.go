@@ -94,7 +94,8 @@ func (t *directoryTracker) acquire(remotePath string) *openDirectory {
 	directory := t.open[remotePath]
 	if directory == nil {
 		directory = &openDirectory{path: remotePath}
-		if t.open[remotePath] = directory; remotePath != t.root {
+		t.open[remotePath] = directory
+		if remotePath != t.root {
 			directory.parent = t.acquire(path.Dir(remotePath))
 		}
 	}
@@ -107,7 +108,8 @@ func (t *directoryTracker) release(directory *openDirectory, result outcome) {
 		return
 	}
 	directory.outcome = max(directory.outcome, result)
-	if directory.referenceCount--; directory.referenceCount == 0 {
+	directory.referenceCount--
+	if directory.referenceCount == 0 {
 		delete(t.open, directory.path)
 		t.onFinished(directory.path, directory.outcome)
 		t.release(directory.parent, directory.outcome)

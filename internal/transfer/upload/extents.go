@@ -80,7 +80,8 @@ func (o *operation) listLocalExtents(data io.ReaderAt, fileSize int64, ranges []
 		for _, r := range ranges {
 			for offset := r.start; offset < r.end; {
 				extent := &replicate.Extent{Offset: offset, Length: findEnd(offset, r.end) - offset, Data: data}
-				if offset += extent.Length; !yield(extent) {
+				offset += extent.Length
+				if !yield(extent) {
 					return
 				}
 			}

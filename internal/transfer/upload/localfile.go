@@ -65,7 +65,8 @@ func (u *treeUpload) getRemotePath(entry *localsource.Entry) string {
 func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, error)) {
 	entry := request.entry
 	resumed, isResumed := u.resumed[entry.RelativePath]
-	if delete(u.resumed, entry.RelativePath); isResumed {
+	delete(u.resumed, entry.RelativePath)
+	if isResumed {
 		entry = resumed.entry // no other version may supply the rest
 	} else {
 		resumed.missing = []byteRange{{0, entry.Size()}}

@@ -115,7 +115,8 @@ type streamMD5 struct {
 
 func (s *streamMD5) Read(buffer []byte) (int, error) {
 	byteCount, err := s.input.Read(buffer)
-	if s.readBytes += int64(byteCount); s.readBytes > maxMD5LagBytes {
+	s.readBytes += int64(byteCount)
+	if s.readBytes > maxMD5LagBytes {
 		s.sum = nil
 	} else if s.sum != nil {
 		s.sum.Write(buffer[:byteCount])

@@ -50,7 +50,8 @@ func (e *Engine) startRootLookup(ctx context.Context, destination Destination, n
 func (e *Engine) putToNewRoot(ctx context.Context, u *treeUpload, root string, upload session.Options, options Options, lookup rootLookup) (_ Result, isFinal bool, _ error) {
 	u.operation = e.newOperation(lookup.whileNew, root, options)
 	size, err := u.measureTree()
-	if u.cancel(nil); err != nil || lookup.whileNew.Err() != nil {
+	u.cancel(nil)
+	if err != nil || lookup.whileNew.Err() != nil {
 		return Result{}, false, nil
 	}
 	u.operation = e.newOperation(ctx, root, options)

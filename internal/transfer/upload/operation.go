@@ -171,7 +171,8 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		return func() (session.Saved, error) { return source.saved.Saved, nil }
 	}
 	file := o.session.NewFile(o.ctx, source.path, source.data)
-	if file.SetPendingMode(source.attributes.Mode); source.replacedPolicy != nil {
+	file.SetPendingMode(source.attributes.Mode)
+	if source.replacedPolicy != nil {
 		file.SetPolicy(o.session.GetInheritedPolicy(*source.replacedPolicy))
 	}
 	if source.detectsChanges && source.saved == nil {
@@ -185,7 +186,8 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	}
 	return func() (session.Saved, error) {
 		message := o.options.newCommit(source.attributes, source.size)
-		if message.IsSameContent = source.isSameContent; source.saved != nil {
+		message.IsSameContent = source.isSameContent
+		if source.saved != nil {
 			message.KeepContentId = uint64(source.saved.Content)
 		} else if o.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile {
 			message.IfVersion = new(uint64(source.replacedVersion))
@@ -250,7 +252,8 @@ func (o *operation) recordFile(source *sourceFile, saved session.Saved, err erro
 func (o *operation) countFile(source *sourceFile, saved session.Saved) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
-	if o.result.addFile(source, o.options); source.path == o.root {
+	o.result.addFile(source, o.options)
+	if source.path == o.root {
 		o.result.Version, o.result.Content = saved.Version, saved.Content
 	}
 }
@@ -296,7 +299,8 @@ func (o *operation) recordError(err error) {
 	}
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
-	if o.errorCount++; o.errorCount <= maxReportedErrors {
+	o.errorCount++
+	if o.errorCount <= maxReportedErrors {
 		o.errs = append(o.errs, err)
 	}
 }

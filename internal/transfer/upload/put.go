@@ -68,7 +68,8 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		if hadSession := u.operation != nil && u.session != nil; hadSession || !isWaiting {
 			(&reporter{options: options}).reportWait(err)
 		}
-		if isWaiting = true; wait.Sleep(ctx, reopenDelay) != nil {
+		isWaiting = true
+		if wait.Sleep(ctx, reopenDelay) != nil {
 			return result, context.Cause(ctx)
 		}
 	}
@@ -161,7 +162,8 @@ func (u *treeUpload) measureTree() (treeSize, error) {
 			continue
 		}
 		remotePath := u.getRemotePath(entry)
-		if u.destination.addAncestors(size.unfinished, remotePath); isFile {
+		u.destination.addAncestors(size.unfinished, remotePath)
+		if isFile {
 			unsentBytes := u.getUnsentBytes(entry)
 			size.totals.Bytes += entry.Size() - unsentBytes
 			size.reservedBytes += u.scaleReservation(remotePath, unsentBytes)

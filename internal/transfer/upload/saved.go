@@ -140,7 +140,8 @@ func (o *operation) compareDestination(includes []string, preparePage preparePag
 		} else if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		if page, pageBytes = append(page, remote), pageBytes+remote.Size; len(page) == maxPageEntries || pageBytes >= maxPageBytes {
+		page, pageBytes = append(page, remote), pageBytes+remote.Size
+		if len(page) == maxPageEntries || pageBytes >= maxPageBytes {
 			startComparison(page, pageBytes)
 			page, pageBytes = nil, 0
 		}

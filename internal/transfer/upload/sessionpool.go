@@ -71,7 +71,8 @@ func (p *sessionPool) release(shared *sharedSession, path string, hasFailed bool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	shared.hasFailed = shared.hasFailed || hasFailed
-	if delete(shared.busyPaths, path); len(shared.busyPaths) == 0 {
+	delete(shared.busyPaths, path)
+	if len(shared.busyPaths) == 0 {
 		shared.idleTimer = time.AfterFunc(sessionIdleTimeout, func() { p.closeSession(shared) })
 	}
 }
@@ -80,7 +81,8 @@ func (p *sessionPool) closeSession(shared *sharedSession) {
 	defer p.open.Done()
 	p.mutex.Lock()
 	others := slices.DeleteFunc(p.sessions[shared.key], func(other *sharedSession) bool { return other == shared })
-	if p.sessions[shared.key] = others; len(others) == 0 {
+	p.sessions[shared.key] = others
+	if len(others) == 0 {
 		delete(p.sessions, shared.key)
 	}
 	p.mutex.Unlock()

@@ -63,7 +63,8 @@ func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extent
 		if extent.End() > 2*statedSize+maxExtraGrowth {
 			return snapshot{}, fmt.Errorf("%s grows faster than it can be read: %w", file.Name(), localsource.ErrChanged)
 		}
-		if taken.size, isAtEnd = extent.End(), extent.Length < extentSize; extent.Length > 0 {
+		taken.size, isAtEnd = extent.End(), extent.Length < extentSize
+		if extent.Length > 0 {
 			taken.extents = append(taken.extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
 		}
 	}

@@ -66,7 +66,8 @@ func (e *Engine) PutStream(ctx context.Context, input io.Reader, remotePath stri
 			return Result{}, err
 		}
 		defer head.release()
-		if u.input = io.NewSectionReader(head, 0, head.end); isWhole {
+		u.input = io.NewSectionReader(head, 0, head.end)
+		if isWhole {
 			u.SizeHint = head.end
 		} else {
 			u.input = io.MultiReader(u.input, input)
@@ -124,7 +125,8 @@ func (u *streamUpload) saveStream(ctx context.Context, s *session.Session, isOwn
 		file.SetPendingMode(defaultStreamMode)
 	}
 	hasher := &streamMD5{input: u.input}
-	if u.input = hasher; !u.SkipMD5 && u.SizeHint <= maxMD5LagBytes {
+	u.input = hasher
+	if !u.SkipMD5 && u.SizeHint <= maxMD5LagBytes {
 		hasher.sum = md5.New()
 	}
 	var err error

@@ -56,12 +56,14 @@ func (u *treeUpload) saveEntries(prepare requestFunc) error {
 		if !u.hasLostEntry.Load() && !u.hasDeferredFile && u.options.Watch == nil {
 			u.expectCompletion()
 		}
-		if _ = u.commits.Wait(); !u.hasLostEntry.Swap(false) {
+		_ = u.commits.Wait()
+		if !u.hasLostEntry.Swap(false) {
 			return nil
 		} else if err := u.tree.CheckSources(); err != nil || walkCount == maxWalkCount {
 			return err
 		}
-		if u.tree.ForgetEntries(); prepare == nil {
+		u.tree.ForgetEntries()
+		if prepare == nil {
 			prepare = u.prepareNewRequest
 		}
 	}
@@ -81,13 +83,15 @@ func (u *treeUpload) saveUnvisitedEntries(isRepeated bool, prepare requestFunc) 
 			return err
 		}
 		if err != nil {
-			if u.directories.recordWalkError(); !isRepeated || u.getOutcome() == session.Completed {
+			u.directories.recordWalkError()
+			if !isRepeated || u.getOutcome() == session.Completed {
 				u.recordSourceError(err)
 			}
 			continue
 		}
 		remotePath := u.getRemotePath(entry)
-		if u.directories.advanceWalk(remotePath, entry.IsDir()); u.tree.HasMergedDirectories() {
+		u.directories.advanceWalk(remotePath, entry.IsDir())
+		if u.tree.HasMergedDirectories() {
 			u.directories.recordWalkError() // the walk may enter the directory again
 		}
 		if isRepeated && u.visited.contains(entry.RelativePath) {
@@ -111,7 +115,8 @@ func (u *treeUpload) saveUnvisitedEntries(isRepeated bool, prepare requestFunc) 
 func (u *treeUpload) saveAndRemoveEntry(request saveRequest) {
 	finish := u.directories.beginEntry(u.getRemotePath(request.entry), request.entry.IsDir())
 	u.saveEntry(request, func(version savedVersion, err error) {
-		if finish(u.recordEntry(version, err)); err == nil && u.isRemovable(version.entry) {
+		finish(u.recordEntry(version, err))
+		if err == nil && u.isRemovable(version.entry) {
 			u.recordRemovalError(u.removeSource(version))
 		}
 	})

@@ -72,7 +72,8 @@ func (u *treeUpload) watchTree(destinationExists bool) error {
 	if err := u.session.Reserve(u.ctx, 0); err != nil {
 		return err
 	}
-	if u.createRoot(destinationExists); destinationExists && u.tree.IsDirectory() {
+	u.createRoot(destinationExists)
+	if destinationExists && u.tree.IsDirectory() {
 		u.markUnfinished(map[string]bool{u.root: true})
 	}
 	w := &watcher{treeUpload: u, attempted: pathSet{}, hasQueued: make(chan struct{}, 1)}

@@ -285,7 +285,8 @@ func findFirstImpossibleResult(operations []TreeOperation, mayEvict bool) TreeOp
 	return operations[sort.Search(len(operations)-1, func(last int) bool {
 		prefix := slices.Clone(operations[:last+1])
 		for _, pending := range operations[last+1:] {
-			if pending.Outcome = Unknown; pending.From <= operations[last].To {
+			pending.Outcome = Unknown
+			if pending.From <= operations[last].To {
 				prefix = append(prefix, pending)
 			}
 		}

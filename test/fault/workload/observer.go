@@ -117,7 +117,8 @@ func (o *Observer) retryDepot(ctx context.Context, path string, depot exnode.Dep
 	// As in the first attempt, an answer counts only if the exNode can be read after it.
 	isValid := questions[0].record.Answer != history.Unreachable && o.markDelisted(ctx, path, map[exnode.Depot][]question{depot: questions}) == nil
 	for _, question := range questions {
-		if question.record.RetriedUntil = o.history.Now(); !isValid {
+		question.record.RetriedUntil = o.history.Now()
+		if !isValid {
 			question.record.Answer = history.Unreachable
 		}
 	}

@@ -46,7 +46,8 @@ func (c *chunkReader) Read(buffer []byte) (int, error) {
 	if c.chain != nil {
 		c.dataHash.Write(buffer[:byteCount])
 	}
-	if c.remainingBytes -= int64(byteCount); errors.Is(err, io.EOF) {
+	c.remainingBytes -= int64(byteCount)
+	if errors.Is(err, io.EOF) {
 		err = errTruncated
 	} else if err == nil && c.remainingBytes == 0 {
 		err = c.finishChunk()
@@ -65,7 +66,8 @@ func (c *chunkReader) startChunk() error {
 	if err != nil {
 		return s3error.InvalidRequest.Errorf("aws-chunked chunk size %.40q is not a hexadecimal number", sizeText)
 	}
-	if c.remainingBytes, c.signature = int64(size), signature; size > 0 {
+	c.remainingBytes, c.signature = int64(size), signature
+	if size > 0 {
 		return nil
 	}
 	if err := c.verifyChunk(); err != nil {

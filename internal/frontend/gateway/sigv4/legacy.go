@@ -69,7 +69,8 @@ func buildLegacyStringToSign(request *http.Request, query url.Values) string {
 			continue
 		}
 		for _, value := range query[name] {
-			if resource, separator = resource+separator+name, "&"; value != "" {
+			resource, separator = resource+separator+name, "&"
+			if value != "" {
 				resource += "=" + value
 			}
 		}

@@ -42,7 +42,8 @@ func (n *network) findAugmentingPath(extent int, isVisited []bool) bool {
 		if n.holds[extent][site] || isVisited[site] {
 			continue
 		}
-		if isVisited[site] = true; n.takeSlot(site, isVisited) {
+		isVisited[site] = true
+		if n.takeSlot(site, isVisited) {
 			n.holds[extent][site] = true
 			return true
 		}

@@ -65,7 +65,8 @@ func (t *Table) AssumeUnknownLeases() {
 func (t *Table) Grant(holder Holder, scopes []Scope) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.pruneExpired(); t.deadlines == nil {
+	t.pruneExpired()
+	if t.deadlines == nil {
 		t.deadlines = map[Scope]map[Holder]time.Time{}
 	}
 	for _, scope := range scopes {
@@ -101,7 +102,8 @@ func (t *Table) Release(holder Holder) {
 func (t *Table) Recall(revision uint64, changes []Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.pruneExpired(); len(t.deadlines) == 0 {
+	t.pruneExpired()
+	if len(t.deadlines) == 0 {
 		return
 	}
 	affected := map[Holder]time.Time{}

@@ -58,7 +58,8 @@ func (t *Tree) openDirectory(name string, accessMode int) (*os.File, error) {
 		if directory != t.root {
 			directory.Close()
 		}
-		if directory = child; err != nil {
+		directory = child
+		if err != nil {
 			return nil, err
 		}
 	}

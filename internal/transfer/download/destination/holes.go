@@ -23,7 +23,8 @@ func writeSparsely(file io.ReaderAt, offset int64, data []byte, write writeFunc)
 	runStart, position := 0, 0
 	for block := range slices.Chunk(data, holeSize) {
 		blockStart := position
-		if position += len(block); len(block) < holeSize || !isZero(block) {
+		position += len(block)
+		if len(block) < holeSize || !isZero(block) {
 			continue
 		}
 		existing = slices.Grow(existing, holeSize)

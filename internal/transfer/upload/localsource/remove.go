@@ -64,7 +64,8 @@ func (e *Entry) removeQuarantined(quarantinedPath string, checkContent func(io.R
 		return ErrChanged
 	}
 	waitInQuarantine()
-	if moved.isRecent = false; e.Mode().IsRegular() && !e.HasReliableTimes() {
+	moved.isRecent = false
+	if e.Mode().IsRegular() && !e.HasReliableTimes() {
 		// Nothing can open the file any more, so one that has no writer now stays as it is read.
 		if err := moved.whileUnchanged(func() error { return nil }); err != nil {
 			return err
@@ -114,7 +115,8 @@ func enterQuarantine(path string) error {
 func leaveQuarantine(path string) {
 	quarantines.Lock()
 	defer quarantines.Unlock()
-	if quarantines.counts[path]--; quarantines.counts[path] == 0 {
+	quarantines.counts[path]--
+	if quarantines.counts[path] == 0 {
 		delete(quarantines.counts, path)
 		_ = os.Remove(path) // a file that could not be put back stays there, and has been reported
 	}

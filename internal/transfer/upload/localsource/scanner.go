@@ -178,7 +178,8 @@ func (s *Scanner) collectReady(maxCount int) (ready []Ready) {
 			continue
 		}
 		if entry := s.checkItem(item, false); entry != nil && isDue(item) && (!entry.Mode().IsRegular() || !entry.HasWriter()) {
-			if item.pending.isActive = true; item.directory != nil {
+			item.pending.isActive = true
+			if item.directory != nil {
 				item.directory.isKnown = true
 			}
 			ready = append(ready, Ready{Entry: entry, item: item, isQuiet: !time.Now().Before(item.pending.readyAt)})
@@ -253,14 +254,16 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 // listDirectory adds the new children of item. Those that are gone are removed when they are next checked.
 func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 	directory := item.directory
-	if directory.relistAt = (time.Time{}); hasChanged && time.Now().Before(entry.readableAt) {
+	directory.relistAt = (time.Time{})
+	if hasChanged && time.Now().Before(entry.readableAt) {
 		directory.relistAt = entry.readableAt
 	}
 	s.cost += listingCost
 	rechecksChildren := hasChanged && len(directory.children) <= maxRecheckedChildren // a rename may have replaced one
 	for names, err := range readNamePages(entry.Path) {
 		if err != nil {
-			if directory.relistAt = time.Now().Add(relistDelay); !IsAbsent(err) {
+			directory.relistAt = time.Now().Add(relistDelay)
+			if !IsAbsent(err) {
 				s.options.OnError(err)
 			}
 			return
@@ -295,13 +298,15 @@ func (s *Scanner) addItem(parent *scanItem, entry *Entry) *scanItem {
 	if entry.IsDir() {
 		item.directory, set = &directoryState{relativePath: entry.RelativePath, children: map[string]*scanItem{}}, &s.directories
 	}
-	if set.all = append(set.all, item); parent != nil {
+	set.all = append(set.all, item)
+	if parent != nil {
 		parent.directory.children[item.name] = item
 	}
 	if isSelected {
 		s.selectItem(item)
 	}
-	if s.recordChange(item, entry); entry.IsDir() {
+	s.recordChange(item, entry)
+	if entry.IsDir() {
 		s.listDirectory(item, entry, true)
 	}
 	return item
@@ -351,7 +356,8 @@ func (s *Scanner) settleItem(item *scanItem) {
 }
 
 func (s *Scanner) removeItem(item *scanItem) {
-	if item.isGone = true; item.parent != nil {
+	item.isGone = true
+	if item.parent != nil {
 		delete(item.parent.directory.children, item.name)
 	}
 	if item.directory != nil {

@@ -48,7 +48,8 @@ func splitFingerprint(fingerprint []byte) (fields, flags []byte) {
 		if !isValid || length <= 0 {
 			return nil, nil
 		}
-		if flags = flags[length:]; index == 0 {
+		flags = flags[length:]
+		if index == 0 {
 			fields = flags
 		}
 	}

@@ -47,7 +47,8 @@ func (t *completionTracker) beginRequest(request *pb.SaveFilesRequest) {
 		completion.CommitCount += countCommits(earlier)
 	}
 	t.inFlight = append(t.inFlight, request)
-	if request.Completion = nil; t.isExpected && ownCount > 0 && completion.GetCommitCount() == t.unsavedCount {
+	request.Completion = nil
+	if t.isExpected && ownCount > 0 && completion.GetCommitCount() == t.unsavedCount {
 		request.Completion = completion
 		t.attemptLock.RLock()
 	}

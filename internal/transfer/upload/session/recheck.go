@@ -94,7 +94,8 @@ func (c *contentCheck) run(ctx context.Context, checkPage checkPageFunc, rereadB
 		request.ContentIds = append(request.ContentIds, uint64(content))
 	}
 	for hasMore := len(c.contents) > 0; hasMore; hasMore = request.Cursor != nil {
-		if request.MaxBytes = max(0, rereadBytes); rereadBytes <= 0 {
+		request.MaxBytes = max(0, rereadBytes)
+		if rereadBytes <= 0 {
 			request.MaxAgeNanos = int64(maxAge)
 		}
 		page, err := checkPage(ctx, request)

@@ -35,7 +35,8 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 			return saveReply{}, err
 		}
 		if inherited := reply.GetInheritedPolicy(); inherited != nil {
-			if f.SetPolicy(pbconv.DecodePolicy(inherited)); len(deficient) == 0 {
+			f.SetPolicy(pbconv.DecodePolicy(inherited))
+			if len(deficient) == 0 {
 				jobs = nil
 				continue
 			}
@@ -54,7 +55,8 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 		}
 		stall.recordAttempt(reply.confirmTimeout + maxRetryInterval)
 		replacement, err := f.replaceReplicas(deficient, readable)
-		if jobs = []*replicate.Job{replacement}; isRefusal(err) {
+		jobs = []*replicate.Job{replacement}
+		if isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
 			jobs, err = nil, wait.Sleep(f.ctx, wait.ComputeBackoff(baseRetryInterval, attempt, maxRetryInterval))
 		}
@@ -91,7 +93,8 @@ func (f *File) sendJobs(jobs []*replicate.Job, commit *pb.FileCommit, attempt in
 	reply, err := f.session.saveUpdate(f.parent, update, attempt)
 	// Even after an error the replicas may be listed, so only a manager may free them.
 	for _, job := range jobs {
-		if f.scheduler.Release(job); err != nil && reply.GetContentId() == 0 { // not known to be registered
+		f.scheduler.Release(job)
+		if err != nil && reply.GetContentId() == 0 { // not known to be registered
 			f.scheduler.Abandon(job)
 		}
 	}

@@ -166,7 +166,8 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	// A dead depot is replaced after the first attempt. From the third on, the timeout doubles and
 	// only the manager's view of a depot counts, so a slow one is waited for in the end.
 	confirmTimeout := wait.ComputeBackoff(s.scheduler.GetStallTimeout(), max(0, attempt-1), min(maxConfirmTimeout, s.cluster.Timeout/2))
-	if request.ConfirmTimeoutNanos = int64(confirmTimeout); attempt < 2 {
+	request.ConfirmTimeoutNanos = int64(confirmTimeout)
+	if attempt < 2 {
 		request.SilentDepotNumbers = s.scheduler.ListSilentDepots()
 	}
 	var sentAt time.Time
