@@ -87,7 +87,10 @@ func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) er
 	}
 	source.replacedVersion = 0
 	newPath := localsource.FormatNumberedName(remote.Path, uint64(remote.Version))
-	_, err := u.reader.Files.Move(u.ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(remote.Path), Destination: []byte(newPath)})
+	// Another host may have renamed this version to newPath already, and saved its own file. Moving that file would replace the version.
+	_, err := u.reader.Files.Move(u.ctx, &pb.MoveRequest{
+		RequestId: managerclient.NewRequestID(), Source: []byte(remote.Path), Destination: []byte(newPath), IfSourceVersion: uint64(remote.Version),
+	})
 	if err == nil {
 		u.sendNotice(fmt.Sprintf("renamed %s to %s: its source was removed, and a new file has the same name", remote.Path, newPath))
 	} else if connect.CodeOf(err) == connect.CodeNotFound {
