@@ -38,6 +38,6 @@ func (s *Server) registerMetrics() {
 	addGauge("active_transfers", "Recent peak number of concurrent user transfers.", func(status Status) int64 { return int64(status.ActiveTransfers) })
 	addGauge("cache_bytes", "Size of the site cache, which counts as free space.", func(status Status) int64 { return status.Cache.SizeBytes })
 	addCounter("cache_hit_bytes_total", "Bytes served from the site cache, or from a fetch for another reader.", func() int64 { return s.cache.GetStatus().HitBytes })
-	addCounter("cache_miss_bytes_total", "Bytes that the site cache fetched for a reader and served to it.", func() int64 { return s.cache.GetStatus().MissBytes })
+	addCounter("cache_miss_bytes_total", "Bytes that the site cache fetched for a reader.", func() int64 { return s.cache.GetStatus().MissBytes })
 	addCounter("expired_allocations_total", "Allocations whose lease ended.", func() int64 { return s.store.GetUsage().ExpiredCount })
 }

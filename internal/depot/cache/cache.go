@@ -94,7 +94,7 @@ func New(config Config) *Cache {
 // Status is a snapshot of a cache's counters.
 type Status struct {
 	SizeBytes int64 // on disk
-	// MissBytes were served to the request that fetched them, and HitBytes to any other.
+	// MissBytes were fetched from other sites, and HitBytes were served to a request that did not fetch them.
 	HitBytes, MissBytes int64
 }
 

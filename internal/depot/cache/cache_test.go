@@ -197,6 +197,17 @@ func TestSharedFetchIsContinuedWhenItsReaderLeaves(t *testing.T) {
 	})
 }
 
+func TestBlocksFetchedForACancelledRequestCountAsMisses(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		request, err := f.BeginRequest(t.Context(), fromSource, []wire.CachedLoadItem{newItem(0, blockCount)})
+		require.NoError(t, err)
+		time.Sleep(10*blockTime + 1)
+		request.Close()
+		f.checkRead(fromSource, 0, blockCount)
+		require.EqualValues(t, extentLength, f.GetStatus().MissBytes)
+	})
+}
+
 func TestLaterAttemptReplacesAPausedSourceForAllReaders(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		var readers sync.WaitGroup

@@ -78,6 +78,9 @@ func (f *fetch) fillBlock(filled *block, data []byte) {
 	if filled.fetch != nil {
 		filled.data, filled.expiresAt = data, time.Now().Add(c.config.Lease)
 		filled.endPending()
+		if filled.key.index != hashesIndex {
+			c.missBytes.Add(int64(len(data)))
+		}
 		c.addToBacklogLocked(filled)
 		wait.Notify(c.wakeWriter)
 	}

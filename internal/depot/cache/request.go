@@ -153,23 +153,15 @@ func (r *Request) writeItem(response Response, itemIndex int) error {
 		if _, err := response.Write(data); err != nil {
 			return err
 		}
-		r.countPart(r.parts[0], len(data))
+		if written := r.parts[0]; !written.isMiss && written.key.index != hashesIndex {
+			r.cache.hitBytes.Add(int64(len(data)))
+		}
 		if r.parts = r.parts[1:]; !hasMoreParts() {
 			return nil
 		}
 		if data, err = r.readFirstPart(response); err != nil {
 			return fmt.Errorf("item %d: %w", itemIndex, err)
 		}
-	}
-}
-
-func (r *Request) countPart(written part, byteCount int) {
-	switch {
-	case written.key.index == hashesIndex:
-	case written.isMiss:
-		r.cache.missBytes.Add(int64(byteCount))
-	default:
-		r.cache.hitBytes.Add(int64(byteCount))
 	}
 }
 
