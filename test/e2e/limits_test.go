@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -75,15 +77,17 @@ func TestReaderSparesASiteThatIsWriting(t *testing.T) {
 	writer := cluster.AdminAt(sites[0])
 	writer.MustRun("put", source, "/saved", "--extent-size", "64KiB", "--site", string(sites[0]), "--site", string(sites[1]), "--site", string(sites[2]))
 	cluster.Kill(cluster.Depots()[3]) // the reader's site cache would answer every read after the first
+	output := filepath.Join(t.TempDir(), "output")
 	countReadsFromWriter := func() (count int) {
 		for range 20 {
-			reader := cluster.NewClient(sites[3])
-			_, err := reader.Get(t.Context(), "/saved", t.TempDir(), client.GetOptions{SkipSync: true, OnSpeedReport: func(report client.SpeedReport) {
+			reader, err := cluster.Cluster.NewClient(sites[3])
+			require.NoError(t, err)
+			_, err = reader.Get(t.Context(), "/saved", output, client.GetOptions{SkipSync: true, OnSpeedReport: func(report client.SpeedReport) {
 				if report.IsFinal && report.SiteRates[sites[0]] > 0 {
 					count++
 				}
 			}})
-			require.NoError(t, err)
+			require.NoError(t, errors.Join(err, reader.Close(), os.Remove(output)))
 		}
 		return count
 	}

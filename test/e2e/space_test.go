@@ -24,6 +24,9 @@ import (
 // spaceUnit is the size of every file in these tests, and the unit of their capacities.
 const spaceUnit = 64 << 10
 
+// refusalTimeoutFlag is for a put that may be refused, since that first waits for space until its timeout.
+const refusalTimeoutFlag = "--timeout=8s"
+
 // spaceFixture is a cluster with one depot at each of the sites "site-01" and up, and three managers at sites of their own.
 type spaceFixture struct {
 	*harness.Cluster
@@ -55,13 +58,13 @@ func (f spaceFixture) preparePut(remotePath string, fileCount int, arguments ...
 	for index := range fileCount {
 		harness.WriteRandomFile(f.t, filepath.Join(source, fmt.Sprint(index)), spaceUnit)
 	}
-	return f.Command(append([]string{"put", source, remotePath, "--timeout", "3s"}, arguments...)...)
+	return f.Command(append([]string{"put", source, remotePath}, arguments...)...)
 }
 
 // fillPool saves trees of fileCount files until one is refused, and returns the number of files saved.
 func (f spaceFixture) fillPool(fileCount int) (savedCount int) {
 	for {
-		result := f.preparePut(fmt.Sprint("/fill/", savedCount), fileCount).Run()
+		result := f.preparePut(fmt.Sprint("/fill/", savedCount), fileCount, refusalTimeoutFlag).Run()
 		if result.ExitCode != 0 {
 			require.Contains(f.t, result.RequireExitCode(4).Stderr, "space")
 			return savedCount
@@ -121,7 +124,7 @@ func TestConcurrentPutsShareOneLimit(t *testing.T) {
 	f := startSpaceFixture(t, 1000, 100, 100, 100)
 	var puts []*harness.Command
 	for index := range 7 {
-		puts = append(puts, f.preparePut(fmt.Sprint("/run-", index), 18))
+		puts = append(puts, f.preparePut(fmt.Sprint("/run-", index), 18, refusalTimeoutFlag))
 	}
 	for _, put := range puts {
 		put.Start()
@@ -159,10 +162,10 @@ func TestTrashGivesWayOldestFirst(t *testing.T) {
 		f.preparePut(remotePath, 45).Run().RequireExitCode(0)
 		f.MustRun("rm", "-r", remotePath)
 	}
-	f.preparePut("/run", 50, "--timeout", "1m").Run().RequireExitCode(0)
+	f.preparePut("/run", 50).Run().RequireExitCode(0)
 	require.NotContains(t, f.MustRun("trash", "ls").Stdout, "/old")
 	require.Contains(t, f.MustRun("trash", "ls").Stdout, "/recent")
-	f.preparePut("/more", 25, "--timeout", "1m").Run().RequireExitCode(0)
+	f.preparePut("/more", 25).Run().RequireExitCode(0)
 
 	f.loseSitesAndWaitForRepair("site-01")
 }
@@ -194,7 +197,7 @@ func TestUploadThatLostItsReservationIsAdmittedAgain(t *testing.T) {
 	stalled, err := uploads.OpenUpload(t.Context(), &pb.OpenUploadRequest{RequestId: managerclient.NewRequestID(), Root: []byte("/stalled"), RemainingBytes: reservedBytes})
 	require.NoError(t, err)
 	// This waits until the silent upload has lost its reservation.
-	f.preparePut("/second", 60, "--timeout", "1m").Run().RequireExitCode(0)
+	f.preparePut("/second", 60).Run().RequireExitCode(0)
 
 	_, err = uploads.UpdateUpload(t.Context(), &pb.UpdateUploadRequest{Token: stalled.GetToken(), RemainingBytes: reservedBytes})
 

@@ -57,6 +57,7 @@ type Command struct {
 func NewCommand(t testing.TB, homeDirectory string, arguments ...string) *Command {
 	c := &Command{Cmd: exec.CommandContext(t.Context(), binaryPath, arguments...), t: t}
 	c.Env = append(os.Environ(), "HOME="+homeDirectory, "XDG_CONFIG_HOME=", "XDG_DATA_HOME=", "XDG_CACHE_HOME=", "DEPOTFS_CONFIG=")
+	c.Env = append(c.Env, "GORACE=atexit_sleep_ms=0") // by default, the race detector adds a second to every command
 	c.Stdout, c.Stderr = &c.stdout, &c.stderr
 	return c
 }
