@@ -23,6 +23,9 @@ var errSymlinkEscapes = errors.New("a symlink points outside the file system")
 // operations fail once ctx ends. It implements [fs.StatFS] and [fs.ReadLinkFS],
 // and follows relative symlinks that stay within root. Regular files are of
 // type *[File], and the Sys method of a FileInfo returns its [Entry].
+//
+// An unfinished directory has an entry named [exnode.UnfinishedMarkerName], and opening that fails with an
+// [UnfinishedError]. A program that reads every file, as [os.CopyFS] does, thus never takes a part of a tree for the whole.
 func (c *Client) FS(ctx context.Context, root string) fs.FS {
 	return &fileSystem{ctx: ctx, client: c, root: root}
 }
@@ -41,7 +44,7 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 	targetPath := entry.Path
 	entry.Path = path.Join(f.root, name)
 	if entry.Type == exnode.TypeDirectory {
-		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{FailOnMove: true}))
+		next, stop := iter.Pull2(f.client.List(f.ctx, targetPath, ListOptions{FailOnMove: true, IncludeMarkers: true}))
 		return &directoryFile{entry: entry, next: next, stop: stop}, nil
 	}
 	file, err := f.client.OpenEntry(f.ctx, entry)
@@ -76,7 +79,7 @@ func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, er
 		return Entry{}, newPathError(operation, name, fs.ErrInvalid)
 	}
 	// The catalog has no entries below a symlink, so one request resolves any path without one.
-	entry, err := f.client.Stat(f.ctx, path.Join(f.root, name))
+	entry, err := f.statEntry(name)
 	if errors.Is(err, ErrNotFound) || followsLast && entry.Type == exnode.TypeSymlink {
 		entry, err = f.walkPath(name, followsLast)
 	}
@@ -84,6 +87,13 @@ func (f *fileSystem) lookUp(operation, name string, followsLast bool) (Entry, er
 		return Entry{}, newPathError(operation, name, err)
 	}
 	return entry, nil
+}
+
+func (f *fileSystem) statEntry(name string) (Entry, error) {
+	if marker, found, err := f.client.StatMarker(f.ctx, path.Join(f.root, name)); found || err != nil {
+		return marker, err
+	}
+	return f.client.Stat(f.ctx, path.Join(f.root, name))
 }
 
 // walkPath resolves name one element at a time.
@@ -94,7 +104,7 @@ func (f *fileSystem) walkPath(name string, followsLast bool) (entry Entry, err e
 		if !fs.ValidPath(next) {
 			return Entry{}, errSymlinkEscapes
 		}
-		entry, err = f.client.Stat(f.ctx, path.Join(f.root, next))
+		entry, err = f.statEntry(next)
 		switch remaining = remaining[1:]; {
 		case err != nil:
 			return Entry{}, err

@@ -32,6 +32,8 @@ type ListOptions struct {
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
+	// IncludeMarkers adds a marker to each unfinished directory that is listed; see [exnode.UnfinishedMarkerName]. It hides any entry of that name.
+	IncludeMarkers bool
 	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
 	StartAfter string
 	// PageSize limits the entries per request. Zero selects the manager's maximum.
@@ -47,7 +49,7 @@ type ListOptions struct {
 func (o ListOptions) toInternal() listing.Options {
 	return listing.Options{
 		Recursive: o.Recursive, IncludeExtents: o.IncludeExtents, SkipLeaseWait: o.SkipLeaseWait, Brief: o.Brief, IncludeRoot: o.IncludeRoot,
-		StartAfter: o.StartAfter, PageSize: o.PageSize, Prefetch: o.Prefetch, FailOnMove: o.FailOnMove, ResolveSymlinks: o.ResolveSymlinks,
+		IncludeMarkers: o.IncludeMarkers, StartAfter: o.StartAfter, PageSize: o.PageSize, Prefetch: o.Prefetch, FailOnMove: o.FailOnMove, ResolveSymlinks: o.ResolveSymlinks,
 	}
 }
 
@@ -59,6 +61,16 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 	}
 	entry, err := c.entries.Stat(ctx, remotePath)
 	return Entry(entry), classifyError(err)
+}
+
+// StatMarker returns the entry at remotePath if that is an unfinished marker, which [Client.Stat] does not find.
+// It sends no request unless the path ends in [exnode.UnfinishedMarkerName].
+func (c *Client) StatMarker(ctx context.Context, remotePath string) (marker Entry, found bool, err error) {
+	if remotePath, err = cleanPath(remotePath); err != nil {
+		return Entry{}, false, err
+	}
+	entry, found, err := listing.Reader{Files: c.files}.StatMarker(ctx, remotePath)
+	return Entry(entry), found, classifyError(err)
 }
 
 // ResolvePath returns the canonical path that remotePath stands for once every symlink in it is followed. The result need not exist.

@@ -45,8 +45,8 @@ func (c *Client) OpenRange(ctx context.Context, remotePath string, offset, lengt
 
 // OpenEntry is Open for exactly the content that Stat or List described. It sends no request.
 func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
-	if entry.Unreadable {
-		return nil, classifyError(listing.NewUnreadableError(entry.File))
+	if err := listing.CheckContent(entry.File); err != nil {
+		return nil, classifyError(err)
 	}
 	reader, err := c.downloads.NewReader(ctx, listing.Entry(entry))
 	if err != nil {

@@ -37,6 +37,9 @@ type PutOptions struct {
 	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. It keeps,
 	// with a notice, a file that has changed since or that a process of this host has open for writing.
 	RemoveSource bool
+	// Partial makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
+	// that the export has, leaves the same directories unfinished, and fails with [ErrConflict] and an [UnfinishedError].
+	Partial bool
 	// DryRun makes Put change nothing. It reports the files that it would send to OnAction, and counts only those.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.
@@ -62,7 +65,7 @@ func (o PutOptions) toInternal() upload.Options {
 		Replicas: o.Replicas, Sites: o.Sites, Retention: o.Retention, ExtentSize: o.ExtentSize,
 		IfVersion: o.IfVersion, RequiredDirectory: o.RequiredDirectory, VerifyAll: o.VerifyAll, OnNotice: o.OnNotice,
 		Checksum: o.Checksum, Include: o.Include, Exclude: o.Exclude, DryRun: o.DryRun,
-		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode,
+		Watch: (*upload.WatchOptions)(o.Watch), RemoveSource: o.RemoveSource, KeepMode: o.KeepMode, Partial: o.Partial,
 	}
 	if o.OnAction != nil {
 		options.OnAction = func(action upload.Action) { o.OnAction(PutAction(action)) }

@@ -25,6 +25,8 @@ type TreeCacheOptions struct {
 	// MaxStaleness is how long an acknowledged change may stay invisible. With zero the cache is exact: while it is
 	// in use it holds leases, and a change to what it has cached is acknowledged one round trip to this client later.
 	MaxStaleness time.Duration
+	// IncludeMarkers is as in [ListOptions]. Stat then finds the markers too.
+	IncludeMarkers bool
 }
 
 // TreeCache answers Stat and List for one tree from memory, for a program that visits many entries one at a time. It
@@ -44,7 +46,7 @@ func (c *Client) OpenTreeCache(ctx context.Context, root string, options TreeCac
 	}
 	allowance := budget.Get().Buffers.GetAllowance(0)
 	cache, err := namecache.Open(ctx, namecache.Config{
-		Files: c.files, Root: root, MaxStaleness: max(options.MaxStaleness, 0),
+		Files: c.files, Root: root, MaxStaleness: max(options.MaxStaleness, 0), IncludeMarkers: options.IncludeMarkers,
 		MaxEntries: int(min(maxCachedEntries, allowance/cachedEntryBytes)),
 	})
 	if err != nil {

@@ -48,6 +48,7 @@ type entryRecord struct {
 	Size           int64             `json:"size,omitempty"`
 	ExtentCount    int64             `json:"extent_count,omitempty"`
 	MinReplicas    int               `json:"min_replicas,omitempty"`
+	Unfinished     []UnfinishedMark  `json:"unfinished,omitempty"` // only the direct marks
 }
 
 type extentRecord struct {
@@ -73,18 +74,24 @@ func encodeEntry(file File) *entryRecord {
 		Path: byteString(file.Path), Type: file.Type, Mode: file.Mode.Perm(),
 		ModTimeSeconds: file.ModTime.Unix(), ModTimeNanos: int64(file.ModTime.Nanosecond()),
 		LinkTarget: byteString(file.LinkTarget), Metadata: file.Metadata,
-		Size: file.Size, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas,
+		Size: file.Size, ExtentCount: file.ExtentCount, MinReplicas: file.Policy.MinReplicas, Unfinished: file.Tree.GetDirectMarks(),
 	}
 }
 
 func (r *entryRecord) decode() File {
+	var tree Tree
+	for _, mark := range r.Unfinished {
+		if mark.IsDirect = true; r.Type == TypeDirectory {
+			tree.Unfinished = append(tree.Unfinished, mark)
+		}
+	}
 	return File{
 		Path: string(r.Path),
 		Attributes: Attributes{
 			Type: r.Type, Mode: r.Mode.Perm(), ModTime: time.Unix(r.ModTimeSeconds, r.ModTimeNanos),
 			LinkTarget: string(r.LinkTarget), Metadata: r.Metadata,
 		},
-		Size: r.Size, ExtentCount: r.ExtentCount,
+		Size: r.Size, ExtentCount: r.ExtentCount, Tree: tree,
 		Policy: Policy{MinReplicas: r.MinReplicas, TargetReplicas: r.MinReplicas},
 	}
 }

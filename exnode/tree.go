@@ -2,6 +2,8 @@ package exnode
 
 import (
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 )
 
@@ -44,10 +46,53 @@ func (m UnfinishedMark) String() string {
 	return fmt.Sprintf("upload %d by %s (%s)", m.Upload, m.Owner, m.State)
 }
 
+// UnfinishedMarkerName is the name of an unfinished marker. That is a regular file which is stored nowhere and cannot
+// be read. Interfaces that have no way to express a mark, such as POSIX and S3, list one in each directory that has a mark.
+// Browsing then shows the mark, and a recursive copy delivers what is saved and fails. The name sorts before nearly all
+// others, so that a listing in pages has the marker even if the upload finishes between two of them.
+const UnfinishedMarkerName = "!UNFINISHED"
+
+// GetDirectMarks returns the marks of the directory itself, without those of directories below it.
+func (t Tree) GetDirectMarks() []UnfinishedMark {
+	return slices.DeleteFunc(slices.Clone(t.Unfinished), func(mark UnfinishedMark) bool { return !mark.IsDirect })
+}
+
+// GetUnfinishedMarker returns the marker of a directory that itself has a mark. See [UnfinishedMarkerName].
+func (f File) GetUnfinishedMarker() (marker File, found bool) {
+	marks := f.Tree.GetDirectMarks()
+	if f.Type != TypeDirectory || len(marks) == 0 {
+		return File{}, false
+	}
+	return File{
+		Path: path.Join(f.Path, UnfinishedMarkerName), Attributes: Attributes{Type: TypeFile, Mode: 0o444, ModTime: f.ModTime},
+		Owner: marks[0].Owner, Tree: Tree{Unfinished: marks},
+		Size: 1, // tar and others do not open an empty file
+	}, true
+}
+
+// IsUnfinishedMarker reports whether the entry is a result of [File.GetUnfinishedMarker].
+func (f File) IsUnfinishedMarker() bool { return f.Type == TypeFile && len(f.Tree.Unfinished) > 0 }
+
 // UnfinishedError says that a tree was read while it held only a part of what an upload has for it.
 type UnfinishedError struct {
 	Path  string
 	Marks []UnfinishedMark
+}
+
+// AddDirectory adds the direct marks of a directory, and widens Path to include it. Marks
+// below the directory do not count, because a filter may leave their directories out.
+func (e *UnfinishedError) AddDirectory(directory File) {
+	for _, mark := range directory.Tree.GetDirectMarks() {
+		if e.Path == "" {
+			e.Path = directory.Path
+		}
+		for !IsWithin(directory.Path, e.Path) {
+			e.Path = path.Dir(e.Path)
+		}
+		if !slices.Contains(e.Marks, mark) {
+			e.Marks = append(e.Marks, mark)
+		}
+	}
 }
 
 func (e *UnfinishedError) Error() string {

@@ -34,6 +34,24 @@ Trash bytes by site were considered, for admission, and not built: every repair 
 - A move into an existing directory still merges. It was first specified to fail, but merging is released behaviour, and it is how a
   run that was split earlier is mended. It is one transaction, limited to 32,768 entries.
 
+- The same first user could still `chmod 700` or move the implicit parent, with everybody's runs in it. Giving it to nobody from the start
+  would stop a user from renaming a `/project` that only they use, so it is reserved to admins only while it holds others' entries.
+
+## The unfinished mark in POSIX and S3
+
+At first the mount and the gateway showed no mark, so `cp -r` and `aws s3 sync` exited 0 with a part of a run. These were weighed; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Fail the listing, at its start or after its last entry | `os.listdir` and `fs.ls` of a live run would raise, and `os.walk` would silently skip the directory. `cp -r` and rclone would deliver nothing of it |
+| Fail it only for an upload that is no longer running | A copy of a live run would still succeed with a part |
+| An extended attribute or a response header | No copying tool looks at either |
+| **List a file that cannot be read** | Browsing works and shows the mark. A copy delivers what is saved and fails, as `get` does |
+
+The name is not hidden, because `cp -r run/*` skips dot files. It has one byte, because `tar` does not open an empty file. It starts with `!`,
+because S3 listings keep no state: a marker that sorted after `0001` would be lost if the upload finished between two pages. A mark that is set or
+cleared now recalls read leases, or a mount would show the marker after the `put` had exited.
+
 ## Heavy commands and other users
 
 The first measurement was wrong. The other user sent requests back to back, so most of them fell into the moments when the catalog was

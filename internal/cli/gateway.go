@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/frontend/gateway"
 	"github.com/suvela/depotfs/internal/frontend/gateway/objectstore"
@@ -32,7 +33,7 @@ type gatewayFlags struct {
 	address                  string
 	certificatePath, keyPath string
 	replicas                 int
-	isPrivate                bool
+	isPrivate, isPartial     bool
 }
 
 func (a *app) newGatewayCommand() *cobra.Command {
@@ -44,7 +45,10 @@ func (a *app) newGatewayCommand() *cobra.Command {
 
 S3 clients sign their requests with the keys in $` + accessKeyVariable + ` and
 $` + secretKeyVariable + `, use path-style URLs, and act as the user who runs the
-gateway. Plain HTTP is served only on a loopback address. --timeout defaults to ` + defaultGatewayTimeout.String() + ".",
+gateway. Plain HTTP is served only on a loopback address. --timeout defaults to ` + defaultGatewayTimeout.String() + `.
+
+A directory that an upload has not finished lists what is saved, and a key named
+` + exnode.UnfinishedMarkerName + " that cannot be read, so that a copy of it does not succeed.",
 		Example: `  export ` + accessKeyVariable + `=me ` + secretKeyVariable + `=$(openssl rand -hex 20)
   depotfs gateway --listen 127.0.0.1:9000
   depotfs gateway --listen :9443 --tls-cert host.crt --tls-key host.key`,
@@ -57,6 +61,7 @@ gateway. Plain HTTP is served only on a loopback address. --timeout defaults to 
 	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.IntVar(&f.replicas, "replicas", 0, "keep new objects at `k` sites or more (default: the cluster's setting)")
 	flags.BoolVar(&f.isPrivate, "private", false, "serve only this user, on a new Unix socket, and stop when standard input ends")
+	flags.BoolVar(&f.isPartial, "partial", false, "do not mark unfinished directories")
 	command.MarkFlagsMutuallyExclusive("private", "listen")
 	command.MarkFlagsMutuallyExclusive("private", "tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -75,7 +80,7 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 		return err
 	}
 	config := gateway.Config{
-		Address: f.address, Credentials: credentials, Store: objectstore.Store{Client: c, Replicas: f.replicas},
+		Address: f.address, Credentials: credentials, Store: objectstore.Store{Client: c, Replicas: f.replicas, Partial: f.isPartial},
 		Timeout: time.Duration(a.timeout), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
 	}
 	if f.certificatePath != "" {

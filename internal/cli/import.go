@@ -15,6 +15,7 @@ import (
 
 func (a *app) newImportCommand() *cobra.Command {
 	var flags uploadFlags
+	var isPartial bool
 	command := &cobra.Command{
 		Use:   "import FILE REMOTE",
 		Short: "Save a copy of an exported file or tree",
@@ -29,12 +30,14 @@ directory or ends in "/".`,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			return withPortable(arguments[0], func(portable *exnode.Portable) error {
 				return a.reportUpload(&flags, func(options client.PutOptions) (client.PutResult, error) {
+					options.Partial = isPartial
 					return c.Import(ctx, portable, arguments[1], options)
 				})
 			})
 		}),
 	}
 	flags.register(command)
+	command.Flags().BoolVar(&isPartial, "partial", false, "accept the export of an unfinished tree, and save it as finished")
 	return command
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/frontend/mount"
@@ -20,7 +21,10 @@ func (a *app) newMountCommand() *cobra.Command {
 		Long: `Mount a remote directory, read-only, until interrupted. This needs FUSE.
 
 Programs fetch only the parts of files that they read, verified. A missing extent
-is an I/O error, and is named on standard error.`,
+is an I/O error, and is named on standard error.
+
+A directory that an upload has not finished shows what is saved, and a file named
+` + exnode.UnfinishedMarkerName + ` that cannot be opened, so that a copy of it does not succeed.`,
 		Example: `  depotfs mount /runs/42 ~/run-42 &
   h5ls ~/run-42/chk_0001`,
 		Args: cobra.ExactArgs(2),
@@ -33,5 +37,6 @@ is an I/O error, and is named on standard error.`,
 	// With this the mount takes no leases, so it never delays a writer, and the kernel caches lookups. It is off because it
 	// lets a reader open a replaced file's old content; turn it on for trees that no longer change (journal/mount.md).
 	command.Flags().Var((*units.Duration)(&config.NameCacheTime), "name-cache", "let changes take this long to appear; somewhat faster, and never delays a writer")
+	command.Flags().BoolVar(&config.Partial, "partial", false, "do not mark unfinished directories")
 	return command
 }

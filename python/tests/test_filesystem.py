@@ -33,6 +33,26 @@ def test_another_writers_change_is_seen_at_once(run_url: str) -> None:
     assert filesystem.cat(f"depotfs:/{path}/first") == b"new content"
 
 
+def test_unfinished_run_is_read_but_not_copied_as_whole(run_url: str, tmp_path: Path) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs:///")
+    source, until_file = tmp_path / "source", tmp_path / "done"
+    source.mkdir()
+    (source / "plot.txt").write_text("first")
+    watch = ["depotfs", "put", "--watch", "--min-age", "10ms", "--until-file", until_file, source, f"/{path}"]
+    with subprocess.Popen(watch) as put:
+        try:
+            wait_until(lambda: filesystem.glob(f"{path}/*.txt") == [f"{path}/plot.txt"])
+            assert filesystem.cat(f"{path}/plot.txt") == b"first"
+            assert filesystem.ls(path) == [f"{path}/!UNFINISHED", f"{path}/plot.txt"]
+            with pytest.raises(OSError, match="is unfinished"):
+                filesystem.get(path, str(tmp_path / "refused"), recursive=True)
+            DepotFileSystem(partial=True).get(path, str(tmp_path / "partial"), recursive=True)
+        finally:
+            until_file.touch()
+    assert put.returncode == 0
+    filesystem.get(path, str(tmp_path / "whole"), recursive=True)
+
+
 def test_file_replaced_while_open_is_never_mixed(run_url: str) -> None:
     filesystem = fsspec.filesystem("depotfs")
     filesystem.pipe(f"{run_url}/data", bytes(3 << 20))

@@ -17,6 +17,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"an overwrite by a stream":      testStreamKeepsMode,
 		"a restore from a private tree": testRestoreKeepsAncestorPrivate,
 		"a put to a shared directory":   testPutKeepsSharedDirectoryOpen,
+		"the first user of a parent":    testFirstUserDoesNotControlSharedParent,
 		"groups":                        testGroups,
 		"chmod and chown":               testChmodAndChown,
 	})
@@ -78,6 +79,25 @@ func testPutKeepsSharedDirectoryOpen(t *testing.T, f treesFixture) {
 	f.mira.MustRun("put", writeSmallTree(t, 1), "/common")
 	putText(f.omar, "/common/added", "text").RequireExitCode(0)
 	f.mira.Run("rm", "/common/omar").RequireExitCode(1)
+}
+
+func testFirstUserDoesNotControlSharedParent(_ *testing.T, f treesFixture) {
+	putText(f.mira, "/draft/2027/mira", "text").RequireExitCode(0)
+	f.mira.MustRun("mv", "/draft", "/survey")
+	putText(f.omar, "/survey/2027/omar", "text").RequireExitCode(0)
+	for _, parent := range []string{"/survey", "/survey/2027"} {
+		for _, arguments := range [][]string{
+			{"chmod", "700", parent}, {"chmod", "777", parent}, {"chmod", "-R", "o=", parent},
+			{"mv", parent, "/elsewhere"}, {"rm", "-r", parent},
+		} {
+			f.mira.Run(arguments...).RequireExitCode(1)
+		}
+	}
+	f.mira.MustRun("chmod", "a+rX", "/survey") // it changes nothing
+	f.omar.MustRun("cat", "/survey/2027/omar")
+	f.admin.MustRun("mv", "/survey/2027", "/survey/2028")
+	f.omar.MustRun("rm", "/survey/2028/omar")
+	f.mira.MustRun("chmod", "700", "/survey")
 }
 
 func testOthersCannotChangeARun(t *testing.T, f treesFixture) {

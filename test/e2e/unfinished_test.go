@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"io/fs"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
@@ -24,6 +26,8 @@ func TestUnfinishedTreesAreNotMistakenForWholeOnes(t *testing.T) {
 	harness.WriteRandomFile(t, f.source+"/output/data", 3<<20)
 	t.Run("killed put", f.testKilledPut)
 	t.Run("interrupted put", f.testInterruptedPut)
+	t.Run("export", f.testExportKeepsMarks)
+	t.Run("file system and tree cache", f.testMarkerInGoPackage)
 	t.Run("removal during a put", f.testRemovalDuringPut)
 }
 
@@ -91,4 +95,42 @@ func (f unfinishedFixture) testRemovalDuringPut(t *testing.T) {
 	}).RequireExitCode(6)
 	follower.Wait().RequireExitCode(6)
 	user.Run("ls", "/raced").RequireExitCode(3)
+}
+
+func (f unfinishedFixture) testExportKeepsMarks(t *testing.T) {
+	user, output, exNodePath := f.ForTest(t), t.TempDir(), t.TempDir()+"/run.exnode"
+	finishPut := user.StartWatch(f.source, "/exported", "/exported/output/data")
+	harness.WaitUntil(t, "the output is finished", func() bool { return user.Run("export", "/exported/output", "-").ExitCode == 0 })
+	user.MustRun("export", "--partial", "/exported", exNodePath)
+	finishPut()
+
+	require.Regexp(t, `upload \d+ by admin`, user.Run("get", "--exnode", exNodePath, output).RequireExitCode(6).Stderr)
+	require.FileExists(t, output+"/output/data")
+	user.MustRun("get", "--exnode", exNodePath, output, "--partial")
+	user.Run("import", exNodePath, "/imported").RequireExitCode(6)
+	user.Run("get", "/imported", t.TempDir()).RequireExitCode(6)
+	requireDownloadedContents(t, user, "/imported/output", f.source+"/output")
+	user.MustRun("import", "--partial", exNodePath, "/imported")
+	user.MustRun("get", "/imported", t.TempDir())
+}
+
+func (f unfinishedFixture) testMarkerInGoPackage(t *testing.T) {
+	user, reader := f.ForTest(t), f.NewClient("site-02")
+	user.MustRun("put", f.source, "/cached/run")
+	cache, err := reader.OpenTreeCache(t.Context(), "/cached", client.TreeCacheOptions{IncludeMarkers: true})
+	require.NoError(t, err)
+	defer cache.Close()
+	statMarker := func() error { return discardResult(cache.Stat(t.Context(), "/cached/run/!UNFINISHED")) }
+	require.ErrorIs(t, statMarker(), client.ErrNotFound)
+
+	finishPut := user.StartWatch(f.source, "/cached/run", "/cached/run/output")
+	harness.WaitUntil(t, "the cache has the marker", func() bool { return statMarker() == nil })
+	files := reader.FS(t.Context(), "/cached")
+	require.ErrorAs(t, os.CopyFS(t.TempDir(), files), new(*client.UnfinishedError))
+	require.NoError(t, discardResult(fs.ReadFile(files, "run/output/data")))
+
+	require.NoError(t, statMarker())
+	finishPut()
+	require.ErrorIs(t, statMarker(), client.ErrNotFound)
+	require.NoError(t, os.CopyFS(t.TempDir(), files))
 }

@@ -49,10 +49,8 @@ func TestS3Clients(t *testing.T) {
 	}
 }
 
-// runClient runs a command that must succeed, and returns its standard output. In
-// the words of commandLine, $BUCKET and $SOURCE stand for the fixture's fields.
-func (f s3Fixture) runClient(commandLine string, arguments ...string) string {
-	f.t.Helper()
+// newClientCommand expands $BUCKET and $SOURCE in the words of commandLine to the fixture's fields.
+func (f s3Fixture) newClientCommand(commandLine string, arguments ...string) *exec.Cmd {
 	words := strings.Fields(strings.NewReplacer("$BUCKET", f.bucket, "$SOURCE", f.source).Replace(commandLine))
 	globalFlags := []string{"--endpoint-url", f.gateway.URL}
 	if strings.Contains(words[0], "python") {
@@ -69,6 +67,13 @@ func (f s3Fixture) runClient(commandLine string, arguments ...string) string {
 		variable := map[string]string{"aws": "AWS_CA_BUNDLE", "rclone": "RCLONE_CA_CERT", "s5cmd": "SSL_CERT_FILE"}[words[0]]
 		command.Env = append(command.Env, variable+"="+path)
 	}
+	return command
+}
+
+// runClient runs the result of newClientCommand, which must succeed, and returns its standard output.
+func (f s3Fixture) runClient(commandLine string, arguments ...string) string {
+	f.t.Helper()
+	command := f.newClientCommand(commandLine, arguments...)
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	stdout, err := command.Output()

@@ -38,6 +38,8 @@ type Config struct {
 	Directory  string
 	// NameCacheTime is how long an acknowledged change may stay invisible. With zero, every stat and open sees it.
 	NameCacheTime time.Duration
+	// Partial hides the unfinished markers, so that a copy of an unfinished tree succeeds.
+	Partial bool
 	// Logger gets the cause of each EIO, such as the missing extents.
 	Logger *slog.Logger
 }
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// The kernel may cache what the tree cache has already kept for a while, so each gets half of the time.
-	names, err := config.Client.OpenTreeCache(ctx, root, client.TreeCacheOptions{MaxStaleness: config.NameCacheTime / 2})
+	names, err := config.Client.OpenTreeCache(ctx, root, client.TreeCacheOptions{MaxStaleness: config.NameCacheTime / 2, IncludeMarkers: !config.Partial})
 	if err != nil {
 		return err
 	}
@@ -145,5 +147,8 @@ func (f *fileSystem) convertError(operation, remotePath string, err error) sysca
 		return syscall.EIO
 	}
 	f.Logger.Error(operation+" failed", "path", remotePath, "error", err)
+	if errors.As(err, new(*client.UnfinishedError)) {
+		return syscall.ENODATA
+	}
 	return syscall.EIO
 }

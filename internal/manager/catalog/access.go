@@ -29,9 +29,9 @@ const (
 )
 
 // Access is the namespace as one caller may use it. It checks owner, group and mode along each
-// path, as POSIX does, with two exceptions. An entry's owner has every right to it, so that a
-// read-only tree can be saved, saved again and removed. And in a sticky directory only an entry's
-// owner may remove it, because the directory's owner may merely be the first who saved there.
+// path, as POSIX does, with these exceptions. An entry's owner has every right to it, so that a
+// read-only tree can be saved, saved again and removed. But the owner of a sticky directory may merely be the
+// first who saved there. So only an entry's own owner may remove it from one, and checkNotShared applies.
 //
 // An Access is not safe for concurrent use.
 type Access struct {
@@ -131,6 +131,19 @@ func (a *Access) checkOwner(entry Entry, action string) error {
 		return nil
 	}
 	return a.refuse(entry, action)
+}
+
+// checkNotShared reserves an action on an entry to admins if that is a directory with the mode of an implicit
+// parent and holds entries of other users than its owner. They rely on its path and mode as on those of /tmp.
+func (a *Access) checkNotShared(entry Entry, action string) error {
+	if a.isAdmin || !entry.IsDirectory() || entry.Attributes.GetMode() != sharedDirectoryMode {
+		return nil
+	}
+	directory, err := a.reader.getDirectory(entry.Directory)
+	if err != nil || !directory.summary.hasOtherOwner(entry.Owner) {
+		return err
+	}
+	return reject(connect.CodePermissionDenied, "%s may not %s %q: it has mode %04o and is shared with other users, so only an admin can", a.user, action, entry.Path, sharedDirectoryMode)
 }
 
 // checkUnlink rejects taking child out of parent.

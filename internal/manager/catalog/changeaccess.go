@@ -23,26 +23,27 @@ func (t *transaction) changeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 		if root.Path == rootPath {
 			return nil, reject(connect.CodeInvalidArgument, "the owner and mode of the root directory are fixed")
 		}
-		return &pb.ChangeAccessResponse{Entries: 1}, cmp.Or(t.access.checkOwner(root, "change the owner, group or mode of"), t.changeEntryAccess(root, request))
+		return &pb.ChangeAccessResponse{Entries: 1}, t.changeEntryAccess(root, request)
 	}
 	mayList := func(directory Entry) (bool, error) { return t.access.MayRead(directory), nil }
 	response := &pb.ChangeAccessResponse{}
 	for entry, err := range t.scanTree(root, Walk{Start: string(request.GetCursor()), Descend: mayList}) {
-		switch {
-		case err != nil:
-		case response.GetEntries()+response.GetRefusedEntries() == BatchLimit:
+		if err != nil {
+			return nil, err
+		}
+		if response.GetEntries()+response.GetRefusedEntries() == BatchLimit {
 			response.NextCursor = []byte(entry.SortKey())
 			return response, nil
-		case t.access.IsOwner(entry.Owner):
+		}
+		switch err := t.changeEntryAccess(entry, request); {
+		case err == nil:
 			response.Entries++
-			err = t.changeEntryAccess(entry, request)
+		case connect.CodeOf(err) != connect.CodePermissionDenied:
+			return nil, err
 		default:
 			if response.RefusedEntries++; response.GetFirstRefusedPath() == nil {
 				response.FirstRefusedPath = []byte(entry.Path)
 			}
-		}
-		if err != nil {
-			return nil, err
 		}
 	}
 	return response, nil
@@ -77,7 +78,12 @@ func (t *transaction) checkAccessChange(request *pb.ChangeAccessRequest) error {
 	}
 }
 
+// changeEntryAccess writes nothing if it fails with CodePermissionDenied.
 func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessRequest) error {
+	const action = "change the owner, group or mode of"
+	if err := t.access.checkOwner(entry, action); err != nil {
+		return err
+	}
 	updated := entry
 	updated.Owner, updated.Attributes = cmp.Or(request.GetOwner(), entry.Owner), proto.CloneOf(entry.Attributes)
 	if request.Group != nil {
@@ -88,6 +94,9 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 	}
 	if updated.Owner == entry.Owner && updated.Group == entry.Group && updated.Attributes.GetMode() == entry.Attributes.GetMode() {
 		return nil
+	}
+	if err := t.access.checkNotShared(entry, action); err != nil {
+		return err
 	}
 	if entry.IsFile() {
 		content, err := t.RequireContent(entry.Content)

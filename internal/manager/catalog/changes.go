@@ -19,6 +19,8 @@ const (
 	// UploadChanged means that an upload whose root is Path was opened, interrupted or closed,
 	// or that a mark at or below Path was set or cleared.
 	UploadChanged
+	// MarkerChanged means that a directory has gained or lost a mark. Path is that of its unfinished marker.
+	MarkerChanged
 )
 
 // Change is an event that a reader who follows an upload waits for.
@@ -31,6 +33,11 @@ type Change struct {
 	// These describe an EntryRemoved.
 	Destination   string // empty unless it was moved
 	WasUnfinished bool
+}
+
+// AffectsDescendants reports whether the change may concern entries below Path too.
+func (c Change) AffectsDescendants() bool {
+	return c.Kind != EntryWritten && c.Kind != ExtentRegistered && c.Kind != MarkerChanged
 }
 
 // maxRetainedChanges bounds the memory of the change log. A follower who falls

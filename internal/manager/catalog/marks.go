@@ -131,7 +131,7 @@ func (t *transaction) setMark(id DirectoryID, upload UploadID, record *pb.MarkRe
 	if !isMarked {
 		directory.directMarks = slices.Insert(directory.directMarks, index, upload)
 		t.setMessage(encodeMarkKey(upload, id), record)
-		t.countMark(id, upload, 1)
+		return t.countMark(id, upload, 1)
 	}
 	return nil
 }
@@ -144,15 +144,20 @@ func (t *transaction) clearMark(id DirectoryID, upload UploadID) error {
 	if index, isMarked := slices.BinarySearch(directory.directMarks, upload); isMarked {
 		directory.directMarks = slices.Delete(directory.directMarks, index, index+1)
 		t.deleteRow(encodeMarkKey(upload, id))
-		t.countMark(id, upload, -1)
+		return t.countMark(id, upload, -1)
 	}
 	return nil
 }
 
-func (t *transaction) countMark(id DirectoryID, upload UploadID, count int64) {
+func (t *transaction) countMark(id DirectoryID, upload UploadID, count int64) error {
 	change := t.getTreeChange(id)
 	change.summary.addMarks(upload, count)
 	change.isVisible = true
+	top, path, err := t.getDirectoryPath(id)
+	if top == rootDirectory {
+		t.recordChange(Change{Kind: MarkerChanged, Path: joinPath(path, exnode.UnfinishedMarkerName)})
+	}
+	return err
 }
 
 // clearDirectMarks clears those marks of one directory that shouldClear selects.

@@ -26,7 +26,10 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 		return t.moveFormat1Batch(source, destinationPath, string(request.GetCursor()))
 	}
 	totals, err := t.countTree(source)
-	if err := cmp.Or(err, t.access.checkRemoveFromParent(source), t.checkPathLengths(source, destinationPath), t.abortUploadsInto(source)); err != nil {
+	if err := cmp.Or(err, t.access.checkRemoveFromParent(source), t.access.checkNotShared(source, "move")); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(t.checkPathLengths(source, destinationPath), t.abortUploadsInto(source)); err != nil {
 		return nil, err
 	}
 	mover := treeMover{transaction: t, replacesFile: !source.IsDirectory()}

@@ -54,7 +54,7 @@ func (s *Store) updateReadLeases(t *transaction) {
 	var changes []readlease.Change
 	for _, change := range t.changes {
 		if change.AffectsEntries() {
-			changes = append(changes, readlease.Change{Path: change.Path, IsTree: change.Kind != EntryWritten})
+			changes = append(changes, readlease.Change{Path: change.Path, IsTree: change.AffectsDescendants()})
 		}
 	}
 	s.readLeases.Recall(uint64(t.revision), changes)
@@ -62,7 +62,7 @@ func (s *Store) updateReadLeases(t *transaction) {
 
 // AffectsEntries reports whether a cached listing may be out of date after the change.
 func (c Change) AffectsEntries() bool {
-	return c.Kind == EntryWritten || c.Kind == EntryRemoved || c.Kind == TreeExposed
+	return c.Kind == EntryWritten || c.Kind == EntryRemoved || c.Kind == TreeExposed || c.Kind == MarkerChanged
 }
 
 // loadReadLeases is called when the state has been read from the database.

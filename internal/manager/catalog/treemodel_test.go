@@ -80,6 +80,16 @@ func (m *namespaceModel) mayUnlink(entryPath string) bool {
 	return m.exists(entryPath) && m.mayReach(entryPath) && m.hasBits(parent, 3) && (m.tree[parent].mode&0o1000 == 0 || m.tree[entryPath].owner == m.user)
 }
 
+// isShared reports whether only an admin may move a directory or change its access.
+func (m *namespaceModel) isShared(directory string) bool {
+	for entryPath, entry := range m.tree {
+		if m.tree[directory].mode == 0o1777 && exnode.IsWithin(entryPath, directory) && entry.owner != m.tree[directory].owner {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *namespaceModel) createParents(entryPath string) {
 	if parent := path.Dir(entryPath); !m.exists(parent) {
 		m.createParents(parent)
@@ -142,7 +152,7 @@ func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
 }
 
 func (m *namespaceModel) moveTree(source, destination string) bool {
-	if exnode.IsWithin(destination, source) || m.isDirectory(source) && exnode.IsWithin(source, destination) {
+	if exnode.IsWithin(destination, source) || m.isDirectory(source) && exnode.IsWithin(source, destination) || m.isShared(source) {
 		return false
 	}
 	before := maps.Clone(m.tree)
@@ -201,6 +211,9 @@ func (m *namespaceModel) changeAccess(entryPath string, mode uint32, group strin
 	entry := m.tree[entryPath]
 	if !m.mayReach(entryPath) || entry.owner != m.user || group != "" && !isModelMember(m.user) {
 		return false
+	}
+	if m.isShared(entryPath) {
+		return entry.mode == mode && entry.group == group
 	}
 	entry.mode, entry.group = mode, group
 	m.tree[entryPath] = entry

@@ -82,7 +82,7 @@ func (s *Service) waitForChange(ctx context.Context, root string, after catalog.
 }
 
 func affectsTree(change catalog.Change, root string) bool {
-	if change.Kind == catalog.EntryWritten || change.Kind == catalog.ExtentRegistered {
+	if !change.AffectsDescendants() {
 		return exnode.IsWithin(change.Path, root)
 	}
 	return areNested(change.Path, root)

@@ -88,7 +88,7 @@ func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.C
 		}
 	}
 	for _, change := range changes {
-		switch isTree := change.Kind != catalog.EntryWritten; {
+		switch isTree := change.AffectsDescendants(); {
 		case len(outdated) > maxOutdatedScopes:
 			return outdated
 		case !change.AffectsEntries():

@@ -84,14 +84,14 @@ func (e *Engine) Checksum(ctx context.Context, root string, options ChecksumOpti
 }
 
 func (r *checksumRun) queueTree(ctx context.Context, root string) error {
-	var unfinished unfinishedTree
+	var unfinished exnode.UnfinishedError
 	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, Prefetch: true, FailOnMove: true, ResolveSymlinks: true}
 	for entry, err := range r.engine.catalog.List(ctx, root, options) {
 		if err != nil {
 			return err
 		}
 		if !r.options.Partial {
-			unfinished.addDirectory(entry.File)
+			unfinished.AddDirectory(entry.File)
 		}
 		switch {
 		case entry.Unreadable:
@@ -104,7 +104,7 @@ func (r *checksumRun) queueTree(ctx context.Context, root string) error {
 			}
 		}
 	}
-	return unfinished.toError()
+	return listing.WrapUnfinished(unfinished)
 }
 
 func (r *checksumRun) startJob(ctx context.Context, entry listing.Entry) *checksumJob {

@@ -5,44 +5,10 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
-	"path"
-	"slices"
-
-	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
-
-// unfinishedTree collects the marks of the directories that a download or an export has covered.
-type unfinishedTree struct {
-	exnode.UnfinishedError
-}
-
-// addDirectory takes only the direct marks, so that an unfinished directory that a filter leaves out does not count.
-func (u *unfinishedTree) addDirectory(directory exnode.File) {
-	for _, mark := range directory.Tree.Unfinished {
-		if !mark.IsDirect {
-			continue
-		}
-		if u.Path == "" {
-			u.Path = directory.Path
-		}
-		for !exnode.IsWithin(directory.Path, u.Path) {
-			u.Path = path.Dir(u.Path)
-		}
-		if !slices.Contains(u.Marks, mark) {
-			u.Marks = append(u.Marks, mark)
-		}
-	}
-}
-
-func (u *unfinishedTree) toError() error {
-	if len(u.Marks) == 0 {
-		return nil
-	}
-	return connect.NewError(connect.CodeAborted, &u.UnfinishedError)
-}
 
 // isRequired reports whether the download is incomplete without the content of file, or the listing of a directory.
 func (t *transfer) isRequired(file exnode.File) bool {
@@ -55,11 +21,11 @@ func (t *transfer) isRequired(file exnode.File) bool {
 // addTree downloads the remote root as it is now. It delivers all that it can, and then fails if
 // something that the filter selects is unreadable, or is unfinished and allowsUnfinished is not set.
 func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool) error {
-	var unfinished unfinishedTree
+	var unfinished exnode.UnfinishedError
 	err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
 		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, t.selectListing(true)) {
 			if len(node.Tree.Unfinished) > 0 && !allowsUnfinished && t.isRequired(node.File) {
-				unfinished.addDirectory(node.File)
+				unfinished.AddDirectory(node.File)
 			}
 			switch {
 			case node.Unreadable && node.Path == t.remoteRoot:
@@ -78,14 +44,14 @@ func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool
 	if err == nil {
 		err = e.restartSuperseded(ctx, t)
 	}
-	return errors.Join(err, unfinished.toError())
+	return errors.Join(err, listing.WrapUnfinished(unfinished))
 }
 
 // listForExport ends with an error at an unreadable entry, because an export has no way to record one.
-func (e *Engine) listForExport(ctx context.Context, root string, unfinished *unfinishedTree) iter.Seq2[exnode.ExNode, error] {
+func (e *Engine) listForExport(ctx context.Context, root string, unfinished *exnode.UnfinishedError) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
 		e.catalog.listTree(ctx, root, listing.Options{IncludeExtents: true})(func(node exnode.ExNode, err error) bool {
-			if unfinished.addDirectory(node.File); node.Unreadable {
+			if unfinished.AddDirectory(node.File); node.Unreadable {
 				err = listing.NewUnreadableError(node.File)
 			}
 			return yield(node, err)

@@ -122,7 +122,16 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 	}
 	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *transfer) error {
 		t.countTotals(portable.ExNodes())
-		return t.addAll(ctx, portable.ExNodes())
+		var unfinished exnode.UnfinishedError
+		err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
+			portable.ExNodes()(func(node exnode.ExNode, err error) bool {
+				if len(node.Tree.Unfinished) > 0 && !options.Partial && t.isRequired(node.File) {
+					unfinished.AddDirectory(node.File)
+				}
+				return yield(node, err)
+			})
+		})
+		return errors.Join(err, listing.WrapUnfinished(unfinished))
 	})
 }
 
@@ -130,7 +139,7 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 // is an [exnode.UnfinishedError], the output is valid, and holds what is saved.
 func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.PortableHeader) (Result, error) {
 	var result Result
-	var unfinished unfinishedTree
+	var unfinished exnode.UnfinishedError
 	err := exnode.WritePortable(output, header, func(yield func(exnode.ExNode, error) bool) {
 		e.listForExport(ctx, header.Root, &unfinished)(func(node exnode.ExNode, err error) bool {
 			if node.Type == exnode.TypeFile {
@@ -140,5 +149,5 @@ func (e *Engine) Export(ctx context.Context, output io.Writer, header exnode.Por
 			return yield(node, err)
 		})
 	})
-	return result, cmp.Or(err, unfinished.toError())
+	return result, cmp.Or(err, listing.WrapUnfinished(unfinished))
 }

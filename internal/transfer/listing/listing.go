@@ -32,6 +32,8 @@ type Options struct {
 	Brief bool
 	// IncludeRoot also yields a listed directory itself, first.
 	IncludeRoot bool
+	// IncludeMarkers adds a marker to each unfinished directory that is listed; see [exnode.UnfinishedMarkerName]. It hides any entry of that name.
+	IncludeMarkers bool
 	// StartAfter skips entries up to this sort key: a path, followed by "/" for a directory.
 	StartAfter string
 	// PageSize limits the entries per request. Zero selects the manager's maximum.
@@ -76,6 +78,9 @@ func (r Reader) Stat(ctx context.Context, path string, includeExtents bool) (Ent
 func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq2[Entry, error] {
 	if options.ResolveSymlinks {
 		return func(yield func(Entry, error) bool) { r.listThroughSymlinks(ctx, path, options, yield) }
+	}
+	if options.IncludeMarkers {
+		return func(yield func(Entry, error) bool) { r.listWithMarkers(ctx, path, options, yield) }
 	}
 	return func(yield func(Entry, error) bool) {
 		request := &pb.ListRequest{
@@ -123,8 +128,8 @@ func (r Reader) ExtentsFrom(ctx context.Context, entry Entry, startOffset int64)
 		entry.FirstExtents = nil
 	}
 	return func(yield func(exnode.Extent, error) bool) {
-		if entry.Unreadable && entry.Type == exnode.TypeFile {
-			yield(exnode.Extent{}, NewUnreadableError(entry.File))
+		if err := CheckContent(entry.File); err != nil && entry.Type == exnode.TypeFile {
+			yield(exnode.Extent{}, err)
 			return
 		}
 		page, offset := ExtentPage{Extents: entry.FirstExtents, More: entry.Type == exnode.TypeFile}, max(0, startOffset)

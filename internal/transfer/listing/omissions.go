@@ -2,6 +2,7 @@ package listing
 
 import (
 	"fmt"
+	"path"
 
 	"connectrpc.com/connect"
 
@@ -15,4 +16,24 @@ func NewUnreadableError(file exnode.File) error {
 	}
 	return connect.NewError(connect.CodePermissionDenied,
 		fmt.Errorf("%q: permission denied: the %s belongs to %s and has mode %04o", file.Path, file.Type, file.Owner, file.Mode.Perm()))
+}
+
+// WrapUnfinished returns unfinished as a conflict, or nil if it has no marks.
+func WrapUnfinished(unfinished exnode.UnfinishedError) error {
+	if len(unfinished.Marks) == 0 {
+		return nil
+	}
+	return connect.NewError(connect.CodeAborted, &unfinished)
+}
+
+// CheckContent returns the reason why the caller cannot read the bytes of a file that a listing shows, or nil.
+func CheckContent(file exnode.File) error {
+	switch {
+	case file.Unreadable:
+		return NewUnreadableError(file)
+	case file.IsUnfinishedMarker():
+		return WrapUnfinished(exnode.UnfinishedError{Path: path.Dir(file.Path), Marks: file.Tree.Unfinished})
+	default:
+		return nil
+	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	MaxStaleness time.Duration
 	// MaxEntries bounds the cached entries.
 	MaxEntries int
+	// IncludeMarkers is as in [listing.Options]. Stat then finds the markers too.
+	IncludeMarkers bool
 }
 
 // Cache is safe for concurrent use. Its methods take canonical paths at or below the root, and return Connect errors.
@@ -102,6 +104,11 @@ func (c *Cache) Stat(ctx context.Context, remotePath string) (listing.Entry, err
 	case err != nil:
 		return listing.Entry{}, err
 	case parent == nil:
+		if c.config.IncludeMarkers && !isRoot {
+			if marker, found, err := c.reader.StatMarker(ctx, remotePath); found || err != nil {
+				return marker, err
+			}
+		}
 		return c.reader.Stat(ctx, remotePath, false)
 	case isRoot:
 		return listing.Entry{File: parent.self}, nil
@@ -119,7 +126,7 @@ func (c *Cache) List(ctx context.Context, remotePath string) iter.Seq2[listing.E
 		case err != nil:
 			yield(listing.Entry{}, err)
 		case cached == nil:
-			c.reader.List(ctx, remotePath, listing.Options{Prefetch: true, FailOnMove: true})(yield)
+			c.reader.List(ctx, remotePath, listing.Options{Prefetch: true, FailOnMove: true, IncludeMarkers: c.config.IncludeMarkers})(yield)
 		default:
 			for _, file := range cached.children {
 				if !yield(listing.Entry{File: file}, nil) {

@@ -49,6 +49,8 @@ type Options struct {
 	Watch *WatchOptions
 	// RemoveSource makes Put remove each local file once exactly that version is saved.
 	RemoveSource bool
+	// Partial makes Import save the export of an unfinished tree as a finished one.
+	Partial bool
 	// DryRun makes Put only report its actions.
 	DryRun bool
 	// OnAction, OnProgress and OnNotice, if set, are called from one goroutine at a time and must not block.

@@ -70,11 +70,18 @@ func (u *treeImport) saveTree(destinationExists bool) error {
 		return err
 	}
 	u.markUnfinished(unfinished)
+	var unfinishedSource exnode.UnfinishedError
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		u.saveFile(u.newSourceFile(remotePath, node))
+		if u.saveFile(u.newSourceFile(remotePath, node)); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
+			unfinishedSource.AddDirectory(node.File)
+			u.directories.recordWalkError()
+		}
 		return nil
 	})
 	if err == nil {
+		if err := listing.WrapUnfinished(unfinishedSource); err != nil {
+			u.recordError(fmt.Errorf("the export has only a part of its tree: %w", err))
+		}
 		u.directories.advanceWalk("", false)
 		u.expectCompletion()
 	}

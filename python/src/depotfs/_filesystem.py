@@ -33,6 +33,8 @@ class DepotFileSystem(S3FileSystem):
     Args:
         config: The client configuration. By default it is the one that the ``depotfs`` program uses.
         executable: The ``depotfs`` program.
+        partial: Do not mark unfinished directories. By default each lists a file named ``!UNFINISHED`` that cannot be
+            read, so that a recursive copy of a part of a run raises an error.
         **kwargs: Passed to ``s3fs.S3FileSystem``.
     """
 
@@ -40,9 +42,13 @@ class DepotFileSystem(S3FileSystem):
     root_marker = ""
 
     def __init__(
-        self, config: str | os.PathLike[str] | None = None, executable: str = "depotfs", **kwargs: Any
+        self,
+        config: str | os.PathLike[str] | None = None,
+        executable: str = "depotfs",
+        partial: bool = False,
+        **kwargs: Any,
     ) -> None:
-        self._gateway = Gateway(executable, config)
+        self._gateway = Gateway(executable, config, partial)
         # A cached listing would hide what a colleague has just saved.
         kwargs.setdefault("use_listings_cache", False)
         super().__init__(

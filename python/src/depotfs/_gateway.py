@@ -18,9 +18,11 @@ class Gateway:
     here and in every forked child. A gateway that has died is started again by the next connection.
     """
 
-    def __init__(self, executable: str, config: str | os.PathLike[str] | None) -> None:
+    def __init__(self, executable: str, config: str | os.PathLike[str] | None, partial: bool) -> None:
         self.secret_key = secrets.token_hex(20)
         self._command = [executable, "gateway", "--private", "--json"]
+        if partial:
+            self._command.append("--partial")
         if config is not None:
             self._command += ["--config", os.path.abspath(config)]
         self._start_process()

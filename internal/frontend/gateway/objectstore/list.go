@@ -70,7 +70,7 @@ func (s Store) ListObjects(ctx context.Context, bucket string, query ListQuery) 
 		return page, s.CheckBucket(ctx, bucket)
 	}
 	options := client.ListOptions{
-		Recursive: query.Delimiter != "/", IncludeRoot: true, PageSize: query.Limit + extraCatalogEntries,
+		Recursive: query.Delimiter != "/", IncludeRoot: true, IncludeMarkers: !s.Partial, PageSize: query.Limit + extraCatalogEntries,
 		StartAfter: Name{bucket, max(query.StartAfter, findKeyBefore(query.Prefix))}.getSortKey(),
 	}
 	for entry, err := range s.Client.List(ctx, directory, options) {

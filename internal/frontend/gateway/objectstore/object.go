@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path"
 	"strings"
 	"time"
 
@@ -131,15 +132,30 @@ func (p Properties) encodeAttributes() exnode.Attributes {
 
 // StatObject returns an object without fetching its extents.
 func (s Store) StatObject(ctx context.Context, name Name) (Object, error) {
-	entry, err := s.Client.Stat(ctx, name.getPath())
+	entry, isMarker, err := s.statUnfinishedMarker(ctx, name)
+	if err == nil && !isMarker {
+		entry, err = s.Client.Stat(ctx, name.getPath())
+	}
 	return s.decodeLookup(ctx, name, entry, err)
 }
 
 // OpenObject is StatObject for an object that will be read. The same request fetches the
 // extents of expectedRange, or the first extents if that is empty.
 func (s Store) OpenObject(ctx context.Context, name Name, expectedRange Range) (Object, error) {
+	if marker, isMarker, err := s.statUnfinishedMarker(ctx, name); err != nil {
+		return Object{}, err
+	} else if isMarker {
+		return Object{}, s3error.UnfinishedTree.Errorf("%v", &client.UnfinishedError{Path: path.Dir(marker.Path), Marks: marker.Tree.Unfinished})
+	}
 	entry, err := s.Client.StatRange(ctx, name.getPath(), expectedRange.Offset, expectedRange.Length)
 	return s.decodeLookup(ctx, name, entry, err)
+}
+
+func (s Store) statUnfinishedMarker(ctx context.Context, name Name) (marker client.Entry, found bool, err error) {
+	if s.Partial || name.isDirectoryMarker() {
+		return client.Entry{}, false, nil
+	}
+	return s.Client.StatMarker(ctx, name.getPath())
 }
 
 // decodeLookup converts the result of looking up the path of name, where there may be an entry that is not that object.

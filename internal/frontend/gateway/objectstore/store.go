@@ -22,6 +22,8 @@ type Store struct {
 	Client *client.Client
 	// Replicas is the k of new objects. Zero selects the cluster's default.
 	Replicas int
+	// Partial hides the unfinished markers, so that a copy of an unfinished tree succeeds.
+	Partial bool
 }
 
 // Bucket is a top-level directory.

@@ -54,6 +54,7 @@ var (
 var (
 	InsufficientStorage = Code{"InsufficientStorage", http.StatusInsufficientStorage}
 	KeyPathConflict     = Code{"KeyPathConflict", http.StatusConflict}
+	UnfinishedTree      = Code{"UnfinishedTree", http.StatusConflict}
 )
 
 func (c Code) Error() string { return c.Name }

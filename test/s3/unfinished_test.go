@@ -1,0 +1,54 @@
+package s3
+
+import (
+	"net/url"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func TestUnfinishedDirectoriesHaveAMarker(t *testing.T) {
+	t.Parallel()
+	cluster, source := harness.StartCluster(t, localcluster.Options{Sites: 3}), t.TempDir()
+	marked, partial := newBucketClient(t, cluster.StartGateway(), "runs"), newBucketClient(t, cluster.StartGateway("--partial"), "runs")
+	harness.WriteRandomFile(t, source+"/data", 1)
+	// A name with a leading space sorts between a directory and its marker.
+	saved := []string{"a/", "a/ early/ first", "a/ early/data", "a/ early/z", "a/data", "b"}
+	marked.mustSend("PUT", "", "")
+	finishOuter := cluster.StartWatch(source, "/runs/a", "/runs/a/data")
+	finishInner := cluster.StartWatch(source, "/runs/a/ early", "/runs/a/ early/data")
+	for _, key := range []string{"a/", "a/ early/ first", "a/ early/z", "b"} {
+		marked.mustSend("PUT", escapeKey(key), "")
+	}
+
+	keys := slices.Sorted(slices.Values(append(saved, "a/!UNFINISHED", "a/ early/!UNFINISHED")))
+	for _, prefix := range []string{"", "a", "a/", "a/ early/", "a/!", "a/d"} {
+		for _, delimiter := range []string{"", "/", "U"} {
+			for _, pageSize := range []int{1, 2, 1000} {
+				query := url.Values{"prefix": {prefix}, "delimiter": {delimiter}, "max-keys": {strconv.Itoa(pageSize)}}
+				require.Equal(t, listExpectedKeys(keys, prefix, delimiter, ""), marked.listAllPages(query), query)
+			}
+		}
+	}
+	require.Equal(t, saved, partial.listAllPages(url.Values{}))
+	marked.mustSend("GET", "a/data", "")
+	marked.mustSend("HEAD", "a/%21UNFINISHED", "")
+	marked.send("GET", "a/%21UNFINISHED", "").requireError(409, "UnfinishedTree")
+	marked.send("PUT", "copy", "", "X-Amz-Copy-Source", "/runs/a/%21UNFINISHED").requireError(409, "UnfinishedTree")
+	partial.send("GET", "a/%21UNFINISHED", "").requireError(404, "NoSuchKey")
+
+	marked.mustSend("PUT", "a/%21UNFINISHED", "a stored object must not replace the marker")
+	require.Equal(t, keys, marked.listAllPages(url.Values{}))
+	marked.send("GET", "a/%21UNFINISHED", "").requireError(409, "UnfinishedTree")
+	marked.mustSend("DELETE", "a/%21UNFINISHED", "")
+
+	finishInner()
+	finishOuter()
+	require.Equal(t, saved, marked.listAllPages(url.Values{}))
+	marked.send("GET", "a/%21UNFINISHED", "").requireError(404, "NoSuchKey")
+}
