@@ -25,6 +25,11 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 	if t.isFormat1Command {
 		return t.moveFormat1Batch(source, destinationPath, string(request.GetCursor()))
 	}
+	if version := exnode.Version(request.GetIfSourceVersion()); version != 0 {
+		if err := t.checkUnchangedSince(source.Path, &source, version); err != nil {
+			return nil, err
+		}
+	}
 	totals, err := t.countTree(source)
 	if err := cmp.Or(err, t.access.checkRemoveFromParent(source), t.access.checkNotShared(source, "move")); err != nil {
 		return nil, err
