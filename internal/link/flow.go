@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/bits"
 	"sync"
 	"time"
@@ -26,6 +27,10 @@ const (
 	// A site is slow if its streams get less than slowStreamShare of the mean stream's rate, and
 	// sharing its goodput with one more stream would leave each less than slowSiteShare.
 	slowStreamShare, slowSiteShare = 0.7, 0.5
+	// From diskBoundShare of the streams on, the waits for the depots' disks count as a bottleneck. Each unit
+	// costs a depot several syncs, so units then stay large for diskBoundRetention.
+	diskBoundShare     = 0.33
+	diskBoundRetention = 15 * time.Second
 	// coldIntervals are ignored if no stream completes in them.
 	coldIntervals = 4
 
@@ -52,8 +57,9 @@ type Flow struct {
 
 	intervalStart  meter // f.all at the start of the interval
 	queueDelays    []time.Duration
-	unstartedBytes int64 // as of the last unit
-	hasMeasured    bool  // MeasurePath has sent its probes
+	unstartedBytes int64     // as of the last unit
+	diskBoundAt    time.Time // the end of the last interval with IsOnDepotDisks
+	hasMeasured    bool      // MeasurePath has sent its probes
 	isProbing      bool
 	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
@@ -102,8 +108,8 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes int64) int64 {
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
 		return f.pacer.limitUnit(slowStartBytes) // the path is unknown
-	} else if roundTrip >= minWideAreaRoundTrip {
-		streamBytes := int64(f.remote.completedRate * unitRoundTrips * roundTrip.Seconds())
+	} else if roundTrip >= minWideAreaRoundTrip && time.Since(f.diskBoundAt) > diskBoundRetention {
+		streamBytes := int64(f.remote.unitRate * unitRoundTrips * roundTrip.Seconds())
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
 	}
 	// A unit can outlast a low limit, and then has a smaller share of the link.
@@ -113,7 +119,13 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes int64) int64 {
 
 // ListSlowSites returns the sites that should get no further stream while another site will do. Streams thus
 // run at similar rates everywhere: a slow site takes a share that fits its link, and never the tail of a transfer.
-func (f *Flow) ListSlowSites() (sites []exnode.Site) {
+func (f *Flow) ListSlowSites() []exnode.Site { return f.listSlowSites(slowSiteShare) }
+
+// ListTailSites is ListSlowSites for the last units of a transfer that cannot resume them elsewhere.
+// It also has the slow sites that have room for a stream, which would end after all others.
+func (f *Flow) ListTailSites() []exnode.Site { return f.listSlowSites(math.Inf(1)) }
+
+func (f *Flow) listSlowSites(siteShare float64) (sites []exnode.Site) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
@@ -123,7 +135,7 @@ func (f *Flow) ListSlowSites() (sites []exnode.Site) {
 			continue
 		}
 		meanRate := f.remote.getStreamRate()
-		if measured.getStreamRate() < slowStreamShare*meanRate && measured.getGoodput()/float64(measured.streamCount+1) < slowSiteShare*meanRate {
+		if measured.getStreamRate() < slowStreamShare*meanRate && measured.getGoodput()/float64(measured.streamCount+1) < siteShare*meanRate {
 			sites = append(sites, site)
 		}
 	}
@@ -152,9 +164,14 @@ func (f *Flow) updateLimit(change func()) {
 		measured := Interval{
 			Goodput:     float64(f.all.totalBytes-f.intervalStart.totalBytes) / seconds,
 			MeanStreams: (f.all.totalStreamSeconds - f.intervalStart.totalStreamSeconds) / seconds,
+			IsEnding:    f.unstartedBytes < int64(f.limit.Get())*endingBytesPerStream,
+		}
+		if measured.IsOnDepotDisks = float64(f.countDiskWaits()) > diskBoundShare*float64(f.limit.Get()); measured.IsOnDepotDisks {
+			f.diskBoundAt = time.Now()
+		}
+		if len(f.queueDelays) > 0 {
 			// A low percentile ignores jitter, and the full links of single sites.
-			IsQueued: len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 25) > queueThreshold,
-			IsEnding: f.unstartedBytes < int64(f.limit.Get())*endingBytesPerStream,
+			measured.QueueDelay = statistics.Percentile(f.queueDelays, 25)
 		}
 		// At first, goodput shows mostly handshakes.
 		if f.remote.completedRate+f.local.completedRate > 0 || f.all.totalActiveSeconds > coldIntervals*seconds {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,7 @@ func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 			stream.Finish(false)
 		}
 		require.Equal(t, []exnode.Site{"slow"}, flow.ListSlowSites())
+		require.ElementsMatch(t, []exnode.Site{"slow", "medium"}, flow.ListTailSites())
 
 		drawCounts := map[exnode.Site]int{}
 		for range 2100 {
@@ -95,4 +97,49 @@ func TestOnlyAStreamThatFallsBehindItsPeersIsLate(t *testing.T) {
 		require.GreaterOrEqual(t, stuck.AssessDelay(false).Lateness, 1.0)
 		require.True(t, stuck.AssessDelay(false).IsSilent)
 	})
+}
+
+func TestTinyStreamDoesNotShrinkUnits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow := newWideAreaFlow(t)
+		stream := flow.StartStream([]exnode.Depot{{Site: "far"}}, 100)
+		time.Sleep(testRoundTrip)
+		stream.Finish(true)
+		require.EqualValues(t, slowStartBytes, flow.ChooseUnit(1))
+	})
+}
+
+func TestUnitsStayLargeWhileDepotsWaitForTheirDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow := newWideAreaFlow(t)
+		var streams []*Stream
+		for range 40 {
+			streams = append(streams, flow.StartStream([]exnode.Depot{{Site: "far"}}, 1<<20))
+		}
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			for _, stream := range streams {
+				stream.RecordDepotWait(0, false, true)
+			}
+		}
+		require.EqualValues(t, maxMinUnitBytes, flow.ChooseUnit(1))
+		time.Sleep(2 * diskBoundRetention)
+		require.EqualValues(t, slowStartBytes, flow.ChooseUnit(1))
+	})
+}
+
+func TestRememberedRoundTripTellsAnIdlePathFromAFullOne(t *testing.T) {
+	for remembered, isIdle := range map[time.Duration]bool{testRoundTrip: true, testRoundTrip / 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var probeCount atomic.Int64
+			network := NewNetwork(t.Context(), Config{MeasureRoundTrip: func(context.Context, string) (time.Duration, error) {
+				return testRoundTrip + time.Duration(probeCount.Add(1)-1)*2*idleThreshold, nil // the two probes disagree
+			}})
+			network.RestoreRoundTrips(RoundTrips{"far": remembered})
+			network.Send.MeasurePath(exnode.Depot{Site: "far"})
+			time.Sleep(time.Second)
+			require.Equal(t, isIdle, network.Send.GetLimit() > minStreams)
+			require.Equal(t, RoundTrips{"far": min(testRoundTrip, remembered*9/8)}, network.ListRoundTrips())
+		})
+	}
 }

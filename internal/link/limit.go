@@ -33,8 +33,11 @@ const (
 	holdTolerance        = 0.9
 	decayFactor          = 0.95
 	queueMemoryIntervals = 4
-	// peakDecay is how fast the highest recent goodput is forgotten, per interval.
+	// peakDecay is how fast the highest recent goodput and queue are forgotten, per interval.
 	peakDecay = 0.99
+	// A link that is nearly full has brief queues. It counts as full if its queue has fullQueueShare of the
+	// deepest recent one, or fullQueueRoundTrips of the round trip if that is less, as it is with a deep buffer.
+	fullQueueShare, fullQueueRoundTrips = 0.5, 0.25
 	// busyShare of the limit must be in use for an interval to say anything about the limit.
 	busyShare = 0.7
 
@@ -50,8 +53,10 @@ const (
 type Interval struct {
 	Goodput     float64 // bytes per second
 	MeanStreams float64
-	// IsQueued means that nearly all paths in use had a standing queue.
-	IsQueued bool
+	// QueueDelay is the queueing that nearly all paths in use had.
+	QueueDelay time.Duration
+	// IsOnDepotDisks means that many streams waited for the disk of a depot.
+	IsOnDepotDisks bool
 	// IsEnding means that little work is left for each stream.
 	IsEnding bool
 }
@@ -68,6 +73,7 @@ type Limit struct {
 
 	intervalCount    int
 	peakGoodput      float64
+	peakQueueSeconds float64
 	hasFoundCapacity bool
 	// isSettling skips the interval in which new streams shake hands and go through slow start.
 	isSettling bool
@@ -117,6 +123,10 @@ func (l *Limit) countStreams(goodput, windowBytes float64) float64 {
 func (l *Limit) Update(measured Interval) {
 	goodput := measured.Goodput
 	l.peakGoodput = max(goodput, peakDecay*l.peakGoodput)
+	if l.intervalCount == 0 {
+		l.peakQueueSeconds = l.roundTrip.Seconds() * fullQueueRoundTrips / fullQueueShare // the buffer's depth is unknown
+	}
+	l.peakQueueSeconds = max(measured.QueueDelay.Seconds(), peakDecay*l.peakQueueSeconds)
 	l.intervalCount++
 	if l.isSettling {
 		l.isSettling = false
@@ -125,11 +135,13 @@ func (l *Limit) Update(measured Interval) {
 	raiseFactor := l.raiseFactor
 	l.raiseFactor, l.queueMemory = 0, max(0, l.queueMemory-1)
 	switch {
-	case measured.IsQueued:
+	case l.isFull(measured.QueueDelay):
 		l.yieldToQueue()
+	case measured.IsOnDepotDisks && goodput < holdTolerance*l.peakGoodput: // more streams would only lengthen the disks' queues
 	case measured.MeanStreams < busyShare*float64(l.Get()):
 	case maxRaise*l.value <= l.baseStreams:
-		l.value *= maxRaise
+		// Large windows show that few others share the link, even if no probe has found it idle.
+		l.value = max(maxRaise*l.value, min(l.getInitialStreams(), l.countStreams(goodput, minQueuedWindow)))
 	case measured.IsEnding && l.intervalCount <= startupIntervals:
 	case raiseFactor > 0 && l.queueMemory == 0 && goodput < l.referenceGoodput*(1+usefulGain*(raiseFactor-1)):
 		if goodput >= holdTolerance*l.referenceGoodput { // otherwise the path has changed, and the raise may have been right
@@ -142,6 +154,10 @@ func (l *Limit) Update(measured Interval) {
 	default:
 		l.raise(goodput)
 	}
+}
+
+func (l *Limit) isFull(queueDelay time.Duration) bool {
+	return queueDelay > queueThreshold && queueDelay.Seconds() >= min(fullQueueShare*l.peakQueueSeconds, fullQueueRoundTrips*l.roundTrip.Seconds())
 }
 
 // yieldToQueue keeps a share that grows with the round trip, as the share of TCP itself does not. The share of

@@ -42,6 +42,16 @@ func (l simulatedLink) getStreamRate() float64 {
 	return 0.8 * min(1.22*packetBytes/math.Sqrt(l.lossRate), 2<<20) / l.roundTrip.Seconds()
 }
 
+// getQueueDelay has bursts cause a queue before the link is full, as measured in journal/link-layer.md.
+func (l simulatedLink) getQueueDelay(demand float64) time.Duration {
+	const firstQueuedLoad, fullBufferLoad = 0.7, 1.2
+	share := min(max(demand/l.capacity-firstQueuedLoad, 0)/(fullBufferLoad-firstQueuedLoad), 1)
+	if share == 1 {
+		return l.queueDepth
+	}
+	return time.Duration(float64(min(l.queueDepth, l.roundTrip)) * share * share)
+}
+
 // runClients returns each client's mean goodput and mean limit over the second half of intervalCount intervals.
 // Client i starts 10i intervals late. Streams start half an interval after they are allowed, and end gradually.
 func (l simulatedLink) runClients(random *rand.Rand, clientCount, intervalCount int) (goodputs, limits []float64) {
@@ -65,8 +75,7 @@ func (l simulatedLink) runClients(random *rand.Rand, clientCount, intervalCount 
 				continue
 			}
 			goodput := streams[index] * l.getStreamRate() * min(1, l.capacity/demand)
-			isQueued := demand > 1.05*l.capacity && l.queueDepth > queueThreshold
-			client.Update(Interval{Goodput: goodput * (1 + l.noise*random.NormFloat64()), MeanStreams: streams[index], IsQueued: isQueued})
+			client.Update(Interval{Goodput: goodput * (1 + l.noise*random.NormFloat64()), MeanStreams: streams[index], QueueDelay: l.getQueueDelay(demand)})
 			if interval >= intervalCount/2 {
 				goodputs[index] += goodput / float64(intervalCount/2)
 				limits[index] += float64(client.Get()) / float64(intervalCount/2)
@@ -126,5 +135,21 @@ func TestShortTransferEndsOnItsFirstStreams(t *testing.T) {
 		require.Equal(t, initial, limit.Get())
 	}
 	limit.Update(ending)
+	require.Greater(t, limit.Get(), initial)
+}
+
+func TestStalledDisksDoNotRaiseTheLimit(t *testing.T) {
+	limit := NewLimit(baseSendStreams, 0)
+	limit.SetRoundTrip(80 * time.Millisecond)
+	limit.RecordIdlePath()
+	initial := limit.Get()
+	limit.Update(Interval{Goodput: 50e6, MeanStreams: float64(initial), QueueDelay: 50 * time.Millisecond})
+	stalled := Interval{Goodput: 20e6, MeanStreams: float64(initial), IsOnDepotDisks: true}
+	for range 20 {
+		limit.Update(stalled)
+		require.LessOrEqual(t, limit.Get(), initial)
+	}
+	stalled.IsOnDepotDisks = false
+	limit.Update(stalled)
 	require.Greater(t, limit.Get(), initial)
 }

@@ -45,13 +45,24 @@ type Network struct {
 	Health        *Health
 	Send, Receive *Flow
 	BusySites     BusySites
+	paths         *pathTable
 }
 
 // NewNetwork returns a network whose probes run, while they are needed, until ctx ends.
 func NewNetwork(ctx context.Context, config Config) *Network {
 	paths := &pathTable{bySite: map[exnode.Site]*path{}}
 	return &Network{
-		Health: newHealth(ctx, config, paths),
-		Send:   newFlow(ctx, config, paths, baseSendStreams), Receive: newFlow(ctx, config, paths, baseReceiveStreams),
+		Health: newHealth(ctx, config, paths), paths: paths,
+		Send: newFlow(ctx, config, paths, baseSendStreams), Receive: newFlow(ctx, config, paths, baseReceiveStreams),
 	}
+}
+
+// ListRoundTrips returns the argument for a later process's RestoreRoundTrips.
+func (n *Network) ListRoundTrips() RoundTrips { return n.paths.listRoundTrips() }
+
+// RestoreRoundTrips takes what an earlier process has measured. One probe then shows whether a path is idle.
+func (n *Network) RestoreRoundTrips(roundTrips RoundTrips) {
+	n.paths.mutex.Lock()
+	defer n.paths.mutex.Unlock()
+	n.paths.remembered = roundTrips
 }

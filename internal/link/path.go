@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +15,17 @@ const (
 	// pathSampleCount samples span at least several seconds, after which a longer route is the new base.
 	pathSampleCount  = 256
 	firstSampleCount = 3
+	// A round trip within 1/rememberedToleranceDivisor of the remembered one has met no queue. The remembered
+	// one rises by at most that part in each process, so that a process on a full link does not spoil it.
+	rememberedToleranceDivisor = 8
 )
+
+// RoundTrips has the round trip to each site without queues.
+type RoundTrips map[exnode.Site]time.Duration
+
+func (r RoundTrips) getTolerated(site exnode.Site) time.Duration {
+	return r[site] + r[site]/rememberedToleranceDivisor
+}
 
 // path is the recent round-trip times to one site, oldest first.
 type path struct{ roundTrips []time.Duration }
@@ -22,6 +34,8 @@ type path struct{ roundTrips []time.Duration }
 type pathTable struct {
 	mutex  sync.Mutex
 	bySite map[exnode.Site]*path
+	// remembered has the round trips without queues that earlier processes found.
+	remembered RoundTrips
 	// typicalRoundTrip is a moving average of the base round trips of the paths in use.
 	typicalRoundTrip time.Duration
 	// typicalQueueDelay is a moving average of what queues add to them.
@@ -87,4 +101,24 @@ func (t *pathTable) findLongestQueue(depots []exnode.Depot) (longest time.Durati
 		}
 	}
 	return longest
+}
+
+// listRoundTrips returns the remembered round trips, corrected by this process's samples.
+func (t *pathTable) listRoundTrips() RoundTrips {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	roundTrips := RoundTrips{}
+	maps.Copy(roundTrips, t.remembered)
+	for site, p := range t.bySite {
+		base := slices.Min(p.roundTrips)
+		roundTrips[site] = min(base, cmp.Or(t.remembered.getTolerated(site), base)).Round(time.Millisecond)
+	}
+	return roundTrips
+}
+
+// isAsRemembered reports whether roundTrip shows that the path to site has no queue.
+func (t *pathTable) isAsRemembered(site exnode.Site, roundTrip time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return roundTrip < t.remembered.getTolerated(site)
 }

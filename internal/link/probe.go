@@ -100,9 +100,9 @@ func (f *Flow) probePath(depot exnode.Depot, chain ...exnode.Depot) {
 		if f.limit.SetRoundTrip(f.GetRoundTrip()); isKnown {
 			f.queueDelays = append(f.queueDelays, max(queueDelay, f.paths.findLongestQueue(chain)))
 			f.profiler.recordProbe(depot.Site, queueDelay)
-			if max(queueDelay, f.paths.getQueueDelay()) < idleThreshold {
-				f.limit.RecordIdlePath()
-			}
+		}
+		if isKnown && max(queueDelay, f.paths.getQueueDelay()) < idleThreshold || f.paths.isAsRemembered(depot.Site, roundTrip) {
+			f.limit.RecordIdlePath()
 		}
 		f.all.advanceTime(time.Now())
 	})

@@ -119,6 +119,26 @@ func (s *Stream) RecordDepotWait(hop int, isThrottled, isOnDisk bool) {
 	}
 }
 
+// findWaitingHop returns the last hop that reports a wait, because it holds up those before it. It requires the flow's mutex.
+func (s *Stream) findWaitingHop() (hop int, isWaiting bool) {
+	for hop, reported := range slices.Backward(s.waits) {
+		if time.Since(reported.reportedAt) <= reportLifetime {
+			return hop, true
+		}
+	}
+	return 0, false
+}
+
+// countDiskWaits returns the number of streams that wait for the disk of a depot. It requires f.mutex.
+func (f *Flow) countDiskWaits() (streamCount int) {
+	for _, stream := range f.streams {
+		if hop, isWaiting := stream.findWaitingHop(); isWaiting && !stream.waits[hop].isThrottled {
+			streamCount++
+		}
+	}
+	return streamCount
+}
+
 // Sampler builds profiles of a flow from periodic samples. It is not safe for concurrent use.
 type Sampler struct {
 	flow    *Flow
@@ -146,17 +166,12 @@ func (s *Sampler) AddSample(elapsed time.Duration, isCallingManager bool) {
 		p.ManagerSeconds += seconds
 	}
 	for _, stream := range f.streams {
-		// The last hop that waits holds up those before it.
-		for hop, reported := range slices.Backward(stream.waits) {
-			if time.Since(reported.reportedAt) > reportLifetime {
-				continue
-			}
-			if reported.isThrottled {
-				p.ThrottledSeconds[stream.hops[hop]] += seconds
-			} else {
-				p.DepotDiskSeconds[stream.hops[hop]] += seconds
-			}
-			break
+		switch hop, isWaiting := stream.findWaitingHop(); {
+		case !isWaiting:
+		case stream.waits[hop].isThrottled:
+			p.ThrottledSeconds[stream.hops[hop]] += seconds
+		default:
+			p.DepotDiskSeconds[stream.hops[hop]] += seconds
 		}
 	}
 	p.StreamSeconds += seconds * float64(streamCount)

@@ -31,8 +31,16 @@ const (
 type baseline struct {
 	meter
 	completedRate float64 // a moving average over the streams that succeeded
+	unitRate      float64 // the same without those below minUnitBytes, whose time is mostly round trips
 	// silence and silenceDeviation estimate a stream's longest wait for progress, as TCP estimates a round trip.
 	silence, silenceDeviation time.Duration
+}
+
+func (b *baseline) addRateSample(size int64, duration time.Duration) {
+	rate := statistics.ComputeRate(size, duration)
+	if b.completedRate = statistics.UpdateMovingAverage(b.completedRate, rate); size >= minUnitBytes {
+		b.unitRate = statistics.UpdateMovingAverage(b.unitRate, rate)
+	}
 }
 
 func (b *baseline) addSilenceSample(sample, roundTrip time.Duration) {
@@ -132,7 +140,7 @@ func (s *Stream) Finish(hasSucceeded bool) {
 				s.setHopBytes(hop, s.size)
 			}
 			s.recordProgress()
-			s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, statistics.ComputeRate(s.size, time.Since(s.startedAt)))
+			s.baseline.addRateSample(s.size, time.Since(s.startedAt))
 			s.baseline.addSilenceSample(s.longestSilence, s.getRoundTrip())
 		}
 		s.updateMeters(time.Now(), 0, -1)

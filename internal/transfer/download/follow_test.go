@@ -114,3 +114,23 @@ func TestFollowFailsIfAFileIsFreedBeforeItIsRead(t *testing.T) {
 		f.requireLocalFiles(map[string][]byte{"kept": []byte("kept")})
 	})
 }
+
+func TestFollowFetchesTheRestOfASavedFileBesideItsPrefetches(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		wait, data := f.startFollow(0), fetchtest.GenerateData(1, 1000)
+		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		file := f.storeContent("/run/a", data, 100)
+		f.SetBehavior(fetchtest.Behavior{Latency: testTimeout / 2}, f.Depots...)
+		file.extents[0].Replicas = file.extents[0].Replicas[:1]
+		f.registerExtents(file, file.extents[0])
+		time.Sleep(time.Second)
+		f.SetBehavior(fetchtest.Behavior{}, f.Depots[1:]...)
+		f.commitFile(file)
+		f.setUploadState(nil)
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, 900, f.GetTraffic(f.Depots...).ByteCount)
+		require.NoFileExists(t, f.localRoot+"/a")
+		require.NoError(t, wait())
+		f.requireLocalFiles(map[string][]byte{"a": data})
+	})
+}

@@ -3,6 +3,7 @@ package download
 import (
 	"context"
 	"crypto/rand"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -75,16 +76,30 @@ func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, av
 func (p *pendingFile) startCompletion(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
 	job := p.transfer.newFileJob(node, avoidedSites, (*fileJob).publishFile)
 	job.partial = p.partial
-	unwrittenExtents := func(yield func(exnode.Extent, error) bool) {
-		node.CheckedExtents()(func(extent exnode.Extent, err error) bool {
-			return err == nil && p.isWritten(extent) || yield(extent, err)
-		})
-	}
-	go func() {
-		p.prefetches.Wait()
-		job.startPlanner(func() error { return job.planExtents(ctx, unwrittenExtents) })
-	}()
+	// It takes no planner, because it mostly waits for the prefetches.
+	go func() { job.releaseReference(job.planExtents(ctx, p.listUnwrittenExtents(node))) }()
 	return job
+}
+
+// listUnwrittenExtents yields the extents that no prefetch has claimed first, so that the link does not idle while the prefetches end.
+func (p *pendingFile) listUnwrittenExtents(node exnode.ExNode) iter.Seq2[exnode.Extent, error] {
+	return func(yield func(exnode.Extent, error) bool) {
+		defer p.prefetches.Wait() // even after an error, the file is closed only once they have ended
+		var claimed []exnode.Extent
+		for extent, err := range node.CheckedExtents() {
+			if existing, _ := p.findClaim(extent); existing != nil && err == nil {
+				claimed = append(claimed, extent)
+			} else if !yield(extent, err) {
+				return
+			}
+		}
+		p.prefetches.Wait()
+		for _, extent := range claimed {
+			if !p.isWritten(extent) && !yield(extent, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (p *pendingFile) isWritten(extent exnode.Extent) bool {

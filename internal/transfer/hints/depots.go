@@ -31,7 +31,8 @@ type DepotHistory struct {
 	// Seen has one more than maxWarmDepots entries if the pool is larger.
 	Seen []SeenDepot `json:"seen,omitempty"`
 	// DownloadBytes is the size of the last download, which stands in for that of the next.
-	DownloadBytes int64 `json:"download_bytes,omitempty"`
+	DownloadBytes int64           `json:"download_bytes,omitempty"`
+	RoundTrips    link.RoundTrips `json:"round_trips,omitempty"`
 }
 
 // SeenDepot is a depot that a manager has named.
@@ -72,6 +73,7 @@ func NewWarmer(ctx context.Context, connector Connector, network *link.Network, 
 		ctx: ctx, connector: connector, network: network, maxConnections: min(maxConnections, maxWarmConnections),
 		seen: map[exnode.DepotID]SeenDepot{}, downloadBytes: history.DownloadBytes,
 	}
+	network.RestoreRoundTrips(history.RoundTrips)
 	for _, depot := range history.Seen {
 		if time.Since(depot.SeenAt).Abs() < depotRetention {
 			w.seen[depot.ID] = depot
@@ -132,7 +134,9 @@ func (w *Warmer) RecordDownload(byteCount int64) {
 // GetHistory returns the argument for a later process's NewWarmer. isKnown is false if this process has
 // not found the depots distant, whether because they are near or because it has not used them.
 func (w *Warmer) GetHistory() (history DepotHistory, isKnown bool) {
-	return w.getHistory(), w.network.Send.GetRoundTrip() >= minDistantRoundTrip
+	history = w.getHistory()
+	history.RoundTrips = w.network.ListRoundTrips()
+	return history, w.network.Send.GetRoundTrip() >= minDistantRoundTrip
 }
 
 func (w *Warmer) getHistory() DepotHistory {

@@ -61,8 +61,7 @@ func (p *chainPool) getCondition(id exnode.DepotID) link.Condition {
 }
 
 // acquire returns a chain for byteCount bytes that already have replicas at heldSites.
-func (p *chainPool) acquire(r route, heldSites []exnode.Site, byteCount int64) (*chain, error) {
-	slowSites := p.config.Network.Send.ListSlowSites()
+func (p *chainPool) acquire(r route, heldSites, slowSites []exnode.Site, byteCount int64) (*chain, error) {
 	var acquired *chain
 	if r == (route{}) {
 		acquired = p.takeIdle(byteCount, slowSites)

@@ -64,7 +64,7 @@ func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
 	maxBytes := min(s.chooseUnit(), MaxBatchBytes)
 	for maxCount := MaxBatchExtents; ; {
 		extentCount, byteCount := group.measureBatch(maxCount, maxBytes)
-		chain, err := s.chains.acquire(group.route, group.extents[0].Sites, byteCount)
+		chain, err := s.chains.acquire(group.route, group.extents[0].Sites, s.listSlowSites(), byteCount)
 		if err == nil {
 			return &transfer{route: group.route, chain: chain, extents: group.removeFirst(extentCount), byteCount: byteCount}, nil
 		}
@@ -119,8 +119,8 @@ func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedB
 			}
 		}
 		switch {
-		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable) && !slices.Contains(s.flow.ListSlowSites(), depot.Site):
-			// Unless the target's full link explains it, either end may be the cause: a site that cannot connect outward reaches no target.
+		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable):
+			// Either end may be the cause: a site that cannot connect outward reaches no target.
 			s.health.Avoid(t.getSender(hop).ID, failedLinkAvoidance)
 			s.health.RequireProbe(depot.Depot)
 		case depotErr != nil:

@@ -14,8 +14,9 @@ const (
 	repeatDivisor      = 128
 	// A transfer with this lateness is repeated whatever it costs.
 	maxLateness = 4
-	// failedLinkAvoidance applies to a depot that answers this client, but fails with other nodes.
-	failedLinkAvoidance = 30 * time.Second
+	// failedLinkAvoidance applies to a depot that answers this client, but fails with other nodes. It doubles
+	// if that recurs. The first period is short, because the only alternative may be a slow site.
+	failedLinkAvoidance = 4 * time.Second
 )
 
 var errTooSlow = errors.New("transfer was much slower than the others")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -170,11 +171,15 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 // GetStallTimeout returns how long a depot may be silent at present before it is suspected.
 func (s *Scheduler) GetStallTimeout() time.Duration { return s.health.GetStallTimeout() }
 
-// RecordUnconfirmed takes a depot that did not answer a manager. This client may well reach it,
-// so it is avoided even after a successful probe, for as long as there are alternatives.
-func (s *Scheduler) RecordUnconfirmed(depot exnode.Depot) {
-	s.health.RecordFailure(depot, link.FailureUnreachable)
-	s.health.Avoid(depot.ID, failedLinkAvoidance)
+// RecordUnconfirmed takes a depot that a manager could not confirm. This client may well reach it, so it is avoided
+// even after a successful probe. That does not apply to silentNumbers, about which the manager only repeated the client's word.
+func (s *Scheduler) RecordUnconfirmed(depot exnode.Depot, silentNumbers []uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if candidate, isKnown := s.chains.known[depot.ID]; !isKnown || !slices.Contains(silentNumbers, candidate.Number) {
+		s.health.RecordFailure(depot, link.FailureUnreachable)
+		s.health.Avoid(depot.ID, failedLinkAvoidance)
+	}
 }
 
 // ListSilentDepots returns the numbers of the depots that were unreachable and have not answered since.

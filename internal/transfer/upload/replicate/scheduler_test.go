@@ -263,3 +263,19 @@ func TestStreamLimitBoundsConcurrentTransfers(t *testing.T) {
 		depots.requireReplicated(t, job)
 	})
 }
+
+func TestDepotIsNotAvoidedOnTheClientsOwnWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(3, 1)
+		scheduler, silent, unconfirmed := depots.startScheduler(t), depots.candidates[0], depots.candidates[1]
+		scheduler.health.RecordFailure(silent.Depot, link.FailureStalled)
+		silentNumbers := scheduler.ListSilentDepots()
+		scheduler.RecordUnconfirmed(silent.Depot, silentNumbers)
+		scheduler.RecordUnconfirmed(unconfirmed.Depot, silentNumbers)
+		time.Sleep(time.Second)
+		scheduler.ListSilentDepots() // starts the probes, which both answer
+		synctest.Wait()
+		require.Equal(t, link.Healthy, scheduler.health.GetCondition(silent.Depot))
+		require.Equal(t, link.Avoided, scheduler.health.GetCondition(unconfirmed.Depot))
+	})
+}

@@ -1,6 +1,10 @@
 package replicate
 
-import "context"
+import (
+	"context"
+
+	"github.com/suvela/depotfs/exnode"
+)
 
 const (
 	// An upload takes at least minRoundCount units per stream. What is in flight, which followers
@@ -31,9 +35,26 @@ func (s *Scheduler) ChooseExtentSize(ctx context.Context) int64 {
 	}
 }
 
-// chooseUnit returns the bytes that the next transfer should have. It requires s.mutex.
-func (s *Scheduler) chooseUnit() int64 {
+// The methods below require s.mutex.
+
+// divideWork returns the bytes that no transfer has started on, and how many of them the next unit of
+// each stream should cover together. isEnding means that the end of the upload limits that part.
+func (s *Scheduler) divideWork() (roundBytes, unstartedBytes int64, isEnding bool) {
 	remainingBytes := s.config.GetRemainingBytes()
-	unstartedBytes := remainingBytes - s.inFlightBytes
-	return s.flow.ChooseUnitForPart(min(unstartedBytes*2/3, (s.storedBytes+remainingBytes)/minRoundCount), unstartedBytes)
+	unstartedBytes, roundBytes = remainingBytes-s.inFlightBytes, (s.storedBytes+remainingBytes)/minRoundCount
+	return min(unstartedBytes*2/3, roundBytes), unstartedBytes, unstartedBytes < 2*roundBytes
+}
+
+// chooseUnit returns the bytes that the next transfer should have.
+func (s *Scheduler) chooseUnit() int64 {
+	roundBytes, unstartedBytes, _ := s.divideWork()
+	return s.flow.ChooseUnitForPart(roundBytes, unstartedBytes)
+}
+
+// listSlowSites returns the sites that the next transfer should avoid.
+func (s *Scheduler) listSlowSites() []exnode.Site {
+	if _, _, isEnding := s.divideWork(); isEnding {
+		return s.flow.ListTailSites()
+	}
+	return s.flow.ListSlowSites()
 }

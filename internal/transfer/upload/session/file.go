@@ -29,8 +29,9 @@ const (
 const (
 	minRegistrationPeriod = 50 * time.Millisecond
 	maxRegistrationPeriod = 500 * time.Millisecond
-	// Once all of a file is queued, its commit is near, and a period is lastPeriodFactor times as long.
-	lastPeriodFactor = 4
+	// A file that is all queued within its first period waits firstPeriodFactor times as long, so that one request
+	// registers and commits it. A longer file does not, because its followers would fall behind by that time.
+	firstPeriodFactor = 4
 	// maxHeldExtents is the most extents of Add that a commit registers itself.
 	maxHeldExtents = 1024
 )
@@ -66,6 +67,7 @@ type File struct {
 	registrations sync.WaitGroup
 	last          *submittedBatch
 	isQueued      atomic.Bool   // Commit has been called
+	isRegistering atomic.Bool   // a period has ended before the commit
 	committing    chan struct{} // closed once Commit has been called and no batch is being stored
 
 	mutex           sync.Mutex
@@ -137,7 +139,12 @@ func (f *File) holdForCommit(batch *submittedBatch) bool {
 	}
 	period := min(max(2*f.session.openLatency, minRegistrationPeriod), maxRegistrationPeriod)
 	endsAt := f.joinRegistrationPeriod(period)
-	if !f.waitForCommit(endsAt) && (!f.isQueued.Load() || !f.waitForCommit(endsAt.Add((lastPeriodFactor-1)*period))) {
+	isReady := f.waitForCommit(endsAt)
+	if !isReady && f.isQueued.Load() && !f.isRegistering.Load() {
+		isReady = f.waitForCommit(endsAt.Add((firstPeriodFactor - 1) * period))
+	}
+	if !isReady {
+		f.isRegistering.Store(true)
 		return false
 	}
 	f.mutex.Lock()

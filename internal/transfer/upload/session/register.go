@@ -54,7 +54,7 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 			return saveReply{}, f.newDeficiencyError(deficient[0])
 		}
 		stall.recordAttempt(reply.confirmTimeout + maxRetryInterval)
-		replacement, err := f.replaceReplicas(deficient, readable)
+		replacement, err := f.replaceReplicas(deficient, readable, reply.silentNumbers)
 		jobs = []*replicate.Job{replacement}
 		if isRefusal(err) {
 			// There is no other depot to use, so the only way on is for a silent one to answer.
@@ -109,7 +109,7 @@ func (f *File) newDeficiencyError(extent exnode.Extent) error {
 
 // replaceReplicas stores the missing replicas of deficient extents. Those in readable, which is in
 // order of offset, still have their Data.
-func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.Extent) (*replicate.Job, error) {
+func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.Extent, silentNumbers []uint32) (*replicate.Job, error) {
 	job := &replicate.Job{Path: f.path, FailFast: true}
 	for _, listed := range deficient {
 		extent := &replicate.Extent{
@@ -122,7 +122,7 @@ func (f *File) replaceReplicas(deficient []exnode.Extent, readable []*replicate.
 		}
 		for _, replica := range listed.Replicas {
 			if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
-				f.scheduler.RecordUnconfirmed(replica.Depot)
+				f.scheduler.RecordUnconfirmed(replica.Depot, silentNumbers)
 			}
 		}
 		job.Extents = append(job.Extents, extent)

@@ -62,6 +62,7 @@ type saveReply struct {
 	leaseRemaining time.Duration
 	sentAt         time.Time
 	confirmTimeout time.Duration // for which the manager waited for a silent depot
+	silentNumbers  []uint32      // the depots that the request named as silent
 	// findUnsaved is [Session.FindUnsaved] for all files that the request committed. It runs once.
 	findUnsaved func() (map[exnode.ContentID]bool, error)
 }
@@ -197,7 +198,7 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 	})
 	for index, queued := range batch {
 		queued.reply <- saveReply{
-			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved,
+			FileResult: response.GetResults()[index], depots: depots, findUnsaved: findUnsaved, silentNumbers: request.GetSilentDepotNumbers(),
 			sentAt: sentAt, confirmTimeout: confirmTimeout, leaseRemaining: time.Duration(response.GetMinLeaseRemainingNanos()),
 		}
 	}
