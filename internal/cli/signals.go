@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"slices"
@@ -88,7 +89,14 @@ func (w *signalWatcher) adaptTo(command *cobra.Command) {
 
 // limitCleanup ends the process if the clean-up takes too long, or at a second signal.
 func (w *signalWatcher) limitCleanup() {
-	startedAt, deadline := time.Now(), time.After(time.Duration(w.cleanupTimeout.Load()))
+	startedAt, deadline := time.Now(), make(chan struct{})
+	timer := time.AfterFunc(time.Duration(w.cleanupTimeout.Load()), func() {
+		platform.PrepareExit(func() {
+			fmt.Fprintln(os.Stderr, "depotfs: waiting for a file that is being overwritten in place; another signal leaves it incomplete")
+		})
+		close(deadline)
+	})
+	defer timer.Stop()
 	for {
 		select {
 		case <-w.stopped:

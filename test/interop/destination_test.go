@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -50,6 +51,8 @@ func TestDestinations(t *testing.T) {
 		"setgid project":         f.testSetgidProject,
 		"restrictive shares":     f.testRestrictiveShares,
 		"tree of another user":   f.testTreeOfAnotherUser,
+		"full disk, in place":    f.testFullDiskInPlace,
+		"signal, in place":       f.testSignalInPlace,
 		"drop box":               f.testDropBox,
 		"concurrent, read-only":  f.testConcurrentReadOnlyTree,
 		"another user's partial": f.testPartialOfAnotherUser,
@@ -186,6 +189,31 @@ func (f destinationFixture) testTreeOfAnotherUser(t *testing.T) {
 	f.requireDownload(t, firstUser, f.oldTree, output)
 	require.Contains(t, f.newDownload(t, secondUser, f.newTree, output).Run().RequireExitCode(1).Stderr, output+"/a: permission denied")
 	require.NoError(t, sampledata.Compare(f.oldTree.source, output))
+}
+
+func (f destinationFixture) testFullDiskInPlace(t *testing.T) {
+	disk := mountFileSystem(t, "mount", "-t", "tmpfs", "-o", "size=1m,mode=755", "tmpfs")
+	oldContent := harness.WriteRandomFile(t, disk+"/sub/b", 1000)
+	runProgram(t, "chmod", "-R", "a+rX,o-w", disk)
+	runProgram(t, "chmod", "666", disk+"/sub/b")
+	require.Contains(t, f.newDownload(t, firstUser, f.newTree, disk, "--include", "b").Run().RequireExitCode(1).Stderr, "no space left")
+	harness.RequireFileContent(t, disk+"/sub/b", oldContent)
+}
+
+// The copy takes 8 s, which is longer than the time that a command otherwise has for its clean-up.
+func (f destinationFixture) testSignalInPlace(t *testing.T) {
+	backing := makeDirectory(t, 0o755)
+	oldContent := harness.WriteRandomFile(t, backing+"/sub/b", 1000)
+	runProgram(t, "chmod", "-R", "a+rX", backing)
+	runProgram(t, "chmod", "666", backing+"/sub/b")
+	download := f.newDownload(t, firstUser, f.newTree, mountFileSystem(t, "bindfs", "--write-rate=512k", backing), "--include", "b").Start()
+	harness.WaitUntil(t, "the copy has begun", func() bool {
+		content, err := os.ReadFile(backing + "/sub/b")
+		return err == nil && !bytes.Equal(content, oldContent)
+	})
+	require.NoError(t, download.Process.Signal(syscall.SIGTERM))
+	download.RequireEndBySignal(syscall.SIGTERM)
+	runProgram(t, "cmp", f.newTree.source+"/sub/b", backing+"/sub/b")
 }
 
 func (f destinationFixture) testDropBox(t *testing.T) {

@@ -32,3 +32,8 @@ func benefitsFromMapping(file *os.File) bool {
 
 // populatePages allocates the pages of a mapping. It reports a full file system as an error, where a page fault would raise SIGBUS.
 func populatePages(pages []byte) error { return unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
+
+// allocateSpace allocates the first size bytes of file, and changes neither its length nor its content.
+func allocateSpace(file *os.File, size int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+}

@@ -14,3 +14,5 @@ func openSubdirectory(*os.File, string, int) (*os.File, error) { return nil, err
 func benefitsFromMapping(*os.File) bool { return false }
 
 func populatePages([]byte) error { return errors.ErrUnsupported }
+
+func allocateSpace(*os.File, int64) error { return errors.ErrUnsupported }

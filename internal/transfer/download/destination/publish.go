@@ -3,10 +3,7 @@ package destination
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -100,44 +97,4 @@ func (p *Partial) discardCopied(hidden entry) error {
 		time.Sleep(removalInterval)
 	}
 	return err
-}
-
-// overwriteInPlace copies the complete file as cp would, for a destination that may be written but not replaced: another user's
-// file in a sticky directory, a file in a read-only directory, a bind mount, or a share that has no rename. An interruption
-// leaves the file short, which the next download notices.
-func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) error {
-	// O_NONBLOCK keeps a pipe of that name from blocking the call.
-	output, err := final.open(os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, attributes.Mode)
-	if err != nil {
-		return err
-	}
-	defer output.Close()
-	p.tree.inPlaceWarning.Do(func() {
-		p.tree.options.OnWarning(fmt.Sprintf("Files that cannot be replaced are overwritten in place, starting with %s", final.getPath()))
-	})
-	_ = unix.Flock(int(output.Fd()), unix.LOCK_EX) // it orders concurrent downloads, as far as the file system has locks
-	if err := output.Truncate(0); err != nil {
-		return err
-	}
-	if _, err := io.Copy(output, p.file); err != nil {
-		return err
-	}
-	return cmp.Or(p.tree.updateAttributes(final, final.getPath(), attributes), p.tree.options.Syncer.Sync(output))
-}
-
-// openStagingFile returns a nameless file in the temporary directory, for a final file that is writable in a directory that is not.
-func openStagingFile(final entry) (*os.File, error) {
-	output, err := final.open(os.O_WRONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	output.Close()
-	file, err := os.CreateTemp("", "depotfs-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }

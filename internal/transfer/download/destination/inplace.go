@@ -1,0 +1,113 @@
+package destination
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
+)
+
+// incompleteMarker begins a file while it is overwritten in place. Its first bytes are no valid text, nor the signature of a format.
+const incompleteMarker = "\xff\x00 INCOMPLETE: \"depotfs get\" was interrupted while it overwrote this file. Run it again.\n"
+
+// overwriteInPlace copies the complete file as cp would, for a destination that may be written but not replaced: another user's
+// file in a sticky directory, a file in a read-only directory, a bind mount, or a share that has no rename.
+//
+// No system call does that atomically. So the space is checked before the old content is touched, an ending signal
+// waits for the copy, and what a SIGKILL or a power cut leaves begins with incompleteMarker.
+func (p *Partial) overwriteInPlace(final entry, attributes exnode.Attributes) error {
+	// O_NONBLOCK keeps a pipe of that name from blocking the call.
+	output, err := final.open(os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, attributes.Mode)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	p.tree.inPlaceWarning.Do(func() {
+		p.tree.options.OnWarning(fmt.Sprintf("Files that cannot be replaced are overwritten in place, starting with %s", final.getPath()))
+	})
+	_ = unix.Flock(int(output.Fd()), unix.LOCK_EX) // it orders concurrent downloads, as far as the file system has locks
+	defer platform.DeferExit()()
+	info, err := p.file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := checkSpace(output, info.Size()); err != nil {
+		return err
+	}
+	if err := copyBehindMarker(output, p.file, info.Size(), func() error { return p.tree.options.Syncer.Sync(output) }); err != nil {
+		return fmt.Errorf("the file is incomplete: %w", removePath(err))
+	}
+	return cmp.Or(p.tree.updateAttributes(final, final.getPath(), attributes), p.tree.options.Syncer.Sync(output))
+}
+
+// checkSpace fails, and leaves the content of file as it is, if the disk or a quota has no room for size bytes of it.
+// It finds nothing on a file system that cannot allocate in advance.
+func checkSpace(file *os.File, size int64) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := allocateSpace(file, size); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		_ = file.Truncate(info.Size()) // it frees what was allocated beyond the end
+		return err
+	}
+	return nil
+}
+
+// truncatingWriter is the part of [os.File] that copyBehindMarker needs.
+type truncatingWriter interface {
+	io.WriterAt
+	Truncate(size int64) error
+}
+
+// copyBehindMarker gives output the size bytes of input. From its first write until its last, output begins with
+// incompleteMarker. The last byte waits for the slow sync, so that a program that ignores the marker finds the file short.
+func copyBehindMarker(output truncatingWriter, input io.ReaderAt, size int64, syncOutput func() error) error {
+	const bufferSize = 1 << 20
+	buffer, headSize := make([]byte, max(1, min(size, bufferSize))), min(size, int64(len(incompleteMarker)))
+	tailOffset := max(headSize, size-1)
+	copyRange := func(start, end int64) error {
+		_, err := io.CopyBuffer(io.NewOffsetWriter(output, start), io.NewSectionReader(input, start, end-start), buffer)
+		return err
+	}
+	for _, runStep := range []func() error{
+		func() error {
+			_, err := output.WriteAt([]byte(incompleteMarker), 0)
+			return err
+		},
+		syncOutput,
+		func() error { return output.Truncate(headSize) },
+		func() error { return copyRange(headSize, tailOffset) },
+		syncOutput,
+		func() error { return copyRange(tailOffset, size) },
+		func() error { return copyRange(0, headSize) },
+	} {
+		if err := runStep(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openStagingFile returns a nameless file in the temporary directory, for a final file that is writable in a directory that is not.
+func openStagingFile(final entry) (*os.File, error) {
+	output, err := final.open(os.O_WRONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	output.Close()
+	file, err := os.CreateTemp("", "depotfs-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
