@@ -84,8 +84,8 @@ type PutStreamOptions struct {
 	Options
 	// SizeHint, if set, is the expected length. An upload that cannot fit is then refused early.
 	SizeHint int64
-	// FailsFollowers makes readers that follow the destination fail if this upload does, for the
-	// next T or until the file is saved. By default a failed stream leaves no trace.
+	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
+	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
 	FailsFollowers bool
 	// SkipMD5 spares the computation of the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
 	SkipMD5 bool

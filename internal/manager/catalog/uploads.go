@@ -20,6 +20,8 @@ const (
 	interruptTimeout = 10 * time.Second
 	// A resumable upload is dropped after this many repair windows of silence, any other after T.
 	resumableWindows = 6
+	// streamDropTimeout is the least such silence for the stream of a command. Its client may only be suspended, and cannot read its input again.
+	streamDropTimeout = 7 * 24 * time.Hour
 	// minDropTimeout is the least such silence, however short W and T are.
 	minDropTimeout = 2 * time.Minute
 )
@@ -58,11 +60,18 @@ func (u Upload) GetState() pb.UploadState {
 
 // getDropTimeout returns the silence after which an upload is dropped.
 func (u Upload) getDropTimeout(settings Settings) time.Duration {
-	if !u.IsResumable() {
+	switch {
+	case u.IsResumable():
+		return max(minDropTimeout, resumableWindows*settings.RepairWindow)
+	case u.isStream():
+		return max(streamDropTimeout, resumableWindows*settings.RepairWindow)
+	default:
 		return max(minDropTimeout, settings.MinLease)
 	}
-	return max(minDropTimeout, resumableWindows*settings.RepairWindow)
 }
+
+// isStream reports whether the upload is that of one file whose data cannot be read again, such as standard input.
+func (u Upload) isStream() bool { return u.isFile() && !u.IsResumable() }
 
 func encodeUploadKey(id UploadID) key { return newKey(tableUpload).withUint64(uint64(id)) }
 
@@ -174,6 +183,8 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		upload.ID, upload.OpenedAt = previous.ID, previous.OpenedAt
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
+	} else if err == nil && upload.isFile() {
+		err = t.abortInterruptedStreams(upload)
 	}
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
@@ -204,6 +215,19 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 		}
 	}
 	return Upload{}, false, nil
+}
+
+// abortInterruptedStreams returns the space of the earlier attempts that upload replaces.
+func (t *transaction) abortInterruptedStreams(upload Upload) error {
+	for other, err := range t.ScanUploads() {
+		if err == nil && other.isStream() && other.Interrupted && other.Owner == upload.Owner && other.Root == upload.Root {
+			err = t.abortUpload(other)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {

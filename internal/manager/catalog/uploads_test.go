@@ -91,6 +91,31 @@ func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 	require.Zero(t, s.GetView().Counters())
 }
 
+func TestSilentStreamKeepsItsExtentsForAWeekOrUntilItIsReplaced(t *testing.T) {
+	s := startSession(t)
+	s.closeUpload(false)
+	startStream := func(path string) {
+		s.startUpload(pb.UploadKind_UPLOAD_KIND_FILE, path, "").saveFile(newRegistration(path, catalogtest.NewExtent(0, 1, 2, 3)))
+	}
+	listOpenRoots := func() (roots []string) {
+		for _, upload := range collectAll(t, s.GetView().ScanUploads()) {
+			require.Len(t, collectAll(t, s.GetView().ScanPending(upload.ID, "")), 1)
+			roots = append(roots, upload.Root)
+		}
+		return roots
+	}
+	startStream("/replaced")
+	startStream("/suspended")
+	s.AdvanceTime(7 * 24 * time.Hour)
+	require.Equal(t, []string{"/replaced", "/suspended"}, listOpenRoots())
+
+	startStream("/replaced")
+	startStream("/replaced") // an active stream is not replaced
+	require.Equal(t, []string{"/suspended", "/replaced", "/replaced"}, listOpenRoots())
+	s.AdvanceTime(time.Minute)
+	require.Equal(t, []string{"/replaced", "/replaced"}, listOpenRoots())
+}
+
 func TestRestartAloneAbandonsAPendingFile(t *testing.T) {
 	s := startSession(t)
 	s.saveFile(newRegistration("/file", catalogtest.NewExtent(0, 1, 2, 3)))
