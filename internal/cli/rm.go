@@ -17,7 +17,11 @@ func (a *app) newRemoveCommand() *cobra.Command {
 		Long: `Move files or trees to the trash, each in one atomic change.
 
 "depotfs trash restore" brings them back. The trash counts against no quota, and
-its space counts as free.`,
+its space counts as free.
+
+With --purge, the files are gone from the catalog at once and cannot be restored.
+Depots then free the replicas, and site caches drop their copies, usually within a
+minute. A depot that is unreachable keeps them until it is back, or its lease ends.`,
 		Example: "  depotfs rm /runs/42/chk_0001 /runs/42/chk_0002\n  depotfs rm -r --dry-run /runs/42",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -45,7 +49,7 @@ its space counts as free.`,
 	}
 	flags := command.Flags()
 	flags.BoolVarP(&options.Recursive, "recursive", "r", false, "remove a directory and its contents")
-	flags.BoolVar(&options.Purge, "purge", false, "bypass the trash, and free the space at once")
+	flags.BoolVar(&options.Purge, "purge", false, "bypass the trash, and remove the files permanently")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check and count what would be removed, and remove nothing")
 	return command
 }

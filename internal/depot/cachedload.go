@@ -25,7 +25,7 @@ func (s *Server) newCache() *cache.Cache {
 	return cache.New(cache.Config{
 		Directory: filepath.Join(s.config.Directory, CacheDirectoryName), FileSystem: cmp.Or(s.config.FileSystem, disk.OS),
 		Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
-		Load: s.loadForCache, Logger: s.config.Logger,
+		Load: s.loadForCache, Probe: s.peers.Probe, Logger: s.config.Logger,
 	})
 }
 

@@ -3,7 +3,7 @@
 //
 // A block is first pending, while a fetch runs for it. It is then served from memory until it is
 // appended to a segment file, so no reader waits for the disk, and concurrent readers share a fetch
-// even when there is no space. Segments are deleted whole, oldest first. Nothing is synced, and
+// even when there is no space. Segments are deleted whole, oldest first, or once a source has freed one of their extents. Nothing is synced, and
 // nothing survives a restart. docs/architecture.md describes the design.
 package cache
 
@@ -41,6 +41,7 @@ type Config struct {
 	// GetFreeBytes returns the space that allocations could still take, which includes that of the cache.
 	GetFreeBytes func() int64
 	Load         LoadFunc
+	Probe        ProbeFunc
 	Logger       *slog.Logger
 }
 
@@ -81,6 +82,7 @@ type block struct {
 	fetch     *fetch
 	done      chan struct{} // closed, and set to nil, when the block stops being pending
 	data      []byte
+	origin    *origin // set with data
 	expiresAt time.Time
 	segment   *segment
 	location

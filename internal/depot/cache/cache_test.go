@@ -45,6 +45,7 @@ type fixture struct {
 	*Cache
 	t                       *testing.T
 	freeBytes, fetchedBytes atomic.Int64
+	isFreed, isUnreachable  atomic.Bool
 }
 
 func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixture)) {
@@ -53,7 +54,7 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		f.freeBytes.Store(freeBytes)
 		f.Cache = New(Config{
 			Directory: filepath.Join(t.TempDir(), "cache"), FileSystem: disk.OS, Lease: testLease,
-			GetFreeBytes: f.freeBytes.Load, Load: f.loadFromSource, Logger: slog.New(slog.DiscardHandler),
+			GetFreeBytes: f.freeBytes.Load, Load: f.loadFromSource, Probe: f.probeSource, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
@@ -70,7 +71,7 @@ func (f *fixture) loadFromSource(ctx context.Context, source exnode.Depot, items
 		return nil, ctx.Err()
 	}
 	for index, item := range items {
-		if item.Key != readKey {
+		if item.Key != readKey || f.isFreed.Load() {
 			continue
 		}
 		if item.Hashes == nil && item.OnHashes != nil {
@@ -86,6 +87,19 @@ func (f *fixture) loadFromSource(ctx context.Context, source exnode.Depot, items
 		}
 	}
 	return nil, nil
+}
+
+func (f *fixture) probeSource(_ context.Context, source exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
+	assert.Equal(f.t, fromSource.Source, source)
+	assert.Equal(f.t, []exnode.ReadKey{readKey}, keys)
+	switch {
+	case f.isUnreachable.Load():
+		return nil, context.DeadlineExceeded
+	case f.isFreed.Load():
+		return []depotclient.Allocation{{Err: depotclient.ErrAbsent}}, nil
+	default:
+		return []depotclient.Allocation{{}}, nil
+	}
 }
 
 func getBlocks(first, end int) []byte {
@@ -304,4 +318,27 @@ func TestRunDeletesOnlyOldSegments(t *testing.T) {
 	names, err := disk.OS.ListNames(directory)
 	require.NoError(t, err)
 	require.Equal(t, []string{"notes.txt"}, names)
+}
+
+func TestExtentIsDeletedOnceItsSourceHasFreedIt(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		isServed := func() bool {
+			_, response, err := f.runRequest(t.Context(), fromSource, newItem(0, blockCount))
+			require.NoError(t, err)
+			return bytes.Equal(buildResponse(0, blockCount), response.Bytes())
+		}
+		require.True(t, isServed())
+		time.Sleep(2 * minRevalidationInterval)
+		f.isUnreachable.Store(true)
+		f.isFreed.Store(true)
+		time.Sleep(2 * minRevalidationInterval)
+		require.True(t, isServed())
+
+		f.isUnreachable.Store(false)
+		time.Sleep(minRevalidationInterval + time.Second)
+		require.False(t, isServed())
+		names, err := os.ReadDir(f.config.Directory)
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
 }

@@ -23,6 +23,7 @@ type fetch struct {
 // fetchTarget has the blocks that one item fills.
 type fetchTarget struct {
 	extent extentKey
+	origin *origin
 	hashes *block // nil unless the hash list is to be cached
 	blocks []*block
 }
@@ -33,12 +34,13 @@ func (f *fetch) addBlock(added *block, key exnode.ReadKey) {
 	if last < 0 || f.targets[last].extent != extent || added.key.index == hashesIndex ||
 		f.items[last].BlockCount > 0 && f.items[last].FirstBlock+f.items[last].BlockCount != added.key.index {
 		f.items = append(f.items, depotclient.LoadItem{Key: key, Length: extent.length, Digest: extent.digest})
-		f.targets = append(f.targets, fetchTarget{extent: extent})
+		f.targets = append(f.targets, fetchTarget{extent: extent, origin: &origin{f.options.Source, key}})
 		last++
 	}
 	item, target := &f.items[last], &f.targets[last]
 	if added.key.index == hashesIndex {
-		target.hashes, item.OnHashes = added, func(hashes exnode.BlockHashes) { f.fillBlock(added, hashes) }
+		replica := target.origin
+		target.hashes, item.OnHashes = added, func(hashes exnode.BlockHashes) { f.fillBlock(added, replica, hashes) }
 		return
 	}
 	target.blocks = append(target.blocks, added)
@@ -54,7 +56,8 @@ func (f *fetch) run(ctx context.Context) {
 	reader.close()
 	// The reader learns the cause of a failure from the source itself.
 	_, _ = f.cache.config.Load(ctx, f.options.Source, f.items, func(itemIndex int, offset int64, data []byte) error {
-		f.fillBlock(f.targets[itemIndex].blocks[int(offset/exnode.BlockSize)-f.items[itemIndex].FirstBlock], data)
+		target := f.targets[itemIndex]
+		f.fillBlock(target.blocks[int(offset/exnode.BlockSize)-f.items[itemIndex].FirstBlock], target.origin, data)
 		return nil
 	})
 	f.cache.mutex.Lock()
@@ -70,13 +73,13 @@ func (f *fetch) run(ctx context.Context) {
 }
 
 // fillBlock gives a block its verified bytes, unless another fetch was faster.
-func (f *fetch) fillBlock(filled *block, data []byte) {
+func (f *fetch) fillBlock(filled *block, replica *origin, data []byte) {
 	c := f.cache
 	data = bytes.Clone(data)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if filled.fetch != nil {
-		filled.data, filled.expiresAt = data, time.Now().Add(c.config.Lease)
+		filled.data, filled.origin, filled.expiresAt = data, replica, time.Now().Add(c.config.Lease)
 		filled.endPending()
 		if filled.key.index != hashesIndex {
 			c.missBytes.Add(int64(len(data)))

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -46,6 +47,9 @@ func (c *Cache) Run(ctx context.Context) {
 		}
 	}
 	defer c.Clear()
+	var revalidation sync.WaitGroup
+	revalidation.Go(func() { c.revalidateSegments(ctx) })
+	defer revalidation.Wait()
 	writer := segmentWriter{cache: c}
 	for ctx.Err() == nil {
 		limitBytes := c.config.GetFreeBytes() / freeSpaceDivisor
