@@ -24,6 +24,7 @@ func TestRemoveSource(t *testing.T) {
 		"only closed files":        testRemoveClosedFiles,
 		"watch waits for a writer": testWatchWaitsForWriter,
 		"name is used again":       testRemovedNameIsUsedAgain,
+		"plain put keeps the copy": testPlainPutKeepsOnlyCopy,
 		"new file repeats the old": testRemovedContentIsRepeated,
 		"two hosts use one name":   testRemovalsShareAName,
 		"racing writers and kills": testRemoveUnderRacesAndKills,
@@ -100,6 +101,25 @@ func testRemovedNameIsUsedAgain(t *testing.T, user harness.User) {
 	saved := downloadFiles(t, user, "/reused")
 	require.Equal(t, "second", saved["log"])
 	require.ElementsMatch(t, []string{"first", "second"}, slices.Collect(maps.Values(saved)))
+}
+
+func testPlainPutKeepsOnlyCopy(t *testing.T, user harness.User) {
+	source := t.TempDir()
+	saveFiles := func(contents map[string]string, flags ...string) {
+		for name, content := range contents {
+			require.NoError(t, os.WriteFile(source+"/"+name, []byte(content), 0o644))
+		}
+		runPut(user, append(flags, source, "/only-copy")...)
+	}
+	saveFiles(map[string]string{"shorter": "first job", "equal": "first job", "longer": "first job", "link": "target of none"}, "--remove-source")
+	require.NoError(t, os.Symlink("equal", source+"/link"))
+	saveFiles(map[string]string{"shorter": "restart", "equal": "first job", "longer": "first job, continued"})
+	// These files still have their sources, so they are replaced as usual.
+	saveFiles(map[string]string{"shorter": "second restart", "equal": "edited"})
+
+	saved := downloadFiles(t, user, "/only-copy")
+	require.Equal(t, "second restart", saved["shorter"])
+	require.ElementsMatch(t, []string{"first job", "second restart", "edited", "first job, continued", "target of none"}, slices.Collect(maps.Values(saved)))
 }
 
 func testRemovedContentIsRepeated(t *testing.T, user harness.User) {

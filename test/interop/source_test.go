@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,6 +45,7 @@ func TestSources(t *testing.T) {
 		"edit that keeps times":   f.testEditThatKeepsTimes,
 		"edit during the upload":  f.testEditDuringUpload,
 		"watch and removal":       f.testWatchAndRemoval,
+		"writer on another host":  f.testWriterOnAnotherHost,
 		"writer of a shared file": f.testWriterOfSharedFile,
 	} {
 		t.Run(name, test)
@@ -170,4 +172,47 @@ func (f sourceFixture) testWatchAndRemoval(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, remaining, "%s: %s", name, removal.Stderr)
 	}
+}
+
+// A writer in the backing directory of a bindfs mount is as invisible through the mount as one on another host.
+func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
+	backing, untilFile := makeDirectory(t, 0o777), makeDirectory(t, 0o755)+"/DONE"
+	scratch := mountFileSystem(t, "bindfs", backing)
+	firstParts := map[string]string{"log": "step 1\n", "finished": strings.Repeat("f", 17<<20), "paused": strings.Repeat("p", 17<<20)}
+	writers := map[string]*os.File{}
+	for name, content := range firstParts {
+		writer, err := os.Create(backing + "/" + name)
+		require.NoError(t, err)
+		defer writer.Close()
+		_, err = writer.WriteString(content)
+		require.NoError(t, errors.Join(err, writer.Chown(firstUser, firstUser)))
+		writers[name] = writer
+	}
+	arguments := []string{scratch, "/other-host", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source"}
+	watch := f.newUpload(t, arguments...).Start()
+	harness.WaitUntil(t, "the log is saved, and the outputs take no space", func() bool {
+		isEmptied := func(name string) bool {
+			info, err := writers[name].Stat()
+			return err == nil && info.Size() == 0
+		}
+		return isEmptied("finished") && isEmptied("paused") && f.cluster.Run("stat", "/other-host/log").ExitCode == 0
+	})
+	for _, name := range []string{"log", "paused"} {
+		_, err := writers[name].WriteString("step 2\n")
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	require.Contains(t, watch.Wait().RequireExitCode(1).Stderr, scratch+"/paused was written again")
+	require.Equal(t, "step 1\nstep 2\n", f.readRemoteFile(t, "/other-host/log"))
+	f.cluster.ForTest(t).Run("get", "/other-host", t.TempDir()).RequireExitCode(6)
+	f.newUpload(t, scratch, "/other-host").Run().RequireExitCode(1)
+
+	latePaths, _ := filepath.Glob(backing + "/.depotfs-emptied/*")
+	require.Len(t, latePaths, 1)
+	harness.RequireFileContent(t, latePaths[0], append(make([]byte, 17<<20), "step 2\n"...))
+	require.NoError(t, os.Remove(latePaths[0]))
+	f.newUpload(t, arguments...).Run().RequireExitCode(0)
+	remaining, err := os.ReadDir(backing)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
 }

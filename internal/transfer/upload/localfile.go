@@ -91,6 +91,12 @@ func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, er
 	}
 	replaced := u.destination.replaced[source.path]
 	switch {
+	case attributes.Type == exnode.TypeSymlink && (request.isRepeated || u.destination.files.contains(source.path)):
+		if err := u.preserveOnlyCopyAt(source); err != nil {
+			finish(session.Saved{}, err)
+		} else {
+			u.startFile(source, finish)
+		}
 	case attributes.Type != exnode.TypeFile || source.saved != nil:
 		u.startFile(source, finish)
 	case request.isRepeated || u.destination.files.contains(source.path) || replaced.size > 0 && replaced.size < source.size:

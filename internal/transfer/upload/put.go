@@ -25,6 +25,10 @@ type treeUpload struct {
 	removalErrs []error
 	// removed counts the files that a watch has saved and removed before its last pass.
 	removed Result
+	// deferred is shared by the sessions of a watch.
+	deferred *deferredRemovals
+	// hasRunEnded means that the file that ends a watch exists, so that no writer is left on any host.
+	hasRunEnded bool
 
 	// visited has the relative path of each entry that a walk has handled.
 	visited      pathSet
@@ -54,8 +58,9 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		}
 	}
 	var earlier Result // what the sessions that failed have removed and sent
+	deferred := &deferredRemovals{}
 	for isWaiting := false; ; {
-		u := &treeUpload{removed: earlier, visited: pathSet{}}
+		u := &treeUpload{removed: earlier, deferred: deferred, visited: pathSet{}}
 		result, err := e.putOnce(ctx, u, localPaths, destination, options)
 		err = errors.Join(append([]error{err}, u.removalErrs...)...)
 		result.TransferredBytes += earlier.TransferredBytes
@@ -204,5 +209,6 @@ func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
 	}
 	u.createRoot(destinationExists)
 	u.markUnfinished(size.unfinished)
+	defer u.removeEmptiedFiles()
 	return u.saveEntries(nil)
 }

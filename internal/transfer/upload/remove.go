@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 // errSourceKept reports that a saved file was rightly not removed.
@@ -23,6 +24,9 @@ var errSourceKept = errors.New("kept")
 // watch stays, since a watch that is killed at its end would otherwise wait for ever when it is run again.
 func (u *treeUpload) isRemovable(entry *localsource.Entry) bool {
 	if !u.options.RemoveSource || !entry.Mode().IsRegular() && entry.Mode().Type() != os.ModeSymlink {
+		return false
+	}
+	if u.options.Watch != nil && !u.hasRunEnded && entry.MayHaveUnseenWriter() && u.deferred.tryDefer(entry) {
 		return false
 	}
 	if u.options.Watch == nil || filepath.Base(u.options.Watch.UntilFile) != entry.Name() {
@@ -40,7 +44,7 @@ func (u *treeUpload) removeSource(version savedVersion) error {
 		err = entry.Remove(func(data io.ReaderAt) error {
 			saved := exnode.File{Attributes: attributes, Content: version.Content, Size: version.source.size}
 			return checkDigests(u.ctx, data, u.reader.Extents(u.ctx, listing.Entry{File: saved}))
-		})
+		}, !u.hasRunEnded && entry.MayHaveUnseenWriter())
 	} else if attributes.SourceFingerprint != nil {
 		err = localsource.ErrHasWriter
 	}
@@ -68,21 +72,36 @@ func (u *treeUpload) recordRemovalError(err error) {
 	}
 }
 
-// isOnlyCopy reports whether the source of a remote file was to be removed, and this upload would remove the next one too.
-func (u *treeUpload) isOnlyCopy(remote exnode.File) bool {
-	return u.options.RemoveSource && remote.Size > 0 && localsource.IsMarkedForRemoval(remote.SourceFingerprint)
+// removeEmptiedFiles ends an upload whose last walk is done.
+func (u *treeUpload) removeEmptiedFiles() {
+	if !u.options.RemoveSource {
+		return
+	}
+	keptCount, err := u.tree.RemoveEmptiedFiles(u.hasRunEnded)
+	if keptCount > 0 {
+		u.sendNotice(fmt.Sprintf("%d removed files stay as empty ones in %s directories, in case another host still writes to them; delete those once the run has ended",
+			keptCount, localsource.EmptiedDirectoryName))
+	}
+	if !errors.Is(err, localsource.ErrWrittenAfterRemoval) || u.getOutcome() == session.Completed { // else the walk has reported it
+		u.recordRemovalError(err)
+	}
+}
+
+// isOnlyCopy reports whether the source of a remote file was to be removed. A version condition says that the caller means to replace it.
+func (o Options) isOnlyCopy(remote exnode.File) bool {
+	return remote.Size > 0 && localsource.IsMarkedForRemoval(remote.SourceFingerprint) && o.IfVersion == nil
 }
 
 // isOnlyCopyOfOtherFile reports whether remote must be preserved even if entry begins with its bytes, as a
 // new log does that repeats the first line. A removal that was undone changes the ctime, so that is not compared.
 func (u *treeUpload) isOnlyCopyOfOtherFile(remote exnode.File, entry *localsource.Entry) bool {
-	return u.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
+	return u.options.RemoveSource && u.options.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
 }
 
 // preserveOnlyCopy renames a remote file that source is about to replace, if its source was removed. A
 // log that its writer reopens for each line starts anew after its removal, and would replace its own beginning.
 func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) error {
-	if !u.isOnlyCopy(remote) {
+	if !u.options.isOnlyCopy(remote) {
 		return nil
 	}
 	source.replacedVersion = 0
@@ -97,6 +116,17 @@ func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) er
 		return nil // another host has renamed it
 	}
 	return err
+}
+
+// preserveOnlyCopyAt is preserveOnlyCopy for whatever is now at source.path.
+func (u *treeUpload) preserveOnlyCopyAt(source *sourceFile) error {
+	remote, err := u.reader.Stat(u.ctx, source.path, false)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return u.preserveOnlyCopy(source, remote.File)
 }
 
 // checksReplacedVersion reports whether a new content may replace only the file that the upload has examined.

@@ -67,7 +67,8 @@ type replacedFile struct {
 type destinationState struct {
 	saved    map[entryKey]savedEntry
 	replaced map[string]replacedFile // by remote path
-	// files has the path of every regular file, but only for a watch or a removal: their sources may appear after the comparison.
+	// files has the path of every regular file, but only for a watch or a removal: their sources may appear after the
+	// comparison. For any other upload, it has the files whose sources were removed.
 	files pathSet
 	// hasMark has every remote directory that was listed, and says whether an earlier upload has left it unfinished.
 	hasMark map[string]bool
@@ -157,7 +158,7 @@ func (o *operation) comparePage(ctx context.Context, page []listing.Entry, compa
 	for _, remote := range page {
 		if remote.Type == exnode.TypeDirectory {
 			found.hasMark[remote.Path] = slices.ContainsFunc(remote.Tree.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.IsDirect })
-		} else if remote.Type == exnode.TypeFile && (o.options.Watch != nil || o.options.RemoveSource) {
+		} else if remote.Type == exnode.TypeFile && (o.options.Watch != nil || o.options.RemoveSource || o.options.isOnlyCopy(remote.File)) {
 			found.files.add(remote.Path)
 		}
 		matched, err := compare(ctx, remote)

@@ -89,6 +89,8 @@ func (u *treeUpload) watchTree(destinationExists bool) error {
 	u.result = u.removed
 	u.resultMutex.Unlock()
 	u.tree.ForgetEntries()
+	u.hasRunEnded = true
+	defer u.removeEmptiedFiles()
 	if err := u.saveEntries(w.prepareLastRequest); err != nil {
 		return err
 	}
@@ -198,6 +200,9 @@ func (w *watcher) prepareRequest(entry *localsource.Entry) (saveRequest, error) 
 // prepareLastRequest is the requestFunc of the pass that ends a watch.
 func (w *watcher) prepareLastRequest(entry *localsource.Entry) (saveRequest, bool, error) {
 	isFile := entry.Mode().IsRegular()
+	if w.deferred.contains(entry.RelativePath) {
+		w.attempted.add(entry.RelativePath) // the first comparison did not expect its removal
+	}
 	if !w.scanner.IsSaved(entry) || w.isRemovable(entry) || isFile && (entry.RelativePath == "" || !entry.HasReliableTimes() || !entry.IsCurrent()) {
 		request, err := w.prepareRequest(entry)
 		return request, true, err

@@ -18,3 +18,5 @@ func identifyFilesystem(path string) (filesystem, error) {
 func protectMappedPages(*os.File, filesystem) {}
 
 func acquireReadLease(*os.File, filesystem) error { return errors.ErrUnsupported }
+
+func refreshStatus(string) {}

@@ -27,7 +27,9 @@ func identifyFilesystem(path string) (filesystem, error) {
 	switch uint32(status.Type) {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
 		unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
-		return filesystem{hasChangeTime: true}, nil
+		return filesystem{hasChangeTime: true, isLocal: true}, nil
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return filesystem{isLocal: true}, nil
 	case unix.CEPH_SUPER_MAGIC, gpfsMagic:
 		return filesystem{hasChangeTime: true, refusesLeases: true}, nil
 	case lustreMagic:
@@ -70,4 +72,9 @@ func acquireReadLease(file *os.File, filesystem filesystem) error {
 
 func releaseLease(file *os.File) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file releases it too
+}
+
+// refreshStatus makes a network or FUSE filesystem replace its cached status of path. Kernels before 4.11 cannot.
+func refreshStatus(path string) {
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &unix.Statx_t{})
 }

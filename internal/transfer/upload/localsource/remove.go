@@ -15,7 +15,10 @@ import (
 	"time"
 )
 
-const quarantinePrefix = ".depotfs-removing-"
+const (
+	quarantinePrefix = ".depotfs-removing-"
+	maxNameLength    = 255
+)
 
 // waitInQuarantine lets a process that had looked up the file's name just before the rename finish opening it. Tests replace it.
 var waitInQuarantine = func() { time.Sleep(250 * time.Millisecond) }
@@ -35,7 +38,9 @@ var quarantines = struct {
 //
 // No system call checks and unlinks a name at once, so the file is first renamed out of every writer's reach. It is
 // then checked again, and put back if anything has happened. [RestoreInterruptedRemovals] does that after a crash.
-func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
+//
+// With keepsInode, the file is only emptied and hidden, until [Tree.RemoveEmptiedFiles].
+func (e *Entry) Remove(checkContent func(io.ReaderAt) error, keepsInode bool) error {
 	directory, name := filepath.Split(e.Path)
 	quarantine := directory + quarantineName
 	if err := enterQuarantine(quarantine); err != nil {
@@ -46,13 +51,13 @@ func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
 	if err := e.whileUnchanged(func() error { return os.Rename(e.Path, quarantinedPath) }); err != nil {
 		return err
 	}
-	if err := e.removeQuarantined(quarantinedPath, checkContent); err != nil {
+	if err := e.removeQuarantined(quarantinedPath, checkContent, keepsInode); err != nil {
 		return errors.Join(err, restoreFile(quarantinedPath, e.Path))
 	}
 	return nil
 }
 
-func (e *Entry) removeQuarantined(quarantinedPath string, checkContent func(io.ReaderAt) error) error {
+func (e *Entry) removeQuarantined(quarantinedPath string, checkContent func(io.ReaderAt) error, keepsInode bool) error {
 	info, err := os.Lstat(quarantinedPath)
 	if err != nil {
 		return err
@@ -74,7 +79,14 @@ func (e *Entry) removeQuarantined(quarantinedPath string, checkContent func(io.R
 			return err
 		}
 	}
-	return moved.whileUnchanged(func() error { return os.Remove(quarantinedPath) })
+	if !keepsInode {
+		return moved.whileUnchanged(func() error { return os.Remove(quarantinedPath) })
+	}
+	if err := moved.whileUnchanged(func() error { return nil }); err != nil {
+		return err
+	}
+	directory, _ := filepath.Split(e.Path)
+	return moved.emptyFile(directory)
 }
 
 // whileUnchanged calls change if the path still has the entry's version and no writer. Where the
@@ -137,7 +149,6 @@ func restoreFile(quarantinedPath, originalPath string) error {
 
 // FormatNumberedName returns the name of an earlier version of the file at path, as "mv --backup=numbered" spells it.
 func FormatNumberedName(path string, number uint64) string {
-	const maxNameLength = 255
 	directory, name := filepath.Split(path)
 	suffix := fmt.Sprintf(".~%d~", number)
 	return directory + name[:min(len(name), maxNameLength-len(suffix))] + suffix

@@ -58,7 +58,7 @@ func TestRemoveKeepsAFileThatChangesAtAnyStep(t *testing.T) {
 					require.NoError(t, test.inQuarantine(path, directory+"/"+quarantineName+"/file"))
 				}
 			}
-			if err := entry.Remove(acceptContent); err != nil {
+			if err := entry.Remove(acceptContent, false); err != nil {
 				require.ErrorIs(t, err, ErrChanged)
 			}
 			requireContents(t, directory, test.expected)
@@ -72,12 +72,12 @@ func TestRemoveKeepsAFileWithAWriterOrOtherContent(t *testing.T) {
 	writer, err := os.Create(path)
 	require.NoError(t, err)
 	entry := openRoot(t, path)
-	require.ErrorIs(t, entry.Remove(acceptContent), ErrHasWriter)
+	require.ErrorIs(t, entry.Remove(acceptContent, false), ErrHasWriter)
 	require.NoError(t, writer.Close())
 
 	entry.source.tree.filesystems.Store(entry.version.Device, filesystem{})
 	errDiffers := errors.New("the content differs")
-	require.ErrorIs(t, entry.Remove(func(io.ReaderAt) error { return errDiffers }), errDiffers)
+	require.ErrorIs(t, entry.Remove(func(io.ReaderAt) error { return errDiffers }, false), errDiffers)
 	requireContents(t, directory, map[string]string{"file": ""})
 }
 

@@ -25,6 +25,8 @@ type Tree struct {
 	cached      []walkResult // all entries, or nil
 	filesystems sync.Map     // by device number
 	writers     writerTable
+	// emptiedParents has the path of each directory that may have emptied files, with a final slash.
+	emptiedParents sync.Map
 }
 
 // source is one path that the user has named. Only there is a symbolic link followed.
@@ -60,6 +62,8 @@ func OpenTree(paths, includes, excludes []string) (*Tree, error) {
 			t.sources, t.byName[added.name] = append(t.sources, added), append(t.byName[added.name], added)
 		}
 		if !info.IsDir() {
+			parent, _ := filepath.Split(localPath)
+			t.emptiedParents.Store(parent, nil)
 			localPath = filepath.Dir(localPath)
 		}
 		absolutePath, _ := filepath.Abs(localPath) // without it, only relative patterns match

@@ -88,6 +88,8 @@ type filesystem struct {
 	hasWholeSeconds bool
 	// cachesStatus means that stat may answer from a cache, which only an open refreshes.
 	cachesStatus bool
+	// isLocal means that no other host mounts the filesystem, so a lease shows every writer.
+	isLocal bool
 	// refusesLeases means that a refused lease does not show that the file has a writer.
 	refusesLeases bool
 }

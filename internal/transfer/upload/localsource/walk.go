@@ -6,6 +6,8 @@ import (
 	"iter"
 	"os"
 	"path"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -95,10 +97,25 @@ func (w *walker) visitChildren(parent *Entry) (shouldContinue bool) {
 		if err != nil {
 			return w.yield(nil, err)
 		}
+		if slices.Contains(names, EmptiedDirectoryName) && !w.visitEmptiedFiles(parent) {
+			return false
+		}
 		for _, child := range parent.source.statChildren(parent.RelativePath, names) {
 			if !w.visitEntry(child.entry, child.err) {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// visitEmptiedFiles yields an error for each emptied file of parent that has been written since.
+func (w *walker) visitEmptiedFiles(parent *Entry) (shouldContinue bool) {
+	directory := strings.TrimSuffix(parent.Path, "/") + "/"
+	parent.source.tree.emptiedParents.Store(directory, nil)
+	for _, err := range listEmptiedFiles(directory) {
+		if err != nil && !w.yield(nil, err) {
+			return false
 		}
 	}
 	return true
@@ -131,7 +148,7 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	var paths []string
 	for _, name := range names {
-		if child := path.Join(parentPath, name); name != quarantineName && (s.mayContainSelected(child) || s.isSelected(child, false)) {
+		if child := path.Join(parentPath, name); name != quarantineName && name != EmptiedDirectoryName && (s.mayContainSelected(child) || s.isSelected(child, false)) {
 			paths = append(paths, child)
 		}
 	}
