@@ -62,7 +62,7 @@ type RemoveOptions struct {
 	ExpectedType exnode.FileType
 	// IfVersion is a condition; see the package documentation. It must not be version zero.
 	IfVersion *exnode.Version
-	// Purge bypasses the trash, so that the space is freed at once and nothing can be restored.
+	// Purge bypasses the trash, so that nothing can be restored. Depots free the replicas in the background.
 	Purge bool
 	// DryRun checks and counts the removal, but changes nothing.
 	DryRun bool

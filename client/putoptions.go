@@ -35,7 +35,8 @@ type PutOptions struct {
 	// Watch, if set, makes Put follow its sources. It then waits out outages of any length.
 	Watch *WatchOptions
 	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. It keeps,
-	// with a notice, a file that has changed since or that a process of this host has open for writing.
+	// with a notice, a file that has changed since or that a process of this host has open for writing. Where other hosts may
+	// be writing to a file, it is emptied and moved into ".depotfs-emptied" instead, and a later write fails the next Put.
 	RemoveSource bool
 	// Partial makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
 	// that the export has, leaves the same directories unfinished, and fails with [ErrConflict] and an [UnfinishedError].

@@ -10,6 +10,11 @@ checked on exFAT and bindfs; none was a matter of speed.
 | The file may be written but not replaced | An error, as in rsync | A copy in place of the complete, verified file, with a warning |
 | Which zeros may be skipped? | All of them: a resumed or prefetched file may hold other bytes there | Those that read back as zeros |
 
+A copy in place cannot be atomic, and the first version began with a truncation, so a full disk or an interrupt left a short file that looked valid.
+Refusing by default, as rsync does, would be exact, but fails where `cp -r` works. A detached process that finishes the copy would survive a
+SIGKILL, but not the end of a batch job or a power cut. Another user's file cannot be made unreadable meanwhile. So the space is checked first,
+signals wait, and the file begins with a marker until its last write.
+
 Two things were learned from the file systems. libfuse removes an open file by renaming it, so on a share without rename the partial file
 can be removed only after it is closed. And the kernel clears a directory's setgid bit on any `chmod` that omits it, which is how project
 directories lost their group.

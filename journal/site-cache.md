@@ -16,6 +16,7 @@ Only the chosen options in this table were built. The others were rejected on th
 | Unit of fetching | Exactly the blocks that a reader asked for, one load per request. The reader's link layer so still sets the number of wide-area streams | Whole extents: a range read would fetch 64 MiB, and the depot would need a stream controller of its own |
 | Storage | Append-only segments, deleted oldest first, with the index in memory | Allocations in the store: they are whole, synced and journaled, and a cache needs none of that. A sparse file per extent: an inode for each small file |
 | A slow source | The request carries its attempt number, and takes over only from a lower one, so eight late readers cause one new fetch | Going direct at once, which makes eight |
+| Purged files | The cache probes its sources in the background, and deletes whole segments. At first a purged file stayed for up to L | A probe for each hit: a wide-area round trip, and no reads while the sources are down. A message from the managers: they would have to know what is cached |
 | A failed cache | A suspension table of its own | `link.Health`: a depot that is overloaded as a cache would also be avoided for its replicas and for uploads |
 
 A cache says at once whether a request is a hit, a miss or shared, because the link layer judges a stream against its peers. Hits at

@@ -30,6 +30,25 @@ with no fault in the removal. A writer that reopens its log for each line starts
 the old one. That case had been foreseen, and a flag in the fingerprint makes `put` rename the remote file instead. But a restarted watch
 consulted the flag only for paths that existed locally when it started. The trash alone would have delayed that loss by a day.
 
+**Writers on other hosts.** A lease and `/proc` show only this host's writers, and what another host writes to an unlinked file is lost, on
+Lustre and GPFS without an error. The usual victim would be rank 0's log, which is quiet for 30 s all the time. No exact method exists, because
+nothing portable shows a remote open, and no call frees space on condition that a file is unchanged. The options, none of them measured:
+
+| Option | Verdict |
+|---|---|
+| Remove nothing until the run ends | Exact, but frees nothing while it matters |
+| Keep a descriptor of the unlinked file | It keeps the space too |
+| Lustre's lease ioctl | It would show remote opens, but on one file system, and there was none to test it on |
+| Test for locks | Kept: HDF5 locks its files. Most other writers do not |
+| Punch holes, and merge later writes into the saved file | A reader would get zeros with no error, and so would a writer that reads back. Written zeros look like holes, so a merge could produce a version that never existed |
+| Truncate, and keep the inode under a hidden name | Chosen. Later bytes stay on disk, and fail every `put`. The window for a loss shrinks from the rest of the run to the time between two system calls |
+| Leave small files until the end | Added, so that a log simply arrives whole |
+
+This was tested with a writer in the backing directory of a bindfs mount. The test machine's kernel has no NFS client, so no network file system was tried.
+
+At first only a `put --remove-source` kept the only copy of a removed source. But the natural way to finish after a killed watch is a plain
+`put`, and it sent the first part of a reopened log to the trash. Now it renames too, unless the new file begins with the old one's bytes.
+
 **Python.** fsspec's block cache fetches the blocks of a large read one after another: a 64 MiB slab took 35 s at 80 ms, against 4.3 s for
 s3fs's default 50 MiB read-ahead on MinIO (one run, on a busy machine). That default makes every seek cost seconds instead. So small reads
 use 1 MiB blocks, and a read of half a block or more is one request.

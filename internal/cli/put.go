@@ -42,7 +42,11 @@ command again sends only what is new or changed, and resumes incomplete files.
 A file keeps the replica count and sites of the one that it replaces.
 
 --watch follows the sources for as long as a run writes them, through outages of
-any length. Its upload stays open, so "get --follow" ends when the run does.`,
+any length. Its upload stays open, so "get --follow" ends when the run does.
+
+On a shared file system, --remove-source cannot see the writers on other hosts. It
+empties a file instead of unlinking it, in ".depotfs-emptied", so that later writes
+are kept and reported. A watch leaves small files, such as logs, until its end.`,
 		Example: `  depotfs put ./run-42 /runs/42
   depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
