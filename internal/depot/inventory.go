@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -27,8 +28,11 @@ func (s inventoryService) ListAllocations(_ context.Context, request *pb.ListAll
 	return response, nil
 }
 
-func (s inventoryService) RefreshAll(context.Context, *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error) {
-	if err := s.store.RefreshAll(); err != nil {
+func (s inventoryService) RefreshAll(_ context.Context, request *pb.RefreshAllRequest) (*pb.RefreshAllResponse, error) {
+	if err := validateDuration("lease_nanos", request.GetLeaseNanos()); err != nil {
+		return nil, err
+	}
+	if err := s.store.RefreshAll(time.Duration(request.GetLeaseNanos())); err != nil {
 		return nil, s.reportStoreFailure(err)
 	}
 	return &pb.RefreshAllResponse{}, nil

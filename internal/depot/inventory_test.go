@@ -24,7 +24,7 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 
 	_, _, err := f.client.ListAllocations(t.Context(), depot, 0)
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
-	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.RefreshAll(t.Context(), depot)))
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.RefreshAll(t.Context(), depot, depotclient.LongestLease)))
 	_, err = f.client.FenceTags(t.Context(), depot, []uint64{1})
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(f.client.FreeAllocations(t.Context(), depot, []exnode.AllocationID{stored.ID})))
@@ -45,7 +45,7 @@ func TestOnlyManagersUseAllocationsWithoutKeys(t *testing.T) {
 	items, _, err = manager.ListAllocations(t.Context(), depot, 1000)
 	require.NoError(t, err)
 	require.Empty(t, items)
-	require.NoError(t, manager.RefreshAll(t.Context(), depot))
+	require.NoError(t, manager.RefreshAll(t.Context(), depot, depotclient.LongestLease))
 	results, err := manager.Copy(t.Context(), copyRequest)
 	require.NoError(t, err)
 	require.NotZero(t, results[0].Deadline)

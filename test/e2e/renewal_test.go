@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ type leaseFixture struct {
 	admin    *client.Client
 	depots   *depotclient.Client
 	replicas []exnode.Replica
+	digest   exnode.Digest
 }
 
 func startLeaseFixture(t *testing.T, maxLease time.Duration) leaseFixture {
@@ -28,6 +31,9 @@ func startLeaseFixture(t *testing.T, maxLease time.Duration) leaseFixture {
 	f := leaseFixture{Cluster: harness.StartCluster(t, localcluster.Options{MaxLease: maxLease}), t: t}
 	source := filepath.Join(t.TempDir(), "file")
 	harness.WriteRandomFile(t, source, 1000)
+	content, err := os.ReadFile(source)
+	require.NoError(t, err)
+	f.digest = exnode.ComputeDigest(content)
 	f.MustRun("put", source, "/file")
 
 	// The second site's manager did not confirm the upload.
@@ -127,4 +133,21 @@ func TestAnotherManagerKnowsLeasesAndDepotFailures(t *testing.T) {
 	harness.WaitUntil(t, "both depots are offline", func() bool { return f.getStatus().OnlineDepots == int64(len(depots)-2) })
 	f.Start(depots...)
 	f.WaitUntilReady()
+}
+
+// The paused managers may hold a commit that lists the allocation, which the last manager cannot know.
+func TestLastManagerRenewsAllocationsThatItsCatalogDoesNotList(t *testing.T) {
+	const maxLease = 15 * time.Second
+	f := startLeaseFixture(t, maxLease)
+	f.Pause(f.Managers()[1:]...)
+	key, depot := exnode.NewManageKey(), f.replicas[0].Depot
+	results, err := f.depots.Copy(t.Context(), depotclient.CopyRequest{
+		Source: f.replicas[1].Depot, Target: depot,
+		Items: []depotclient.CopyItem{{SourceKey: f.replicas[1].ReadKey, TargetKey: key.WriteKey(), Digest: f.digest}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, cmp.Or(results[0].SourceErr, results[0].TargetErr))
+
+	f.replicas = []exnode.Replica{{Depot: depot, ReadKey: key.ReadKey()}}
+	f.waitUntilRenewedPast(time.Now().Add(maxLease + time.Second))
 }

@@ -42,9 +42,9 @@ func (c *Client) ListAllocations(ctx context.Context, depot exnode.Depot, cursor
 	return items, response.GetNextCursor(), nil
 }
 
-// RefreshAll extends every lease on a depot to its maximum. Only a manager may call it.
-func (c *Client) RefreshAll(ctx context.Context, depot exnode.Depot) error {
-	_, err := callUnary[pb.RefreshAllResponse](ctx, c, depot, pbconnect.InventoryServiceRefreshAllProcedure, &pb.RefreshAllRequest{})
+// RefreshAll extends every lease on a depot to at least lease from now, or to the depot's maximum. Only a manager may call it.
+func (c *Client) RefreshAll(ctx context.Context, depot exnode.Depot, lease time.Duration) error {
+	_, err := callUnary[pb.RefreshAllResponse](ctx, c, depot, pbconnect.InventoryServiceRefreshAllProcedure, &pb.RefreshAllRequest{LeaseNanos: int64(lease)})
 	return err
 }
 

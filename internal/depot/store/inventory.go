@@ -41,12 +41,12 @@ func (s *Store) visitPageLocked(cursor uint32, limit int, visit func(*entry)) (n
 	return cursor + uint32(limit)
 }
 
-// RefreshAll extends every unexpired lease to the maximum.
-func (s *Store) RefreshAll() error {
+// RefreshAll extends every unexpired lease to at least lease from now.
+func (s *Store) RefreshAll(lease time.Duration) error {
 	var extended []slot
 	s.mutex.Lock()
 	now := s.clock.getTime()
-	deadline := s.computeDeadline(now, 0)
+	deadline := s.computeDeadline(now, lease)
 	for position, listed := range s.index.all() {
 		if listed.deadline > now && listed.deadline < deadline {
 			extended = append(extended, position)

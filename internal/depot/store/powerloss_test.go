@@ -143,7 +143,7 @@ func (w *crashWorkload) run() {
 		w.updatePromises(func(p *promises) { p.expired = shortLived })
 	}
 	live := w.storeBatch(2*minEntryLimit, 1, time.Minute) // grows the journal
-	w.refreshLeases(live, func() (time.Time, error) { return time.Now().Add(testMaxLease), w.RefreshAll() })
+	w.refreshLeases(live, func() (time.Time, error) { return time.Now().Add(testMaxLease), w.RefreshAll(0) })
 	w.freeAllocations(live)
 }
 

@@ -17,6 +17,9 @@ const maxTickIntervals = 3
 // GetTickInterval returns the resolution of catalog time.
 func (s Settings) GetTickInterval() time.Duration { return min(time.Second, s.MinLease/10) }
 
+// GetUnlistedLease returns the lease that managers ask for on an allocation that the catalog does not list yet.
+func (s Settings) GetUnlistedLease() time.Duration { return 2 * s.MinLease }
+
 // RunClock advances the catalog time while this manager leads, until ctx ends.
 //
 // Each tick proposes an absolute time: one that was committed, plus the time

@@ -72,7 +72,7 @@ func (k Keeper) Run(ctx context.Context) {
 func (k Keeper) refreshDepot(ctx context.Context, depot exnode.Depot, maxLease time.Duration) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, depotTimeout)
 	defer cancel()
-	if err := k.Depots.RefreshAll(ctx, depot); err != nil {
+	if err := k.Depots.RefreshAll(ctx, depot, depotclient.LongestLease); err != nil {
 		k.Logger.Debug("refresh of unlisted allocations failed", "depot", depot.ID, "error", err)
 		return 0
 	}

@@ -122,7 +122,7 @@ func (r *round) openBatch(source exnode.Depot, need copyNeed) *copyBatch {
 	if err != nil {
 		return nil
 	}
-	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground(), lease: 2 * r.snapshot.view.Settings().MinLease}
+	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground(), lease: r.snapshot.view.Settings().GetUnlistedLease()}
 	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
 	r.pool.StartTransfer(batch.target.ID, 0)
 	r.pacer.getLinkState(getOutboundLink(source.Site)).streamCount++

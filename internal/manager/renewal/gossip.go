@@ -41,6 +41,8 @@ type Gossip struct {
 	mutex   sync.Mutex
 	cursors map[string]*pb.LeaseCursor // by peer name
 	polling map[string]bool            // by peer name
+	// peerRevision is the highest catalog revision that a peer has reported.
+	peerRevision catalog.Revision
 }
 
 // NewGossip returns a Gossip. The caller must call Run.
@@ -110,6 +112,20 @@ func (g *Gossip) pollPeer(ctx context.Context, peer consensus.Member, cursor *pb
 			break
 		}
 		cursor, more = response.GetCursor(), response.GetMore()
+		g.recordRevision(catalog.Revision(response.GetRevision()))
 	}
 	return cursor
+}
+
+func (g *Gossip) recordRevision(revision catalog.Revision) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.peerRevision = max(g.peerRevision, revision)
+}
+
+// getLatestRevision returns the highest catalog revision that this manager has applied or heard of.
+func (g *Gossip) getLatestRevision() catalog.Revision {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return max(g.peerRevision, g.config.Leases.GetRevision())
 }

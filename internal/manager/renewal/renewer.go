@@ -31,6 +31,7 @@ import (
 // Refresher extends leases. [depotclient.Client] implements it.
 type Refresher interface {
 	Refresh(ctx context.Context, depot exnode.Depot, keys []exnode.ManageKey, lease time.Duration) (depotclient.RefreshResult, error)
+	RefreshAll(ctx context.Context, depot exnode.Depot, lease time.Duration) error
 }
 
 // Config holds the parameters of a Renewer. All but Registerer are required.
@@ -101,6 +102,10 @@ func (r *Renewer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { r.repeatPass(ctx, timing.getTailInterval, func() { r.renewLogTail(ctx, &workers) }) })
+	workers.Go(func() {
+		var detector stallDetector
+		r.repeatPass(ctx, timing.getTailInterval, func() { r.renewAllIfStalled(ctx, &workers, &detector) })
+	})
 	workers.Go(func() { r.repeatPass(ctx, timing.getPollInterval, func() { r.proposeAbsences(ctx) }) })
 	r.repeatPass(ctx, timing.getPollInterval, func() { r.startDueSweeps(ctx, &workers) })
 }

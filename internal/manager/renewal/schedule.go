@@ -47,7 +47,7 @@ func (t timing) getPollInterval() time.Duration {
 	return min(max(t.minLease/30, minPollInterval), maxPollInterval)
 }
 
-// getTailInterval returns how often the unapplied log entries are renewed. A
+// getTailInterval returns how often the replicas that the local catalog does not list yet are renewed. A
 // replica has at least T left when its entry is proposed.
 func (t timing) getTailInterval() time.Duration { return max(t.minLease/4, minPollInterval) }
 

@@ -50,6 +50,9 @@ type simulation struct {
 	revocations identity.Revocations // a depot's node name is its address
 	// noQuorum makes the proposals of the renewers block.
 	noQuorum atomic.Bool
+	// hasRefreshAll is off by default. The simulated catalog has no clock and so looks
+	// stalled, and RefreshAll would then hide the faults of the sweeps.
+	hasRefreshAll atomic.Bool
 
 	logMutex     sync.Mutex
 	commandCount int
@@ -323,6 +326,25 @@ func (s *simulation) Refresh(ctx context.Context, target exnode.Depot, keys []ex
 		}
 	}
 	return result, nil
+}
+
+// RefreshAll implements Refresher.
+func (s *simulation) RefreshAll(ctx context.Context, target exnode.Depot, lease time.Duration) error {
+	if !s.hasRefreshAll.Load() {
+		return nil
+	}
+	depot, err := s.deliverRequest(ctx, target, nil)
+	if err != nil {
+		return err
+	}
+	depot.mutex.Lock()
+	defer depot.mutex.Unlock()
+	for key, deadline := range depot.deadlines {
+		if remaining := time.Until(deadline); remaining > 0 {
+			depot.deadlines[key] = time.Now().Add(max(remaining, lease))
+		}
+	}
+	return nil
 }
 
 func (d *simulatedDepot) setFault(fault func(context.Context, []exnode.ManageKey) error) {

@@ -71,6 +71,7 @@ type Table struct {
 	sequence uint64
 	// epochStart identifies the epoch of the local catalog.
 	epochStart uint64
+	revision   exnode.Version // of the local catalog
 	onLease    func(exnode.DepotID, time.Time)
 }
 
@@ -93,13 +94,20 @@ func (t *Table) SetLeaseObserver(onLease func(depot exnode.DepotID, deadline tim
 func (t *Table) ObserveRevision(revision exnode.Version) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isInEpoch(revision) {
+	if t.revision = revision; t.isInEpoch(revision) {
 		return
 	}
 	t.epochStart = consensus.GetEpochStart(uint64(revision))
 	for _, leases := range t.depots {
 		*leases = depotLeases{loaded: addition{revision: leases.getLastAdded(), listedAt: time.Now()}}
 	}
+}
+
+// GetRevision returns the argument of the last call of ObserveRevision.
+func (t *Table) GetRevision() exnode.Version {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.revision
 }
 
 func (t *Table) isInEpoch(revision exnode.Version) bool {
