@@ -336,13 +336,25 @@ func (h *History) CountTreeOutcomes() map[OperationKind]map[Outcome]int {
 }
 
 // checkTreeAvailability keeps checkTrees from passing because nothing succeeded, or because the final state went unread.
+//
+// As for files, a refusal during a shortage is a right answer, and other refusals must be rare. If the pool has
+// refused nearly all uploads, so that not even one project was filled, the other requests may never find a tree.
 func (h *History) checkTreeAvailability(result *Result) {
-	for kind, counts := range h.CountTreeOutcomes() {
-		// As for files, a refusal during a shortage is a right answer. Without uploads, the other requests may find no tree.
-		wasDueRefusal := slices.ContainsFunc(h.TreeOperations, func(o TreeOperation) bool {
-			return (o.Kind == kind || o.Kind == PutTree) && o.Outcome == Refused && slices.ContainsFunc(h.Shortages, o.overlaps)
-		})
-		result.require(counts[Succeeded] > 0 || wasDueRefusal, "no %s request succeeded: %v", kind, counts)
+	dueRefusalCounts := make(map[OperationKind]int)
+	for _, operation := range h.TreeOperations {
+		needsSpace := operation.Kind == PutTree || operation.Kind == RestoreTree
+		if needsSpace && operation.Outcome == Refused && slices.ContainsFunc(h.Shortages, operation.overlaps) {
+			dueRefusalCounts[operation.Kind]++
+		}
+	}
+	outcomes := h.CountTreeOutcomes()
+	uploadCount := outcomes[PutTree][Succeeded]
+	lacksTrees := uploadCount < TreesPerProject && dueRefusalCounts[PutTree] > uploadCount
+	for kind, counts := range outcomes {
+		isExcused := dueRefusalCounts[kind] > 0 || lacksTrees
+		result.require(counts[Succeeded] > 0 || isExcused, "no %s request succeeded: %v", kind, counts)
+		answered := counts[Succeeded] + counts[NotFound] + counts[Conflict] + counts[Occupied] + dueRefusalCounts[kind]
+		result.require(answered >= 9*(counts[Refused]-dueRefusalCounts[kind]), "over 10%% of %s requests were refused without a shortage: %v", kind, counts)
 	}
 	for _, operation := range h.TreeOperations {
 		if operation.IsFinal {

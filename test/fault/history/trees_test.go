@@ -61,3 +61,29 @@ func TestTreeModel(t *testing.T) {
 		}
 	}
 }
+
+func TestShortageExcusesOnlyTheTreeRequestsThatItPrevents(t *testing.T) {
+	repeat := func(kind OperationKind, outcome Outcome, count int) []TreeOperation {
+		return slices.Repeat([]TreeOperation{{Kind: kind, Outcome: outcome}}, count)
+	}
+	uploads, refusedUploads := repeat(PutTree, Succeeded, TreesPerProject), repeat(PutTree, Refused, 5*TreesPerProject)
+	for name, test := range map[string]struct {
+		operations  []TreeOperation
+		hasShortage bool
+		isAccepted  bool
+	}{
+		"no tree to move":            {slices.Concat(refusedUploads, repeat(MoveTree, NotFound, 1)), true, true},
+		"trees, but no move":         {slices.Concat(uploads, refusedUploads, repeat(MoveTree, NotFound, 1)), true, false},
+		"no room to restore":         {slices.Concat(uploads, repeat(RestoreTree, Refused, 1)), true, true},
+		"a move needs no room":       {slices.Concat(uploads, repeat(MoveTree, Refused, 1)), true, false},
+		"refusals with ample space":  {slices.Concat(uploads, refusedUploads), false, false},
+		"refusals during a shortage": {slices.Concat(uploads, refusedUploads), true, true},
+	} {
+		h, result := &History{TreeOperations: test.operations}, Result{}
+		if test.hasShortage {
+			h.Shortages = []Interval{{0, 1}}
+		}
+		h.checkTreeAvailability(&result)
+		require.Equal(t, test.isAccepted, len(result.Violations) == 0, name)
+	}
+}

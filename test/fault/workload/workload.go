@@ -162,14 +162,7 @@ func (w *Workload) VerifyAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return verifyTree(w.busyRoot) })
 	group.Go(func() error { return verifyTree(w.archive.root) })
-	group.Go(func() error {
-		err := w.projects.runWhileIdle(func() error { return verifyTree(w.projects.root) })
-		// Nothing is promised for the files of an interrupted upload. ReadAllFiles downloads every finished tree.
-		if errors.As(err, new(*client.MissingExtentsError)) {
-			return nil
-		}
-		return err
-	})
+	group.Go(func() error { return w.projects.runWhileIdle(func() error { return verifyTree(w.projects.root) }) })
 	return group.Wait()
 }
 
