@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	magic           = "depotjl1"
-	headerSize      = 4096
-	generationSize  = 8
-	frameHeaderSize = generationSize + 4 + 4
+	magic      = "depotjl1"
+	headerSize = 4096
+	// headerCopyOffset is where the padding of a header holds a copy of the other file's newer one.
+	headerCopyOffset = 2048
+	generationSize   = 8
+	frameHeaderSize  = generationSize + 4 + 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

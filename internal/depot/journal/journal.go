@@ -11,9 +11,12 @@
 //	frame:  generation[8] length[4] crc32c[4] payload[length]
 //
 // The header is written after the snapshot is synced, so it is the commit point
-// of a rewrite. The generation is a counter followed by 32 random bits. It tells
-// current frames from leftovers, and lets replay find the frame after a damaged
-// one, so that one bad sector does not cost the rest of the log.
+// of a rewrite. It is then copied to offset 2048 of the other file. That copy
+// tells a header that was zeroed later from one that was never written.
+//
+// The generation is a counter followed by 32 random bits. It tells current
+// frames from leftovers, and lets replay find the frame after a damaged one, so
+// that one bad sector does not cost the rest of the log.
 package journal
 
 import (
@@ -77,7 +80,7 @@ func Open(fileSystem disk.FileSystem, directory string) (_ *Journal, err error) 
 // the number of damaged frames that it skipped. A torn last frame is one of them.
 func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, err error) {
 	for index, file := range j.files {
-		generation, err := readGeneration(file)
+		generation, err := readGeneration(file, j.files[1-index])
 		if err != nil {
 			return 0, err
 		}
@@ -100,18 +103,35 @@ func (j *Journal) Replay(apply func(payload []byte) error) (damagedCount int, er
 }
 
 // readGeneration returns the generation of the snapshot that file has committed, or zero if it has none.
-func readGeneration(file disk.File) (uint64, error) {
-	header := make([]byte, len(encodeHeader(0)))
-	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+func readGeneration(file, other disk.File) (uint64, error) {
+	header, err := readHeader(file, 0)
+	if generation := parseHeader(header); generation != 0 || err != nil {
+		return generation, err
+	}
+	headerCopy, err := readHeader(other, headerCopyOffset)
+	if err != nil {
 		return 0, err
 	}
 	isErased := bytes.Equal(header, make([]byte, len(header)))
-	if generation := parseHeader(header); generation != 0 || isErased {
-		return generation, nil
+	if isErased && parseHeader(headerCopy) == 0 {
+		return 0, nil
+	}
+	content, err := disk.ReadAll(file)
+	generation := parseFrameGeneration(content[min(headerSize, len(content)):])
+	if isErased && generation != parseHeader(headerCopy) {
+		return 0, err // the frames are those of an interrupted rewrite
 	}
 	// The header was written and then damaged. Ignoring the file would undo every change since the previous snapshot.
-	content, err := disk.ReadAll(file)
-	return parseFrameGeneration(content[min(headerSize, len(content)):]), err
+	return generation, err
+}
+
+// readHeader returns zeros in place of what lies past the end of file.
+func readHeader(file disk.File, offset int64) ([]byte, error) {
+	header := make([]byte, len(encodeHeader(0)))
+	if _, err := file.ReadAt(header, offset); err != nil && !errors.Is(err, io.EOF) {
+		return header, err
+	}
+	return header, nil
 }
 
 // GetSize returns the size of each file.
@@ -135,16 +155,18 @@ func (j *Journal) Rewrite(payloads [][]byte) error {
 	j.generation = (j.generation>>32+1)<<32 | uint64(rand.Uint32())
 	spare := j.files[1-j.active]
 	// A rewrite that reported failure may still have left the newest header here.
-	if err := writeHeader(spare, make([]byte, headerSize)); err != nil {
+	if err := writeHeader(spare, 0, make([]byte, headerSize)); err != nil {
 		return err
 	}
 	end, err := j.writeFrames(spare, headerSize, payloads)
 	if err != nil {
 		return err
 	}
-	if err := writeHeader(spare, encodeHeader(j.generation)); err != nil {
+	if err := writeHeader(spare, 0, encodeHeader(j.generation)); err != nil {
 		return err
 	}
+	// The rewrite is committed, so a fault of the superseded file must not fail it.
+	_ = writeHeader(j.files[j.active], headerCopyOffset, encodeHeader(j.generation))
 	j.active, j.end = 1-j.active, end
 	return nil
 }
@@ -165,8 +187,8 @@ func (j *Journal) writeFrames(file disk.File, offset int64, payloads [][]byte) (
 	return offset, nil
 }
 
-func writeHeader(file disk.File, header []byte) error {
-	if _, err := file.WriteAt(header, 0); err != nil {
+func writeHeader(file disk.File, offset int64, header []byte) error {
+	if _, err := file.WriteAt(header, offset); err != nil {
 		return err
 	}
 	return file.SyncData()
@@ -189,13 +211,14 @@ func (j *Journal) Resize(size int64) error {
 func resizeFile(file disk.File, size int64) error {
 	info, err := file.Stat()
 	offset := info.Size
-	if err != nil || offset == size {
+	if err != nil {
 		return err
 	} else if offset > size {
 		return file.Truncate(size)
 	}
+	// A file that has the size already is synced too, because a call that failed or was killed may have left it so.
 	if err := writeZeros(file, offset, size); err != nil {
-		// Otherwise the next call could take the unsynced size for a durable one.
+		// Blocks whose write has failed must not count as reserved.
 		return errors.Join(err, file.Truncate(offset))
 	}
 	return nil

@@ -127,6 +127,21 @@ func TestDamagedHeaderDoesNotRestoreThePreviousGeneration(t *testing.T) {
 	}
 }
 
+func TestZeroedHeaderDoesNotRestoreThePreviousGeneration(t *testing.T) {
+	directory := t.TempDir()
+	journal := createJournal(t, directory, []byte("first"))
+	for _, snapshot := range []string{"second", "third"} {
+		require.NoError(t, journal.Rewrite([][]byte{[]byte(snapshot)}))
+		require.NoError(t, journal.Append([]byte("appended")))
+		for index := range FileCount {
+			image := readImage(t, directory)
+			clear(image[index][:headerSize])
+			payloads, _ := replayImage(t, image)
+			require.Equal(t, []string{snapshot, "appended"}, payloads)
+		}
+	}
+}
+
 func TestFailedAppendRequiresRewrite(t *testing.T) {
 	directory := t.TempDir()
 	journal := createJournal(t, directory, []byte("old"))
