@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 )
 
@@ -34,21 +35,27 @@ func newCandidateReader(ctx context.Context, current *snapshot, isPreempted func
 	return &candidateReader{ctx: ctx, snapshot: current, isPreempted: isPreempted, cache: map[catalog.ExtentID]*extentState{}}
 }
 
-// scanDepot iterates over the extents with a replica on depot. For an essential copy, it sorts each page of them by compareCandidates.
+// candidate is an unresolved extent. Those with the highest weight need the fewest displacements.
+type candidate struct {
+	extent *extentState
+	weight int64
+}
+
+// scanDepot iterates over the extents with a replica on depot. For an essential copy, it sorts each page of them by weight.
 func (r *candidateReader) scanDepot(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState] {
-	extents := r.readExtents(depot, isEssential)
-	if !isEssential {
-		return extents
-	}
 	return func(yield func(*extentState) bool) {
-		var page []*extentState
+		var page []candidate
 		flushPage := func() bool {
-			slices.SortStableFunc(page, compareCandidates)
-			return !slices.ContainsFunc(page, func(extent *extentState) bool { return !yield(extent) })
+			slices.SortStableFunc(page, func(a, b candidate) int { return cmp.Compare(b.weight, a.weight) })
+			return !slices.ContainsFunc(page, func(next candidate) bool {
+				r.snapshot.ensureResolved(next.extent)
+				return !yield(next.extent)
+			})
 		}
 		pageSize := lookaheadRows / len(r.snapshot.view.Depots().List())
-		for extent := range extents {
-			if page = append(page, extent); len(page) >= pageSize {
+		for extent := range r.readExtents(depot, isEssential) {
+			page = append(page, candidate{extent, weighCandidate(extent)})
+			if len(page) >= pageSize || !isEssential {
 				if !flushPage() {
 					return
 				}
@@ -59,13 +66,14 @@ func (r *candidateReader) scanDepot(depot catalog.DepotNumber, isEssential bool)
 	}
 }
 
-// compareCandidates puts the longest extents first, which need the fewest displacements.
-func compareCandidates(a, b *extentState) int {
-	return cmp.Compare(weighCandidate(b), weighCandidate(a))
-}
-
 func weighCandidate(extent *extentState) int64 {
-	if k := extent.content.Policy.MinReplicas; len(extent.Replicas) > k && len(extent.listVerifiedLastingSites()) > k {
+	usableCount := 0
+	for _, replica := range extent.Replicas {
+		if replica.State == exnode.StateVerified && extent.conditions[replica.Depot] == conditionUsable {
+			usableCount++
+		}
+	}
+	if usableCount > extent.content.Policy.MinReplicas {
 		return extent.Length * evictionWeight
 	}
 	return extent.Length
@@ -82,7 +90,7 @@ func (r *candidateReader) readExtents(depot catalog.DepotNumber, isEssential boo
 			}
 			extent, isCached := r.cache[row.ExtentID]
 			if err == nil && !isCached {
-				extent, err = r.snapshot.readExtent(row.ExtentID)
+				extent, err = r.snapshot.readUnresolvedExtent(row.ExtentID)
 				if len(r.cache) < lookaheadRows {
 					r.cache[row.ExtentID] = extent
 				}

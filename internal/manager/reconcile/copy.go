@@ -21,6 +21,8 @@ type copyBatch struct {
 	source     exnode.Depot
 	target     placement.Candidate
 	background bool // yield to user transfers on both depots
+	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
+	isTrial bool
 	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
 	lease     time.Duration
 	items     []copyItem

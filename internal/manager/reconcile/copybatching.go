@@ -42,7 +42,9 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 	})
 	batch.cost += getCopyCost(extent.Length)
 	batch.byteCount += extent.Length
-	r.copyCounts[extent.ExtentID]++
+	if !batch.isTrial {
+		r.copyCounts[extent.ExtentID]++
+	}
 	r.pool.ChargeSpace(batch.target.ID, extent.Length)
 	r.pacer.startCopy(getOutboundLink(batch.source.Site), extent.Length, pace)
 	r.pacer.startCopy(getInboundLink(batch.target.Site), extent.Length, pace)
@@ -51,7 +53,7 @@ func (r *round) addCopy(extent *extentState, sources []int, sites []exnode.Site,
 
 // selectLeastPenalized returns those of sites without a penalty if one of them can take a
 // copy, and otherwise the one that can and that failed longest ago, if any. A penalized site gets
-// one copy at a time: each may stall, and keeps its extent from the room that is being made elsewhere.
+// one copy at a time, because each may stall.
 func (r *round) selectLeastPenalized(sites []exnode.Site, length int64) []exnode.Site {
 	penalizedSites := r.snapshot.space.penalizedSites
 	if preferred := exnode.SubtractSites(sites, penalizedSites); r.pool.CanChoose(r.newPlacementRequest(length, preferred)) {
@@ -123,6 +125,7 @@ func (r *round) openBatch(source exnode.Depot, need copyNeed) *copyBatch {
 		return nil
 	}
 	batch := &copyBatch{source: source, target: targets[0], background: need.isBackground(), lease: r.snapshot.view.Settings().GetUnlistedLease()}
+	batch.isTrial = slices.Contains(r.snapshot.space.penalizedSites, batch.target.Site)
 	r.copiesBySource[source.ID] = append(r.copiesBySource[source.ID], batch)
 	r.pool.StartTransfer(batch.target.ID, 0)
 	r.pacer.getLinkState(getOutboundLink(source.Site)).streamCount++

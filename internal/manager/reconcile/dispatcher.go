@@ -104,6 +104,19 @@ func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
 func (d *dispatcher) runRound(ctx context.Context) {
 	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
+	current := d.planRound(view)
+	for _, batches := range current.copiesBySource {
+		for _, batch := range batches {
+			d.startCopyJob(ctx, batch)
+		}
+	}
+	for _, batch := range current.removals {
+		d.startRemovalJob(ctx, batch, view.Depots())
+	}
+}
+
+// planRound moves tasks from the queue into batches, and charges the limits with them.
+func (d *dispatcher) planRound(view *catalog.View) *round {
 	directory := d.config.Resolver.ListDepots(view)
 	userTransfers := map[exnode.Site]int{}
 	for _, info := range directory {
@@ -123,14 +136,7 @@ func (d *dispatcher) runRound(ctx context.Context) {
 	defer current.snapshot.Close()
 	d.queue.offerTasks(current.acceptTask)
 	d.queue.addTasks(current.requeued)
-	for _, batches := range current.copiesBySource {
-		for _, batch := range batches {
-			d.startCopyJob(ctx, batch)
-		}
-	}
-	for _, batch := range current.removals {
-		d.startRemovalJob(ctx, batch, view.Depots())
-	}
+	return current
 }
 
 func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
@@ -145,6 +151,11 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
 			d.pool.FinishTransfer(batch.target.ID, 0)
+			if batch.isTrial {
+				for _, item := range batch.items {
+					d.copyCounts[item.task.ExtentID]++
+				}
+			}
 			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
 			isTargetOnline := d.config.Resolver.Directory.Get(batch.target.ID).Online
 			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, isTargetOnline, time.Now())

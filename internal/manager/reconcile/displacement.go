@@ -12,6 +12,8 @@ import (
 // displacement takes an extent's replica off a depot to make room. It is a move if it
 // has a target, and otherwise the eviction of a replica above k.
 //
+// An extent has one move at a time, or any number of evictions, in order of falling siteCount.
+//
 // It works as a temporary change of the extent's policy, known only to the leader.
 // So it is carried out by the same copy and the same checked removal as any other change.
 type displacement struct {
@@ -31,7 +33,7 @@ func (e *extentState) applyDisplacement(next displacement) *extentState {
 	}
 	displaced := *e
 	policy := &displaced.content.Policy
-	displaced.displacedDepot, displaced.isUrgent = next.depot, next.isEssential
+	displaced.displacedDepots, displaced.isUrgent = append(slices.Clip(e.displacedDepots), next.depot), next.isEssential
 	policy.TargetReplicas = max(policy.MinReplicas, next.siteCount)
 	policy.PinnedSites = slices.DeleteFunc(slices.Clone(policy.PinnedSites), func(site exnode.Site) bool {
 		return site == e.resolved[index].Depot.Site || !slices.ContainsFunc(e.resolved, func(replica exnode.Replica) bool { return replica.Depot.Site == site })
@@ -50,7 +52,7 @@ func (e *extentState) findReplicaOn(depot catalog.DepotNumber) int {
 // displacementTable holds the running displacements, and the sites that are reserved for essential copies.
 type displacementTable struct {
 	mutex         sync.Mutex
-	entries       map[catalog.ExtentID]runningDisplacement
+	entries       map[catalog.ExtentID][]runningDisplacement
 	abandoned     map[catalog.ExtentID]bool
 	reservedSites []exnode.Site // replaced, never modified
 }
@@ -61,12 +63,14 @@ type runningDisplacement struct {
 	expiresAt     time.Time
 }
 
-// applyTo returns the extent with its displacement, if it has one and its policy has not changed since.
+// applyTo returns the extent with its displacements, unless its policy has changed since.
 func (t *displacementTable) applyTo(extent *extentState) *extentState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if running, found := t.entries[extent.ExtentID]; found && running.policyVersion == extent.content.PolicyVersion {
-		return extent.applyDisplacement(running.displacement)
+	for _, running := range t.entries[extent.ExtentID] {
+		if running.policyVersion == extent.content.PolicyVersion {
+			extent = extent.applyDisplacement(running.displacement)
+		}
 	}
 	return extent
 }
@@ -95,7 +99,7 @@ func (t *displacementTable) getReservedSites() []exnode.Site {
 }
 
 // replaceState publishes entries, which the caller must not modify afterwards.
-func (t *displacementTable) replaceState(entries map[catalog.ExtentID]runningDisplacement, reservedSites []exnode.Site) {
+func (t *displacementTable) replaceState(entries map[catalog.ExtentID][]runningDisplacement, reservedSites []exnode.Site) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.entries, t.reservedSites = entries, reservedSites

@@ -81,7 +81,7 @@ func planExtent(extent *extentState) plan {
 	}
 	result.isEssential = len(result.lastingSites) < policy.MinReplicas
 	result.missingCount = max(0, policy.TargetReplicas-len(result.heldSites))
-	if extent.displacedDepot != 0 && !result.isEssential {
+	if extent.isDisplaced() && !result.isEssential {
 		result.missingCount = 0 // a move is useful only to its own target, which is pinned
 	}
 	result.missingPins = exnode.SubtractSites(policy.PinnedSites, result.heldSites)
@@ -121,7 +121,7 @@ func (e *extentState) listVerifiedLastingSites() []exnode.Site {
 // isLeaving reports whether a replica is being drained or displaced.
 func (e *extentState) isLeaving(index int) bool {
 	depot := e.Replicas[index].Depot
-	return e.conditions[depot] == conditionDraining || depot == e.displacedDepot
+	return e.conditions[depot] == conditionDraining || slices.Contains(e.displacedDepots, depot)
 }
 
 // mayStay reports whether a replica is neither leaving nor at an excluded site.

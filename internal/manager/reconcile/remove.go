@@ -37,7 +37,7 @@ type removalBatch struct {
 }
 
 type removalItem struct {
-	survivors     catalog.Extent // with only the replicas that stay
+	survivors     catalog.Extent // with only the replicas to re-read, which stay
 	surplus       []catalog.Replica
 	policyVersion exnode.Version
 	// isBelowK means that the surplus is corrupt and blocks a repair. The catalog removes nothing below k, so it is marked absent.

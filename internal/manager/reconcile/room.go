@@ -63,7 +63,7 @@ type roomMaker struct {
 	purger trashPurger
 	// stuckExcess is the depots above their capacity from which the last pass could displace nothing.
 	stuckExcess []shortage
-	entries     map[catalog.ExtentID]runningDisplacement
+	entries     map[catalog.ExtentID][]runningDisplacement
 	// finished displacements have delisted their replica, but its depot may not have reported the space yet.
 	finished      []runningDisplacement
 	reservedSites []exnode.Site
@@ -121,8 +121,11 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 
 	expiresAt := time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/displacementTimeoutDivisor))
 	for _, next := range planner.planned {
-		m.entries[next.extent.ExtentID] = runningDisplacement{displacement: next.displacement, policyVersion: next.extent.content.PolicyVersion, expiresAt: expiresAt}
-		tasks = append(tasks, newDisplacementTask(next.extent, next.displacement))
+		id := next.extent.ExtentID
+		if len(m.entries[id]) == 0 {
+			tasks = append(tasks, newDisplacementTask(next.extent, next.displacement))
+		}
+		m.entries[id] = append(m.entries[id], runningDisplacement{displacement: next.displacement, policyVersion: next.extent.content.PolicyVersion, expiresAt: expiresAt})
 	}
 	m.displacedReplicas.Add(float64(len(planner.planned)))
 	// Space that was made for a repair stays reserved until the repair has used it.
@@ -152,7 +155,7 @@ func newDisplacementTask(extent *extentState, next displacement) task {
 }
 
 // updateEntries drops the displacements that have ended, and enters the others into the
-// snapshot's space. It returns a task for each, which retries failed work.
+// snapshot's space. It returns a task for each extent, which retries failed work.
 //
 // While isShort, moves for other copies are dropped too. They take free space, and a repair must not wait for their room.
 func (m *roomMaker) updateEntries(current *snapshot, isShort bool) (tasks []task, err error) {
@@ -160,25 +163,29 @@ func (m *roomMaker) updateEntries(current *snapshot, isShort bool) (tasks []task
 	for _, depot := range current.space.listDepots(current.space.sites) {
 		depots[depot.number] = depot
 	}
-	entries, abandoned, now := map[catalog.ExtentID]runningDisplacement{}, m.displacements.takeAbandoned(), time.Now()
-	for id, running := range m.entries {
-		source := depots[running.depot]
-		if source == nil || now.After(running.expiresAt) || abandoned[id] {
-			continue
-		}
-		switch extent, err := current.readExtent(id); {
-		case err != nil:
+	entries, abandoned, now := map[catalog.ExtentID][]runningDisplacement{}, m.displacements.takeAbandoned(), time.Now()
+	for id, displacements := range m.entries {
+		extent, err := current.readExtent(id)
+		if err != nil {
 			return nil, err
-		case extent == nil || extent.findReplicaOn(running.depot) < 0:
-			running.expiresAt = now.Add(m.getFreeReportDelay())
-			m.finished = append(m.finished, running)
-		case extent.content.PolicyVersion != running.policyVersion, isShort && !running.isEssential && source.freeBytes >= 0:
-		default:
-			entries[id], tasks = running, append(tasks, newDisplacementTask(extent, running.displacement))
-			source.vacatedBytes += running.length
-			if target := depots[running.target]; target != nil && !slices.Contains(extent.listVerifiedLastingSites(), running.targetSite) {
-				target.freeBytes -= running.length
+		}
+		for _, running := range displacements {
+			switch source := depots[running.depot]; {
+			case source == nil || now.After(running.expiresAt) || abandoned[id]:
+			case extent == nil || extent.findReplicaOn(running.depot) < 0:
+				running.expiresAt = now.Add(m.getFreeReportDelay())
+				m.finished = append(m.finished, running)
+			case extent.content.PolicyVersion != running.policyVersion, isShort && !running.isEssential && source.freeBytes >= 0:
+			default:
+				entries[id] = append(entries[id], running)
+				source.vacatedBytes += running.length
+				if target := depots[running.target]; target != nil && !slices.Contains(extent.listVerifiedLastingSites(), running.targetSite) {
+					target.freeBytes -= running.length
+				}
 			}
+		}
+		if len(entries[id]) > 0 {
+			tasks = append(tasks, newDisplacementTask(extent, entries[id][0].displacement))
 		}
 	}
 	m.entries = entries

@@ -146,8 +146,8 @@ func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
 		current := maker.newSnapshot(f.Catalog.GetView())
 		extent, err := current.readExtent(f.ListExtents("/file")[0].ExtentID)
 		require.NoError(t, err)
-		maker.entries = map[catalog.ExtentID]runningDisplacement{
-			extent.ExtentID: {displacement: move, policyVersion: extent.content.PolicyVersion, expiresAt: time.Now().Add(time.Hour)},
+		maker.entries = map[catalog.ExtentID][]runningDisplacement{
+			extent.ExtentID: {{displacement: move, policyVersion: extent.content.PolicyVersion, expiresAt: time.Now().Add(time.Hour)}},
 		}
 		_, err = maker.updateEntries(current, isRepairShort)
 		current.Close()
@@ -194,8 +194,8 @@ func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 	require.NoError(t, maker.runPass(t.Context()))
 
 	require.Len(t, maker.entries, 5)
-	for _, entry := range maker.entries {
-		require.Empty(t, entry.targetSite)
+	for _, displacements := range maker.entries {
+		require.Empty(t, displacements[0].targetSite)
 	}
 }
 

@@ -27,9 +27,11 @@ type roomPlanner struct {
 	space *spaceMap
 	// scanDepot iterates over the extents with a replica on a depot.
 	scanDepot func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState]
-	// running has the extents that are already displaced. New displacements are added to it and to planned.
+	// running has the extents that earlier passes have displaced. New moves are added to it.
 	running map[catalog.ExtentID]bool
-	planned []plannedDisplacement
+	// evictedSites has the evictions of this pass. One extent may give way at many sites.
+	evictedSites map[catalog.ExtentID][]exnode.Site
+	planned      []plannedDisplacement
 	// reservedSites are those that a search for an essential copy has reached.
 	reservedSites map[exnode.Site]bool
 
@@ -82,7 +84,7 @@ type search struct {
 
 // planRoom serves shortages in order, and then the depots that list more than their capacity.
 func (p *roomPlanner) planRoom(shortages []shortage) {
-	p.scans, p.reservedSites = map[scanKey]*depotScan{}, map[exnode.Site]bool{}
+	p.scans, p.reservedSites, p.evictedSites = map[scanKey]*depotScan{}, map[exnode.Site]bool{}, map[catalog.ExtentID][]exnode.Site{}
 	defer p.stopScans()
 	isShort := isRepairShort(shortages)
 	for _, next := range shortages {
@@ -204,7 +206,7 @@ func (s *search) claimSpace(depot *depotSpace) {
 // is less than minBytes, it plans nothing: the space would be of no use to a copy.
 func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, targetBytes int64) (vacatedBytes int64) {
 	scan := p.ensureScan(depot.number, current.isEssential)
-	if scan.isExhausted || len(p.running) >= maxDisplacements {
+	if scan.isExhausted || p.isAtLimit() {
 		return 0
 	}
 	firstIndex, targetBytes := len(p.planned), max(1, targetBytes)
@@ -217,9 +219,14 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 		if !found {
 			continue
 		}
-		p.running[extent.ExtentID], p.planned, targets = true, append(p.planned, plannedDisplacement{next, extent}), append(targets, target)
+		p.planned, targets = append(p.planned, plannedDisplacement{next, extent}), append(targets, target)
+		if target != nil {
+			p.running[extent.ExtentID] = true
+		} else {
+			p.evictedSites[extent.ExtentID] = append(p.evictedSites[extent.ExtentID], depot.site)
+		}
 		vacatedBytes += extent.Length
-		if vacatedBytes >= targetBytes || vacatedBytes >= minBytes && len(p.running) >= maxDisplacements {
+		if vacatedBytes >= targetBytes || vacatedBytes >= minBytes && p.isAtLimit() {
 			depot.vacatedBytes += vacatedBytes
 			return vacatedBytes
 		}
@@ -230,28 +237,36 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 		return vacatedBytes
 	}
 	for index, undone := range p.planned[firstIndex:] {
-		delete(p.running, undone.extent.ExtentID)
-		if targets[index] != nil {
+		if id := undone.extent.ExtentID; targets[index] != nil {
+			delete(p.running, id)
 			targets[index].freeBytes += undone.length
+		} else {
+			p.evictedSites[id] = p.evictedSites[id][:len(p.evictedSites[id])-1]
 		}
 	}
 	p.planned = p.planned[:firstIndex]
 	return 0
 }
 
+func (p *roomPlanner) isAtLimit() bool { return len(p.running)+len(p.planned) >= maxDisplacements }
+
 // chooseDisplacement finds a way to take an extent off a depot, and charges its target, if any.
 // If the extent could move but no site has room, it adds those sites to reachable.
 func (p *roomPlanner) chooseDisplacement(current *search, extent *extentState, depot *depotSpace, reachable map[exnode.Site]int64) (_ displacement, target *depotSpace, found bool) {
-	policy, keptSites := extent.content.Policy, extent.listVerifiedLastingSites()
+	policy, evictedSites := extent.content.Policy, p.evictedSites[extent.ExtentID]
+	keptSites := exnode.SubtractSites(extent.listVerifiedLastingSites(), evictedSites)
+	readableCount := len(exnode.SubtractSites(keptSites, p.space.penalizedSites))
 	next := displacement{depot: depot.number, siteCount: len(keptSites), length: extent.Length, isEssential: current.isEssential}
 	switch {
 	case len(keptSites) < policy.MinReplicas || len(keptSites) > policy.TargetReplicas || !slices.Contains(keptSites, depot.site):
 		return next, nil, false // the extent has other work, which comes first
-	case slices.ContainsFunc(keptSites, func(site exnode.Site) bool { return slices.Contains(p.space.penalizedSites, site) }):
-		return next, nil, false // its survivors could probably not be re-read
-	case current.isEssential && len(keptSites) > policy.MinReplicas:
+	case current.isEssential && readableCount > policy.MinReplicas:
 		next.siteCount--
 		return next, nil, true
+	case readableCount < len(keptSites):
+		return next, nil, false // its survivors could probably not be re-read
+	case len(evictedSites) > 0:
+		return next, nil, false // a later pass may move it
 	}
 	sites := exnode.SubtractSites(p.space.sites, slices.Concat(keptSites, p.space.penalizedSites))
 	if !current.isEssential {

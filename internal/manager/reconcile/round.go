@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (r *round) acceptTask(next task) bool {
 	extent.survivorPenalties = r.currentSurvivorPenalties
 	extent = r.displacements.applyTo(extent)
 	work := r.snapshot.space.planWithinSpace(extent)
-	if extent.displacedDepot != 0 && work.isBlocked && !isCopying {
+	if extent.isDisplaced() && work.isBlocked && !isCopying {
 		r.displacements.abandonDisplacement(extent.ExtentID)
 	}
 	if work.getPriority() > next.priority && work.needsWork() {
@@ -85,7 +86,7 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 			return // further copies are less urgent than the first copies of other extents
 		}
 		sites = exnode.SubtractSites(sites, usedSites)
-		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && extent.displacedDepot == 0 {
+		if copyCount := len(usedSites) - len(work.heldSites); len(work.lastingSites)+copyCount >= extent.content.Policy.MinReplicas && !extent.isDisplaced() {
 			sites = exnode.SubtractSites(sites, r.snapshot.space.reservedSites)
 		}
 		site, next := r.addCopy(extent, work.sources, sites, pace)
@@ -113,11 +114,24 @@ func (r *round) addCopies(extent *extentState, work plan) attempt {
 	return result
 }
 
+// chooseRereadSurvivors returns the k survivors that are most likely to answer. The catalog
+// asks for no more, and a repair must not wait until every replica above k has been read.
+func (r *round) chooseRereadSurvivors(extent *extentState, survivors []int) []int {
+	getPenalty := func(index int) time.Duration {
+		if slices.Contains(r.snapshot.space.penalizedSites, extent.resolved[index].Depot.Site) {
+			return penaltyDuration + extent.getSurvivorPenalty(index)
+		}
+		return extent.getSurvivorPenalty(index)
+	}
+	sorted := slices.SortedStableFunc(slices.Values(survivors), func(a, b int) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+	return sorted[:min(len(sorted), extent.content.Policy.MinReplicas)]
+}
+
 // addRemoval returns false if too many removals are running.
 func (r *round) addRemoval(extent *extentState, work plan) bool {
 	class := removalNormal
 	if extent.isUrgent {
-		class = removalUrgent
+		class, work.survivors = removalUrgent, r.chooseRereadSurvivors(extent, work.survivors)
 	}
 	if slices.ContainsFunc(work.survivors, func(index int) bool { return extent.getSurvivorPenalty(index) > 0 }) {
 		class = removalSlow
@@ -136,7 +150,7 @@ func (r *round) addRemoval(extent *extentState, work plan) bool {
 		surplus:       extent.selectReplicas(work.surplus...).Replicas,
 		policyVersion: extent.content.PolicyVersion,
 		isBelowK:      len(work.survivors) < extent.content.Policy.MinReplicas,
-		isDisplaced:   extent.displacedDepot != 0,
+		isDisplaced:   extent.isDisplaced(),
 	})
 	batch.byteCount += extent.Length
 	r.hasRemoval[extent.ExtentID] = true

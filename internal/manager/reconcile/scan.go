@@ -16,9 +16,9 @@ type extentState struct {
 	content    catalog.Content
 	resolved   []exnode.Replica // the effective state of each of Replicas
 	conditions depotConditions
-	// A displacement sets these.
-	displacedDepot catalog.DepotNumber
-	isUrgent       bool
+	// Displacements set these.
+	displacedDepots []catalog.DepotNumber
+	isUrgent        bool
 	// survivorPenalties holds the depots whose re-read has just stalled or failed. Only a round sets it.
 	survivorPenalties map[exnode.DepotID]time.Duration
 }
@@ -43,12 +43,29 @@ func newSnapshot(view *catalog.View, resolver *renewal.Resolver) *snapshot {
 
 // readExtent returns nil if the extent's file has been replaced or removed.
 func (s *snapshot) readExtent(id catalog.ExtentID) (*extentState, error) {
+	extent, err := s.readUnresolvedExtent(id)
+	if extent != nil {
+		s.ensureResolved(extent)
+	}
+	return extent, err
+}
+
+// readUnresolvedExtent is readExtent, except that it leaves resolved to ensureResolved.
+func (s *snapshot) readUnresolvedExtent(id catalog.ExtentID) (*extentState, error) {
 	content, extent, found, err := s.GetLiveExtent(id)
 	if !found {
 		return nil, err
 	}
-	return &extentState{Extent: extent, content: content, resolved: s.resolver.ResolveExtent(s.view, extent).Replicas, conditions: s.conditions}, nil
+	return &extentState{Extent: extent, content: content, conditions: s.conditions}, nil
 }
+
+func (s *snapshot) ensureResolved(extent *extentState) {
+	if extent.resolved == nil {
+		extent.resolved = s.resolver.ResolveStates(s.view, extent.Extent)
+	}
+}
+
+func (e *extentState) isDisplaced() bool { return len(e.displacedDepots) > 0 }
 
 // findAffectedReplica returns the index of the first replica on a depot that is not usable, or -1.
 func (e *extentState) findAffectedReplica() int {

@@ -95,7 +95,7 @@ func (m *spaceMap) listTargetSites(extent *extentState, work plan) []exnode.Site
 		switch {
 		case work.isEssential:
 			return slices.Contains(work.lastingSites, site)
-		case slices.Contains(m.reservedSites, site) && extent.displacedDepot == 0:
+		case slices.Contains(m.reservedSites, site) && !extent.isDisplaced():
 			return true
 		default:
 			isAllowed := !slices.Contains(work.heldSites, site) && !slices.Contains(extent.content.Policy.ExcludedSites, site)

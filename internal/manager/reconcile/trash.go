@@ -28,7 +28,9 @@ type trashPurger struct {
 
 // purgeForSpace purges trash if space is short. It reports whether other ways to make room should wait for the result.
 func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shortages []shortage) (isPending bool, err error) {
-	if now := time.Now(); now.Before(p.reportedAt) {
+	neededBytes, err := current.estimatePurgeBytes(shortages)
+	// A shortage that has outgrown the last purge does not wait for it.
+	if now := time.Now(); now.Before(p.reportedAt) && (!p.isPlentiful || neededBytes <= p.lastBytes*purgeGrowthFactor) {
 		isCollecting, err := hasUncollectedFiles(current.view)
 		if isCollecting && now.Before(p.collectedAt) {
 			p.reportedAt = now.Add(p.getFreeReportDelay())
@@ -39,7 +41,6 @@ func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shor
 		return false, nil
 	}
 	hasTrash, trashErr := current.view.HasTrash()
-	neededBytes, err := current.estimatePurgeBytes(shortages)
 	if neededBytes == 0 && time.Since(p.reportedAt) > p.getFreeReportDelay() {
 		p.lastBytes = 0
 	}

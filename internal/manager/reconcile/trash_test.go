@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +35,23 @@ func TestDepotsThatHaveNotReportedDoNotCostTheTrash(t *testing.T) {
 	f.fillDepot(3, 0)
 	f.SendHeartbeat(3)
 	require.False(t, hasTrashAfterPass(), "a depot that is really full needs the space")
+}
+
+func TestShortageThatOutgrowsAPurgeDoesNotWaitForIt(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/removed", 1, 1, 2, 3)
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
+	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
+	isPending := func(missingBytes int64) bool {
+		current := d.newSnapshot(f.Catalog.GetView())
+		defer current.Close()
+		isPending, err := purger.purgeForSpace(t.Context(), current, []shortage{{sites: current.space.sites, missingBytes: missingBytes}})
+		require.NoError(t, err)
+		purger.reportedAt = time.Now().Add(time.Hour)
+		return isPending
+	}
+
+	require.True(t, isPending(1))
+	require.True(t, isPending(1))
+	require.False(t, isPending(1<<20))
 }

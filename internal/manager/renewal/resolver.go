@@ -32,21 +32,26 @@ type Resolver struct {
 // ResolveExtent returns an extent with the effective state and lease of each
 // replica, in the stored order. It does no I/O.
 func (r *Resolver) ResolveExtent(view *catalog.View, stored catalog.Extent) exnode.Extent {
+	replicas := r.ResolveStates(view, stored)
+	for index, replica := range stored.Replicas {
+		replicas[index].ReadKey = replica.Key.ReadKey()
+	}
+	return exnode.Extent{Offset: stored.Offset, Length: stored.Length, Digest: stored.Digest, Replicas: replicas}
+}
+
+// ResolveStates returns the replicas of ResolveExtent without their read keys, which take most of its time to derive.
+func (r *Resolver) ResolveStates(view *catalog.View, stored catalog.Extent) []exnode.Replica {
 	now := time.Now()
 	replicas := make([]exnode.Replica, len(stored.Replicas))
 	for index, replica := range stored.Replicas {
 		depot, _ := view.Depots().Get(replica.Depot)
 		status := getLeaseStatus(r.Leases, view, replica)
-		replicas[index] = exnode.Replica{
-			Depot:   depot.Depot,
-			ReadKey: replica.Key.ReadKey(),
-			State:   resolveState(replica.State, r.Directory.Get(depot.ID), status, now),
-		}
+		replicas[index] = exnode.Replica{Depot: depot.Depot, State: resolveState(replica.State, r.Directory.Get(depot.ID), status, now)}
 		if replicas[index].State != exnode.StateAbsent {
 			replicas[index].LeaseRemaining = max(0, status.Deadline.Sub(now))
 		}
 	}
-	return exnode.Extent{Offset: stored.Offset, Length: stored.Length, Digest: stored.Digest, Replicas: replicas}
+	return replicas
 }
 
 // getLeaseStatus returns the lease of a replica that view lists.

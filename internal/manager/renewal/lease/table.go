@@ -94,7 +94,8 @@ func (t *Table) SetLeaseObserver(onLease func(depot exnode.DepotID, deadline tim
 func (t *Table) ObserveRevision(revision exnode.Version) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.revision = revision; t.isInEpoch(revision) {
+	t.revision = revision
+	if t.isInEpoch(revision) {
 		return
 	}
 	t.epochStart = consensus.GetEpochStart(uint64(revision))

@@ -1,0 +1,93 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// newEvictionFixture has one extent with k = 2 on five full depots.
+func newEvictionFixture(t *testing.T) (*fixture, *dispatcher) {
+	f := newSizedFixture(t, 5, audittest.ExtentLength)
+	f.SaveFile("/file", 1, 1, 2)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 5})
+	d := newDispatcher(f.reconciler)
+	f.runRoundsUntilReplicaCount(d, 5)
+	for number := range f.Depots {
+		f.SendHeartbeat(number)
+	}
+	return f, d
+}
+
+// evictForRepair runs one pass of the room maker for a repair that needs an extent's space at each of sites,
+// and one round of the dispatcher. It returns the depots that then have /file.
+func (f *fixture) evictForRepair(d *dispatcher, sites ...exnode.Site) (depots []catalog.DepotNumber) {
+	byteCount := int64(len(sites)) * audittest.ExtentLength
+	d.shortages.publishResult(affectedScanner, scanResult{hasEssentialWork: true, shortages: []shortage{{
+		sites: sites, isEssential: true, length: audittest.ExtentLength, byteCount: byteCount, missingBytes: byteCount,
+	}}})
+	d.events = make(chan func(), 1)
+	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	require.NoError(f.t, maker.runPass(f.t.Context()))
+	require.Len(f.t, d.events, 1)
+	(<-d.events)()
+	d.events = make(chan func())
+	f.runRoundToCompletion(d)
+	for _, replica := range f.ListExtents("/file")[0].Replicas {
+		depots = append(depots, replica.Depot)
+	}
+	return depots
+}
+
+func TestOnePassEvictsAnExtentFromManySitesButNotBelowK(t *testing.T) {
+	f, d := newEvictionFixture(t)
+	require.ElementsMatch(t, []catalog.DepotNumber{4, 5}, f.evictForRepair(d, "site-01", "site-02", "site-03", "site-04"))
+	f.requireGoodCopies("/file", 2)
+}
+
+func TestEvictionKeepsKReplicasBesidesThoseAtASilentSite(t *testing.T) {
+	f, d := newEvictionFixture(t)
+	f.Depots[1].Stop()
+	f.silentSites = []exnode.Site{"site-01"}
+	require.ElementsMatch(t, []catalog.DepotNumber{1, 4, 5}, f.evictForRepair(d, "site-02", "site-03", "site-04"))
+	f.requireGoodCopies("/file", 2)
+}
+
+func TestEvictionWaitsIfAReplicaThatWouldStayIsCorrupt(t *testing.T) {
+	f, d := newEvictionFixture(t)
+	extent := f.ListExtents("/file")[0]
+	f.Depots[1].Corrupt(extent.Replicas[0].Key.ReadKey())
+	require.Len(t, f.evictForRepair(d, "site-03", "site-04", "site-05"), 5)
+}
+
+func TestCopyToASilentSiteDoesNotDelayOneToASiteThatGainsRoom(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 1, 1, 2, 3)
+	release := f.fillDepot(5, 0)
+	f.SendHeartbeat(5)
+	f.StopDepot(1)
+	f.silentSites = []exnode.Site{"site-04"}
+	d := newDispatcher(f.reconciler)
+	// No batch is started, so each stays in flight.
+	planTargets := func() (sites []exnode.Site) {
+		_, err := d.queueWork(t.Context(), affectedScanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
+		require.NoError(t, err)
+		for _, batches := range d.planRound(f.Catalog.GetView()).copiesBySource {
+			sites = append(sites, batches[0].target.Site)
+		}
+		return sites
+	}
+	require.Equal(t, []exnode.Site{"site-04"}, planTargets())
+	require.Empty(t, planTargets())
+
+	release()
+	f.SendHeartbeat(5)
+
+	require.Equal(t, []exnode.Site{"site-05"}, planTargets())
+	require.Empty(t, planTargets())
+}
