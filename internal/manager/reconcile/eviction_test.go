@@ -28,7 +28,7 @@ func newEvictionFixture(t *testing.T) (*fixture, *dispatcher) {
 // and one round of the dispatcher. It returns the depots that then have /file.
 func (f *fixture) evictForRepair(d *dispatcher, sites ...exnode.Site) (depots []catalog.DepotNumber) {
 	byteCount := int64(len(sites)) * audittest.ExtentLength
-	d.shortages.publishResult(affectedScanner, scanResult{hasEssentialWork: true, shortages: []shortage{{
+	d.shortages.publishResult(affectedScanner, scanResult{space: readSpace(f.Catalog.GetView(), f.Resolver), hasEssentialWork: true, shortages: []shortage{{
 		sites: sites, isEssential: true, length: audittest.ExtentLength, byteCount: byteCount, missingBytes: byteCount,
 	}}})
 	d.events = make(chan func(), 1)

@@ -47,11 +47,16 @@ func (b *shortageBoard) publishResult(scanner int, result scanResult) {
 	b.isRepairShort.Store(slices.ContainsFunc(b.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
 }
 
-func (b *shortageBoard) readResults() (shortages []shortage, hasEssentialWork bool, version int) {
+// readResults omits the shortages of a scan that preceded the return of one of sites. The replicas
+// there may have ended them, and its free space would attract needless moves. Another scan follows.
+func (b *shortageBoard) readResults(sites []exnode.Site) (shortages []shortage, hasEssentialWork bool, version int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, result := range b.results {
-		shortages, hasEssentialWork = append(shortages, result.shortages...), hasEssentialWork || result.hasEssentialWork
+		hasEssentialWork = hasEssentialWork || result.hasEssentialWork
+		if len(result.shortages) > 0 && len(exnode.SubtractSites(sites, result.space.sites)) == 0 {
+			shortages = append(shortages, result.shortages...)
+		}
 	}
 	slices.SortFunc(shortages, compareShortages)
 	return shortages, hasEssentialWork, b.version
@@ -84,7 +89,6 @@ func (d *dispatcher) runRoomMaker(ctx context.Context) {
 }
 
 func (m *roomMaker) runPass(ctx context.Context) error {
-	shortages, hasEssentialWork, version := m.shortages.readResults()
 	view := m.config.Catalog.OpenLocalView()
 	defer view.Close()
 	if isHeld, err := view.IsHeld(); isHeld || err != nil {
@@ -92,6 +96,7 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	}
 	current := m.newSnapshot(view)
 	defer current.Close()
+	shortages, hasEssentialWork, version := m.shortages.readResults(current.space.sites)
 	isShort := isRepairShort(shortages)
 	tasks, err := m.updateEntries(current, isShort)
 	if err != nil {

@@ -184,7 +184,8 @@ func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 	f.runRoundsUntilReplicaCount(d, 2)
 	f.fillDepot(1, 0)
 	f.SendHeartbeat(1)
-	d.shortages.publishResult(affectedScanner, scanResult{hasEssentialWork: true, shortages: []shortage{{
+	space := readSpace(f.Catalog.GetView(), f.Resolver)
+	d.shortages.publishResult(affectedScanner, scanResult{space: space, hasEssentialWork: true, shortages: []shortage{{
 		sites: []exnode.Site{"site-01"}, isEssential: true, length: audittest.ExtentLength,
 		byteCount: 4 * audittest.ExtentLength, missingBytes: 4 * audittest.ExtentLength,
 	}}})
@@ -197,6 +198,28 @@ func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 	for _, displacements := range maker.entries {
 		require.Empty(t, displacements[0].targetSite)
 	}
+}
+
+func TestShortageThatEndsWithTheReturnOfASiteCausesNoMove(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/movable", 4, 2, 3, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.fillDepot(4, 0)
+	f.SendHeartbeat(4)
+	f.StopDepot(1)
+	d := newDispatcher(f.reconciler)
+	result, err := d.queueWork(t.Context(), affectedScanner, func([]task, int64, bool) {})
+	require.NoError(t, err)
+	require.NotEmpty(t, result.shortages)
+	d.shortages.publishResult(affectedScanner, result)
+	f.Depots[1].Restart()
+	f.SendHeartbeat(1)
+	d.events = make(chan func(), 1)
+	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+
+	require.NoError(t, maker.runPass(t.Context()))
+
+	require.Empty(t, maker.entries)
 }
 
 func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
