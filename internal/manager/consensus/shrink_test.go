@@ -97,7 +97,11 @@ func TestMemberBehindOneWayCutIsDemotedAndPromotedAgain(t *testing.T) {
 				require.Equal(t, 4, members[0].getNode().Status().CountSites(isConnected))
 				require.Equal(t, 5, members[1].getNode().Status().CountSites(isConnected))
 
-				members[0].getNode().TransferLeadership(members[1].config.Self.Name)
+				// Raft ignores a transfer to a member that has yet to apply a change of the voters.
+				group.waitUntil("the second member leads", func(context.Context) bool {
+					members[0].getNode().TransferLeadership(members[1].config.Self.Name)
+					return members[1].getNode().IsLeader()
+				})
 				group.waitForVoters(members...)
 				members[4].requireCommands("file")
 			})
