@@ -16,6 +16,8 @@ The rule agrees with a max-flow oracle that tries every set of lost sites, in al
 
 - **Reservations.** A client used to lower its reservation when a depot had the bytes. Until they were registered and a heartbeat had
   arrived, they counted nowhere. Now the state machine moves bytes from the reservation to the ledger in one command.
+- **A wrong guess.** Concurrent puts exceeded the limit on the first release, and I took that for a race. The first test of it passed there. The cause was
+  the choice of the fullest site: once that is a small one, the large site counts as a survivor.
 - **Which k.** Taking the losses from each file's own k would let one byte at k = 6 cut a 12-site pool from 10/12 to 7/12 for
   everyone. The cluster's k caps them.
 - **Slack.** Tracking the largest stored extent would be exact, but a request's extent size is unknown when it is admitted. A fixed
@@ -72,6 +74,27 @@ first" then chose 3,863 displacements in a pool with 8,000 files of 2 KiB, which
 counts from the missed heartbeat, and an eviction is preferred only to the move of an extent up to eight times as long.
 
 Keeping uploads off the reserved sites was considered and not built: clients place from a cached directory, and were admitted to that space.
+
+## Evicting from many sites
+
+Seed 15 still missed W. My first guess was a slow planner, since a pass took 6 to 13 s. It had used only 0.8 s of CPU, on four cores that 53 nodes and
+the clients kept busy. A histogram of the planned displacements showed the larger cause: about 100 extents of 300 KiB gave nine tenths of the bytes, and
+1,600 to 3,700 small files the rest, although the large extents had up to 13 replicas above k.
+
+| Cause | Change |
+|---|---|
+| An extent had one displacement at a time | It may be evicted from any number of sites in one pass, down to k |
+| An extent with a replica at a silent site was never displaced, because all survivors were re-read | An eviction re-reads k survivors, which is what the catalog requires, and prefers sites that answer |
+| The sort computed each weight at every comparison (0.43 s of the 0.8), and every replica's read key was derived | Weights are computed once, from stored fields, and only chosen extents are resolved |
+| A purge of 5,000 bytes, for the first sign of the shortage, was waited for after the shortage had grown to 35 MB | A shortage that has outgrown its purge does not wait |
+| A copy to a silent site held its extent for the 5 s of its stall, across the end of the window | That extent may be copied elsewhere meanwhile |
+
+The first four were made together. With them a pass took 0.3 to 1.3 s, the first one planned 526 to 1,074 displacements for 58 to 66 MB, and three of four
+runs passed; the fourth missed by the one extent of the last row. With all five, two runs had finished the repair about 12 and 15 s into the window of 20 s.
+All ran on four cores of a shared machine.
+
+A scan counts copies in flight as still needed while their space is already in use, so a second pass may evict more than is necessary: 50 MB in
+one run. That costs only the later copies back, and was left, because an estimate that is too low costs another round.
 
 ## Allocations of a rolled-back disk
 

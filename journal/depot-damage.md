@@ -30,6 +30,15 @@ Refusing every empty data directory would break the documented way to replace a 
 unit's environment file, and helps only under systemd. The node instead records the mount point of its data, and waits only if that is
 no longer a mount point.
 
+The first start is not covered. Only `/etc/fstab` could show that a mount is due, and a bind mount or a container's copy of that file would make a depot wait
+for ever. A later mount hides the new depot's files, which it then stops confirming, so the cost is one repair.
+
+## A zeroed journal header
+
+A rewrite zeroes the header first, so zeros looked like an interrupted snapshot. The depot returned to the older file, and deleted all that it had stored since.
+A nonzero mark for a rewrite in progress cannot tell what the first release left behind. Instead the older file gets a copy of the new header, in padding that
+no release read. A zeroed header is accepted if the first frame matches that copy.
+
 ## Lease time across boots
 
 The lesser of the uptime and the wall-clock difference was meant to be safe, but both can be too large on another machine. A machine ID

@@ -116,12 +116,12 @@ the saved bytes are now also compared with the limit (commit b458af4, mapped bac
 | 153 | The room planner counted on optional moves, which run after every repair. This was read from the log and the code, and not isolated |
 | 1 | `chmod` of one entry exited 6 after it had taken effect, if the entry was then moved |
 
-**Open: a commit that outlives its leases** (seed 211). Six of seven managers paused for 13.5 s, with L = 12 s, within 50 ms of the start
+**A commit that outlives its leases** (seed 211). Six of seven managers paused for 13.5 s, with L = 12 s, within 50 ms of the start
 of an upload, which was never acknowledged. When they resumed, a file of it appeared, and the managers logged lapsed replicas; a later
 `verify` found no good one. The commit was presumably in the paused managers' logs only, so nobody renewed it. The state machine cannot reject
 such an entry, because it has no clock but the log's. This is past the promise (fewer than k sites, acknowledged files), but it contradicted
-"whole or unchanged" in the guarantees, which now state the exception. A fix would commit in two steps, and cost every upload a round of consensus.
-The `verify` that points out bit rot no longer fails the run for the projects; their finished trees are still all read at the end.
+"whole or unchanged" in the guarantees. [Renewal](renewal-scheme.md#commits-that-a-manager-has-not-seen) now covers such a commit,
+and a `verify` that finds a missing extent in the projects fails the run again.
 
 ### New seeds on successive code
 
@@ -137,12 +137,19 @@ Each ran once for 4 minutes on a 4-core virtual machine. Every failure is explai
 | a9435da, with a trial of the link layer's limit for repair | 235 to 254 | 237: the trial divided by zero, and was not merged. 251: a wrong check |
 | 39eec73 | 401 to 430 | None |
 
-**Open: seed 15** misses W in its second round in most runs, and in all three on 39eec73 (1, 10 and 53 extents). In an earlier run, 10 s
+**Seed 15** missed W in its second round in most runs, and in all three on 39eec73 (1, 10 and 53 extents). In an earlier run, 10 s
 passed before the first plan, which had 3,863 displacements of mostly 2 KiB files, and a second round began 3 s before the end. In one run
 of six on a9435da, a manager that had been cut off for 35 s was also still 4,860 entries behind 20 s later, with half a core to itself.
+A profile of such a manager shows ordinary commands and no hot spot. [Admission](admission.md#evicting-from-many-sites) has the cause of the miss.
+
+One of those runs also failed *only faults take an extent below k*, which suggested a displacement that raced a fault. It was the same miss.
+In a repeat, all 174 observed extents that fell to two listed sites did so in one second, by losing their replica at the partitioned site. Its leases had
+ended, and it reported that when it returned. Five managers were then killed before the repair had finished, and the check's allowance of W ran out.
 
 **A wrong check, twice.** "Each kind of request on trees succeeds at least once" failed seeds 251 and 237 (the latter on 39eec73), whose full
-pools had lost sites and rightly refused uploads and restores. The rule now yields to such refusals, as the one for files does.
+pools had lost sites and rightly refused uploads and restores. The first correction let one refused upload excuse every kind of request, also in a run
+with hundreds of saved trees. Now a kind is excused only by its own refusals for space, or if refusals left fewer trees than one project has. Refusals outside
+a shortage are limited to one in ten, as for files.
 
 ## Trees
 

@@ -18,4 +18,8 @@ membership a second time, and half counts only for that one, and only if no surv
 
 **Remaining gap.** In a group of three, a reader can see a change a moment before the third disk has it. It is lost only if both other disks are.
 
+**What cannot be closed.** Two of four voters cannot continue, or both halves of a partition would. Nor can two of three, if one of them has just restarted:
+its disk may be an old copy, and the third may be merely cut off, with entries that only those two had. Continuing would discard them and split the
+history, and the order of changes is promised under any number of failures. Depots could serve as witnesses, but that is a second consensus protocol.
+
 **Result.** 40 seeds of each random fault test passed: with a standby, without one, and on top of two permanent losses.

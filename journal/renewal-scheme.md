@@ -61,6 +61,21 @@ time. So each commit leaves one confirmation per depot, and managers exchange th
   counted no lapse and every extent was whole. Repair can replace a replica on a paused depot and then free it. The benchmark now
   compares the disappearance with the last deadline that the depot gave.
 
+## Commits that a manager has not seen
+
+A commit that was only in the logs of paused managers took effect when they resumed, after its leases had ended, and replaced a good file. The one
+manager that still ran had renewed the old file and not the new one.
+
+| Option | Result |
+|---|---|
+| Reject a commit from an earlier term | Not sound. If the leader pauses with its followers, the term need not change |
+| Confirm each commit with a second entry | A round among the managers for every put, and the same pause can precede the second entry, unless the first has reached the survivor |
+| Undo a commit whose replicas prove absent | The catalog does not know whether it was acknowledged. Undoing one that was would silently return old bytes |
+| Renew unlisted allocations while the catalog is stalled | Chosen. It costs nothing while there is a quorum, and also covers acknowledged files and copies that a lagging survivor lacks |
+
+A manager counts the catalog as stalled only if its peers report no new revision either. Otherwise one with a broken disk would keep all garbage
+for weeks. The lease is 2 T and not L, because the reconciler takes a copy with a longer lease for one that has been listed, and may free it.
+
 ## Cost
 
 At L = 60 s, sweeps were 7.5% of a manager's CPU profile, and the HTTP server, mostly heartbeats, 31%. Charging everything to
