@@ -173,7 +173,7 @@ func (l *Limit) yieldToQueue() {
 func (l *Limit) raise(goodput float64) {
 	factor := maxRaise
 	if l.hasFoundCapacity {
-		factor = min(minRaise*l.peakGoodput/max(goodput, 1), maxRaise)
+		factor = min(minRaise*max(l.peakGoodput, 1)/max(goodput, 1), maxRaise)
 	}
 	ceiling := min(l.maxStreams, 2*l.baseStreams+float64(l.roundTrip)/float64(minRoundTripPerStream))
 	raised := min(factor*l.value+additiveRaise*l.getInitialStreams(), ceiling, max(l.baseStreams, l.countStreams(goodput, minClearWindow)))
