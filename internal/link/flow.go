@@ -19,6 +19,9 @@ const (
 	unitRoundTrips = 16
 	// slowStartBytes is the smallest unit until a stream has completed. A new connection moves it in seven round trips.
 	slowStartBytes = 1 << 20
+	// A short transfer has two units for each stream, down to shortTransferUnitBytes. A connection that loses
+	// packets in slow start takes three times as long as the others, and must not have an equal share.
+	shortTransferUnitBytes = 512 << 10
 	// The streams in use move endingBytesPerStream each before a new one has left slow start.
 	endingBytesPerStream = 2 * slowStartBytes
 	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
@@ -97,24 +100,25 @@ func (f *Flow) GetRoundTrip() time.Duration { return f.paths.getTypicalRoundTrip
 
 // ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
 func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
-	return f.ChooseUnitForPart(unstartedBytes, unstartedBytes)
+	return f.ChooseUnitForPart(unstartedBytes, unstartedBytes, math.MaxInt64)
 }
 
-// ChooseUnitForPart spreads only workBytes of unstartedBytes. The units then shrink, so that the streams end together.
-func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes int64) int64 {
+// ChooseUnitForPart is ChooseUnit for a transfer of totalBytes whose requests cannot be resumed elsewhere.
+// It spreads only workBytes of unstartedBytes. The units then shrink, so that the streams end together.
+func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.unstartedBytes = unstartedBytes
+	// A unit can outlast a low limit, and then has a smaller share of the link.
+	streamCount := int64(max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams()))
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
 		return f.pacer.limitUnit(slowStartBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip && time.Since(f.diskBoundAt) > diskBoundRetention {
 		streamBytes := int64(f.remote.unitRate * unitRoundTrips * roundTrip.Seconds())
-		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
+		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), max(totalBytes/streamCount/2, shortTransferUnitBytes), smallest)
 	}
-	// A unit can outlast a low limit, and then has a smaller share of the link.
-	streamCount := max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams())
-	return 1 << (bits.Len64(uint64(f.pacer.limitUnit(max(workBytes/int64(streamCount), smallest)))) - 1)
+	return 1 << (bits.Len64(uint64(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))) - 1)
 }
 
 // ListSlowSites returns the sites that should get no further stream while another site will do. Streams thus

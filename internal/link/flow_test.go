@@ -143,3 +143,14 @@ func TestRememberedRoundTripTellsAnIdlePathFromAFullOne(t *testing.T) {
 		})
 	}
 }
+
+func TestShortTransferHasTwoUnitsForEachStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow := newWideAreaFlow(t)
+		flow.MeasurePath(exnode.Depot{Site: "far"})
+		time.Sleep(time.Second)
+		for totalBytes, expected := range map[int64]int64{1 << 20: 512 << 10, 48 << 20: 512 << 10, 100 << 20: 1 << 20, 400 << 20: 1 << 20} {
+			require.Equal(t, expected, flow.ChooseUnitForPart(1, totalBytes, totalBytes), "%d bytes", totalBytes)
+		}
+	})
+}

@@ -37,23 +37,21 @@ func (s *Scheduler) ChooseExtentSize(ctx context.Context) int64 {
 
 // The methods below require s.mutex.
 
-// divideWork returns the bytes that no transfer has started on, and how many of them the next unit of
-// each stream should cover together. isEnding means that the end of the upload limits that part.
-func (s *Scheduler) divideWork() (roundBytes, unstartedBytes int64, isEnding bool) {
+// measureWork returns the size of the upload, and the part of it that no transfer has started on.
+func (s *Scheduler) measureWork() (totalBytes, unstartedBytes int64) {
 	remainingBytes := s.config.GetRemainingBytes()
-	unstartedBytes, roundBytes = remainingBytes-s.inFlightBytes, (s.storedBytes+remainingBytes)/minRoundCount
-	return min(unstartedBytes*2/3, roundBytes), unstartedBytes, unstartedBytes < 2*roundBytes
+	return s.storedBytes + remainingBytes, remainingBytes - s.inFlightBytes
 }
 
 // chooseUnit returns the bytes that the next transfer should have.
 func (s *Scheduler) chooseUnit() int64 {
-	roundBytes, unstartedBytes, _ := s.divideWork()
-	return s.flow.ChooseUnitForPart(roundBytes, unstartedBytes)
+	totalBytes, unstartedBytes := s.measureWork()
+	return s.flow.ChooseUnitForPart(min(unstartedBytes*2/3, totalBytes/minRoundCount), unstartedBytes, totalBytes)
 }
 
-// listSlowSites returns the sites that the next transfer should avoid.
+// listSlowSites returns the sites that the next transfer should avoid. The last two rounds avoid more.
 func (s *Scheduler) listSlowSites() []exnode.Site {
-	if _, _, isEnding := s.divideWork(); isEnding {
+	if totalBytes, unstartedBytes := s.measureWork(); unstartedBytes < 2*totalBytes/minRoundCount {
 		return s.flow.ListTailSites()
 	}
 	return s.flow.ListSlowSites()
