@@ -45,11 +45,11 @@ type Request struct {
 // that wraps [ErrTooFewSites]. It charges nothing: see [Pool.StartTransfer].
 func (p *Pool) Choose(request Request) ([]Candidate, error) {
 	sites := slices.DeleteFunc(slices.Clone(p.sites), func(site *sitePool) bool { return !request.acceptsSite(site) })
-	spaceIsTight := request.isSpaceTight(sites)
+	isScarce := request.isSpaceScarce(sites)
 	chosen := make([]Candidate, 0, request.Count)
 	hasLongLease := false
 	for len(chosen) < request.Count && len(sites) > 0 {
-		site := p.chooseSite(sites, &request, spaceIsTight)
+		site := p.chooseSite(sites, &request, isScarce)
 		sites = slices.DeleteFunc(sites, func(other *sitePool) bool { return other == site })
 		// One long lease per extent lengthens the manager outage that a file survives.
 		needsLongLease := !hasLongLease && len(chosen) > 0 && len(chosen) == request.Count-1
@@ -71,13 +71,13 @@ func (p *Pool) CanChoose(request Request) bool {
 	return slices.ContainsFunc(p.sites, request.acceptsSite)
 }
 
-func (p *Pool) chooseSite(sites []*sitePool, request *Request, spaceIsTight bool) *sitePool {
+func (p *Pool) chooseSite(sites []*sitePool, request *Request, isScarce bool) *sitePool {
 	for _, site := range sites {
 		if slices.Contains(request.PinnedSites, site.name) {
 			return site
 		}
 	}
-	if spaceIsTight {
+	if isScarce {
 		return slices.MaxFunc(sites, func(a, b *sitePool) int { return cmp.Compare(a.freeBytes, b.freeBytes) })
 	}
 	sites = keepPreferred(sites, func(site *sitePool) bool { return !slices.Contains(request.SlowSites, site.name) })
@@ -105,9 +105,9 @@ func (r *Request) acceptsDepot(depot *pooledDepot) bool {
 	return depot.freeBytes >= r.Length && (r.IsUsable == nil || r.IsUsable(depot.candidate.ID))
 }
 
-// isSpaceTight reports whether sites have less than half a replica of
+// isSpaceScarce reports whether sites have less than half a replica of
 // RemainingBytes to spare, given that each holds at most one whole replica.
-func (r *Request) isSpaceTight(sites []*sitePool) bool {
+func (r *Request) isSpaceScarce(sites []*sitePool) bool {
 	var usableBytes float64
 	for _, site := range sites {
 		usableBytes += float64(min(site.freeBytes, r.RemainingBytes))

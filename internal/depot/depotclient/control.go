@@ -131,28 +131,7 @@ func (c *Client) Free(ctx context.Context, depot exnode.Depot, keys []exnode.Man
 	return nil
 }
 
-// Status is a depot's description of itself.
-type Status struct {
-	CapacityBytes   int64
-	UsedBytes       int64
-	FreeBytes       int64 // also limited by the free space of the disk
-	AllocationCount int64
-	MaxLease        time.Duration
-	ActiveTransfers int
-}
-
 // GetStatus returns the depot's space and load.
-func (c *Client) GetStatus(ctx context.Context, depot exnode.Depot) (Status, error) {
-	response, err := callUnary[pb.GetDepotStatusResponse](ctx, c, depot, pbconnect.DepotServiceGetDepotStatusProcedure, &pb.GetDepotStatusRequest{})
-	if err != nil {
-		return Status{}, err
-	}
-	return Status{
-		CapacityBytes:   response.CapacityBytes,
-		UsedBytes:       response.UsedBytes,
-		FreeBytes:       response.FreeBytes,
-		AllocationCount: response.AllocationCount,
-		MaxLease:        time.Duration(response.MaxLeaseNanos),
-		ActiveTransfers: int(response.ActiveTransfers),
-	}, nil
+func (c *Client) GetStatus(ctx context.Context, depot exnode.Depot) (*pb.GetDepotStatusResponse, error) {
+	return callUnary[pb.GetDepotStatusResponse](ctx, c, depot, pbconnect.DepotServiceGetDepotStatusProcedure, &pb.GetDepotStatusRequest{})
 }

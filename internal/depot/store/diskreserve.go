@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A store leaves a tenth of its file system free, up to maxDiskReserve. A manager stops if its disk is full.
+	// A store leaves a tenth of its file system free, up to maxDiskReserve. A manager on the same disk needs that space.
 	diskReserveDivisor = 10
 	maxDiskReserve     = 512 << 20
 	// compactionReserveFraction is the part of the reserve that compaction leaves. It must write before it can free.

@@ -28,8 +28,7 @@ func (s *Store) findLocked(id exnode.AllocationID, now leaseTime) (slot, *entry)
 	return position, found
 }
 
-// mergeLocked lists a new allocation, or combines it with the one that has its
-// ID.
+// mergeLocked lists a new allocation, or combines it with the one that has its ID.
 func (s *Store) mergeLocked(added entry, now leaseTime) error {
 	position, existing := s.index.find(added.id)
 	if existing != nil && existing.deadline <= now {

@@ -75,14 +75,14 @@ func (s *freeScheduler) startJob(ctx context.Context, view *catalog.View, number
 // leases, which nobody renews, must have ended. It returns false if ctx ends first.
 func (s *freeScheduler) runJob(ctx context.Context, number catalog.DepotNumber, job freeJob) bool {
 	start := time.Now()
-	for delay := passInterval; ; delay = min(2*delay, maxRetryDelay) {
+	for retryCount := 0; ; retryCount++ {
 		view := s.catalog.OpenLocalView()
 		depot, _ := view.Depots().Get(number) // its address may change between attempts
 		view.Close()
 		if job.attempt(ctx, depot) == nil || time.Since(start) > depot.MaxLease {
 			return true
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, wait.ComputeBackoff(passInterval, retryCount, maxRetryDelay)) != nil {
 			return false
 		}
 	}

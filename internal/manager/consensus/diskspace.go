@@ -16,19 +16,19 @@ func (n *Node) CheckDiskSpace() error {
 // program has filled is a failure of its site, and matters only if the group needs that member.
 func checkDiskSpace(members []MemberStatus, siteCount int) error {
 	var lowNames []string
-	var roomyCount int
+	var sufficientCount int
 	var isCatalogTooLarge bool
 	for _, member := range members {
 		switch {
 		case !member.Live:
 		case member.diskState == pb.DiskState_DISK_STATE_UNSPECIFIED:
-			roomyCount++
+			sufficientCount++
 		default:
 			lowNames = append(lowNames, member.Name)
 			isCatalogTooLarge = isCatalogTooLarge || member.diskState == pb.DiskState_DISK_STATE_FILLED_BY_CATALOG
 		}
 	}
-	if len(lowNames) > 0 && (isCatalogTooLarge || roomyCount < max(countVoters(members)/2+1, siteCount)) {
+	if len(lowNames) > 0 && (isCatalogTooLarge || sufficientCount < max(countVoters(members)/2+1, siteCount)) {
 		return fmt.Errorf("too little disk space is left at %s", strings.Join(lowNames, ", "))
 	}
 	return nil

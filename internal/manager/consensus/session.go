@@ -35,8 +35,8 @@ type session struct {
 	peerObserved map[uint64]uint64
 }
 
-// sessionVerdict is the result of checking one envelope.
-type sessionVerdict struct {
+// sessionCheck is the result of checking one envelope.
+type sessionCheck struct {
 	// isCurrent means that the sender's observed incarnation wrote the envelope for this one.
 	isCurrent bool
 	// needsReply means that the handshake advanced and the peer should hear of it at once.
@@ -67,9 +67,9 @@ func (t *sessionTable) buildHeader(peerID uint64) *pb.RaftSession {
 // rotateToken makes every envelope that the peer has written so far stale.
 func (t *sessionTable) rotateToken(peerID uint64) { t.getSession(peerID).token++ }
 
-func (t *sessionTable) checkHeader(peerID uint64, header *pb.RaftSession) sessionVerdict {
+func (t *sessionTable) checkHeader(peerID uint64, header *pb.RaftSession) sessionCheck {
 	session := t.getSession(peerID)
-	var verdict sessionVerdict
+	var verdict sessionCheck
 	if header.GetIncarnation() != session.peerTokenIncarnation || header.GetToken() > session.peerToken {
 		session.peerToken, session.peerTokenIncarnation = header.GetToken(), header.GetIncarnation()
 		verdict.needsReply = true

@@ -8,7 +8,7 @@ import (
 
 func newTestSessions(id uint64) *sessionTable { return newSessionTable(id, newNonce()) }
 
-func deliverHeader(from, to *sessionTable) sessionVerdict {
+func deliverHeader(from, to *sessionTable) sessionCheck {
 	return to.checkHeader(from.selfID, from.buildHeader(to.selfID))
 }
 
@@ -49,8 +49,8 @@ func TestSessionReportsRestartObservedByThirdMemberOnce(t *testing.T) {
 	delayed := restarted.buildHeader(1)
 
 	runHandshake(t, newTestSessions(2), witness)
-	require.Equal(t, sessionVerdict{isCurrent: true, restartedIDs: []uint64{2}}, deliverHeader(witness, leader))
-	require.Equal(t, sessionVerdict{isCurrent: true}, deliverHeader(witness, leader))
+	require.Equal(t, sessionCheck{isCurrent: true, restartedIDs: []uint64{2}}, deliverHeader(witness, leader))
+	require.Equal(t, sessionCheck{isCurrent: true}, deliverHeader(witness, leader))
 	leader.rotateToken(2)
 	require.False(t, leader.checkHeader(2, delayed).isCurrent)
 }

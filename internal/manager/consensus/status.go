@@ -30,8 +30,7 @@ type MemberStatus struct {
 	// Connected means that the member is live, and also hears from this node.
 	Connected bool
 	// CaughtUp means that the member is answering, and its state is at most about 2 seconds behind.
-	CaughtUp     bool
-	AppliedIndex uint64
+	CaughtUp bool
 
 	// failedTickCount is the time since the member was last caught up.
 	failedTickCount int
@@ -114,7 +113,7 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 		statuses[i].Member = member
 		if member.Name == l.config.Self.Name {
 			statuses[i] = MemberStatus{
-				Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), AppliedIndex: l.applied.GetIndex(), diskState: l.config.GetDiskState(),
+				Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), diskState: l.config.GetDiskState(),
 			}
 		} else if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
 			statuses[i] = MemberStatus{
@@ -122,7 +121,6 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 				Live:            peer.isLive(l.tick),
 				Connected:       peer.isLive(l.tick) && peer.hearsThisNode,
 				CaughtUp:        l.isCaughtUp(peer),
-				AppliedIndex:    peer.status.GetApplied().GetIndex(),
 				failedTickCount: l.tick - peer.caughtUpTick,
 				diskState:       peer.status.GetDiskState(),
 			}

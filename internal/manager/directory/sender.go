@@ -141,20 +141,21 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	client := pbconnect.NewDirectoryServiceClient(s.client, "https://"+manager,
 		connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
 	var clusterDigest []byte
-	retryDelay := minRetryDelay
+	failureCount := 0
 	for ctx.Err() == nil {
 		requestCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 		response, err := client.Heartbeat(requestCtx, s.buildRequest(clusterDigest))
 		cancel()
 		if err != nil {
-			if retryDelay == minRetryDelay && ctx.Err() == nil {
+			if failureCount == 0 && ctx.Err() == nil {
 				s.Logger.Warn("heartbeat failed", "manager", manager, "error", err)
 			}
+			retryDelay := wait.ComputeBackoff(minRetryDelay, failureCount, maxRetryDelay)
 			_ = wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) // the loop checks ctx
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			failureCount++
 			continue
 		}
-		retryDelay = minRetryDelay
+		failureCount = 0
 		s.problems.recordReply(s.Logger, manager, response.GetProblem())
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()

@@ -167,7 +167,7 @@ func (p *checkPage) buildResponse(observed []exnode.Extent) *pb.CheckFilesRespon
 	return response
 }
 
-// countDamage returns an entry for each depot that answered, and did not vouch for one of its replicas.
+// countDamage returns an entry for each depot that answered, and reported a replica as absent, corrupt or unreadable.
 func countDamage(observed []exnode.Extent) (damage []*pb.DepotDamage) {
 	byDepot := map[exnode.DepotID]*pb.DepotDamage{}
 	for _, extent := range observed {

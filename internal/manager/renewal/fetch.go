@@ -39,8 +39,8 @@ func (r *Resolver) FetchExtents(ctx context.Context, view *catalog.View, stored 
 	return extents
 }
 
-// isInDoubt reports whether another node may know more about a replica than this manager.
-func (r *Resolver) isInDoubt(view *catalog.View, replica catalog.Replica) bool {
+// needsLeaseQuery reports whether another node may know more about a replica than this manager.
+func (r *Resolver) needsLeaseQuery(view *catalog.View, replica catalog.Replica) bool {
 	status := getLeaseStatus(r.Leases, view, replica)
 	if replica.State != exnode.StateVerified || status.Absent {
 		return false
@@ -56,20 +56,20 @@ func (r *Resolver) isInDoubt(view *catalog.View, replica catalog.Replica) bool {
 	return wasJustActive && !r.Directory.IsRevoked(depot.NodeName)
 }
 
-// awaitPeers polls the other managers, and returns the replicas that are still in doubt.
-func (r *Resolver) awaitPeers(ctx context.Context, view *catalog.View, extents []catalog.Extent) (doubtful []catalog.Replica) {
+// awaitPeers polls the other managers, and returns the replicas for which needsLeaseQuery still holds.
+func (r *Resolver) awaitPeers(ctx context.Context, view *catalog.View, extents []catalog.Extent) (unconfirmed []catalog.Replica) {
 	for _, extent := range extents {
 		for _, replica := range extent.Replicas {
-			if r.isInDoubt(view, replica) {
-				doubtful = append(doubtful, replica)
+			if r.needsLeaseQuery(view, replica) {
+				unconfirmed = append(unconfirmed, replica)
 			}
 		}
 	}
-	for startedAt := time.Now(); len(doubtful) > 0 && r.Gossip != nil && time.Since(startedAt) < peerWaitTimeout && ctx.Err() == nil; {
+	for startedAt := time.Now(); len(unconfirmed) > 0 && r.Gossip != nil && time.Since(startedAt) < peerWaitTimeout && ctx.Err() == nil; {
 		<-r.Gossip.requestPoll()
-		doubtful = slices.DeleteFunc(doubtful, func(replica catalog.Replica) bool { return !r.isInDoubt(view, replica) })
+		unconfirmed = slices.DeleteFunc(unconfirmed, func(replica catalog.Replica) bool { return !r.needsLeaseQuery(view, replica) })
 	}
-	return doubtful
+	return unconfirmed
 }
 
 // probeReplicas asks all the depots of replicas at once. The error of a failed request becomes that of each of its replicas.

@@ -57,7 +57,7 @@ type checksumRun struct {
 	options ChecksumOptions
 	jobs    chan *checksumJob
 	readers sync.WaitGroup
-	tally   *tally
+	results *resultCollector
 
 	result   ChecksumResult
 	unstored []*pb.SetChecksumsRequest_Item
@@ -68,7 +68,7 @@ type checksumRun struct {
 // have none stored, and stores theirs. A file that fails does not stop the others.
 func (e *Engine) Checksum(ctx context.Context, root string, options ChecksumOptions) (ChecksumResult, error) {
 	readCtx, stopReads := context.WithCancel(fetch.StartOperation(ctx))
-	run := &checksumRun{engine: e, options: options, jobs: make(chan *checksumJob, maxChecksumReads), tally: newTally(nil, nil), storedAt: time.Now()}
+	run := &checksumRun{engine: e, options: options, jobs: make(chan *checksumJob, maxChecksumReads), results: newResultCollector(nil, nil), storedAt: time.Now()}
 	var listErr error
 	run.readers.Go(func() {
 		defer close(run.jobs)
@@ -80,7 +80,7 @@ func (e *Engine) Checksum(ctx context.Context, root string, options ChecksumOpti
 	if err = cmp.Or(ctx.Err(), err, run.storeChecksums(ctx)); err != nil {
 		return run.result, err
 	}
-	return run.result, errors.Join(listErr, run.tally.toError())
+	return run.result, errors.Join(listErr, run.results.toError())
 }
 
 func (r *checksumRun) queueTree(ctx context.Context, root string) error {
@@ -95,7 +95,7 @@ func (r *checksumRun) queueTree(ctx context.Context, root string) error {
 		}
 		switch {
 		case entry.Unreadable:
-			r.tally.addError(listing.NewUnreadableError(entry.File))
+			r.results.addError(listing.NewUnreadableError(entry.File))
 		case entry.Type == exnode.TypeFile || entry.Type == exnode.TypeSymlink && entry.Path == root:
 			select {
 			case r.jobs <- r.startJob(ctx, entry):
@@ -127,11 +127,11 @@ func (r *checksumRun) deliverJobs(ctx context.Context) error {
 		}
 		if missing, isMissing := errors.AsType[*exnode.MissingExtentsError](job.err); isMissing {
 			for _, extent := range missing.Extents {
-				r.tally.addMissing(missingSet{extent: missing.Cause})
+				r.results.addMissing(missingSet{extent: missing.Cause})
 			}
 			continue
 		} else if job.err != nil {
-			r.tally.addError(job.err)
+			r.results.addError(job.err)
 			continue
 		}
 		if r.result.Files++; job.done != nil {

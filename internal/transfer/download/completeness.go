@@ -32,7 +32,7 @@ func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool
 				err = listing.NewUnreadableError(node.File)
 			case node.Unreadable:
 				if t.isRequired(node.File) {
-					t.tally.addError(listing.NewUnreadableError(node.File))
+					t.results.addError(listing.NewUnreadableError(node.File))
 				}
 				continue
 			}

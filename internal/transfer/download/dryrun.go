@@ -27,10 +27,10 @@ func (t *transfer) previewEntry(ctx context.Context, node exnode.ExNode) {
 		t.recordError(node.Path, fmt.Errorf("%q: %w", node.Path, err))
 		return
 	case isIdentical:
-		t.tally.addLocalBytes(node.Size)
+		t.results.addLocalBytes(node.Size)
 	default:
 		t.options.OnDryRun(node.Path, node.Size)
-		t.tally.addTransferredBytes(node.Size)
+		t.results.addTransferredBytes(node.Size)
 	}
-	t.tally.addDeliveredFile(node.Size)
+	t.results.addDeliveredFile(node.Size)
 }

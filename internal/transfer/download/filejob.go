@@ -124,10 +124,10 @@ func (j *fileJob) keepIfIdentical(ctx context.Context) (bool, error) {
 	var matchedBytes atomic.Int64
 	isIdentical, err := j.transfer.tree.KeepIfIdentical(ctx, j.localName, j.node, func(length int64) {
 		matchedBytes.Add(length)
-		j.transfer.tally.addLocalBytes(length)
+		j.transfer.results.addLocalBytes(length)
 	})
 	if !isIdentical {
-		j.transfer.tally.addLocalBytes(-matchedBytes.Load())
+		j.transfer.results.addLocalBytes(-matchedBytes.Load())
 	}
 	return isIdentical, err
 }
@@ -150,7 +150,7 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 		}
 		verifiers.Go(func() error {
 			if j.partial.ReuseExtent(extent) {
-				j.transfer.tally.addLocalBytes(extent.Length)
+				j.transfer.results.addLocalBytes(extent.Length)
 			} else {
 				j.queueExtent(extent)
 			}
@@ -174,7 +174,7 @@ func (j *fileJob) queueExtent(extent exnode.Extent) {
 func (j *fileJob) finishPiece(fetched *fetch.Range) {
 	switch {
 	case fetched.Err == nil:
-		j.transfer.tally.addTransferredBytes(int64(len(fetched.Buffer)))
+		j.transfer.results.addTransferredBytes(int64(len(fetched.Buffer)))
 		if j.isSmall {
 			j.releaseSlot = j.transfer.slots.small.acquire()
 		}
@@ -211,15 +211,15 @@ func (j *fileJob) publishFile() {
 		if j.hasSucceeded() {
 			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
 		} else if errors.Is(j.err, fetch.ErrSuperseded) {
-			j.transfer.tally.addError(j.partial.Remove())
+			j.transfer.results.addError(j.partial.Remove())
 		}
 	}
 	switch {
 	case j.err != nil:
 		j.transfer.recordError(j.node.Path, j.err)
 	case len(j.missing) > 0:
-		j.transfer.tally.addMissing(j.missing)
+		j.transfer.results.addMissing(j.missing)
 	default:
-		j.transfer.tally.addDeliveredFile(j.node.Size)
+		j.transfer.results.addDeliveredFile(j.node.Size)
 	}
 }

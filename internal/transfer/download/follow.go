@@ -100,10 +100,10 @@ func (f *follower) predictOutcome(uploads *pb.ListChangesResponse) (quietPeriod 
 // reportOmissions records an error for each entry that is known but was not delivered. No job may be running.
 func (f *follower) reportOmissions(ctx context.Context) error {
 	for _, remotePath := range slices.Sorted(maps.Keys(f.unreadable)) {
-		f.transfer.tally.addError(f.unreadable[remotePath])
+		f.transfer.results.addError(f.unreadable[remotePath])
 	}
 	// A content that was freed before it was read is no loss if a later one has replaced it, because the feed has brought that one.
-	for _, remotePath := range slices.Compact(slices.Sorted(slices.Values(f.transfer.tally.takeSuperseded()))) {
+	for _, remotePath := range slices.Compact(slices.Sorted(slices.Values(f.transfer.results.takeSuperseded()))) {
 		_, err := f.catalog.Stat(ctx, listing.ReplaceRoot(remotePath, f.transfer.remoteRoot, f.feedRoot), false)
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			f.reportRemoval(remotePath)
@@ -115,7 +115,7 @@ func (f *follower) reportOmissions(ctx context.Context) error {
 }
 
 func (f *follower) reportRemoval(remotePath string) {
-	f.transfer.tally.addError(connect.NewError(connect.CodeAborted,
+	f.transfer.results.addError(connect.NewError(connect.CodeAborted,
 		fmt.Errorf("%q was moved, removed or expired before all of it was downloaded", remotePath)))
 }
 

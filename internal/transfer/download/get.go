@@ -94,20 +94,20 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
 	for restartCount := 0; ; restartCount++ {
 		t.jobs.Wait()
-		paths := t.tally.takeSuperseded()
+		paths := t.results.takeSuperseded()
 		if len(paths) == 0 {
 			return nil
 		}
 		for _, path := range paths {
 			switch entry, err := e.catalog.Stat(ctx, path, true); {
 			case connect.CodeOf(err) == connect.CodeNotFound:
-				t.tally.addError(fmt.Errorf("a file was removed during the download: %w", err))
+				t.results.addError(fmt.Errorf("a file was removed during the download: %w", err))
 			case err != nil:
 				return err
 			case entry.Unreadable:
-				t.tally.addError(listing.NewUnreadableError(entry.File))
+				t.results.addError(listing.NewUnreadableError(entry.File))
 			case restartCount == maxRestarts:
-				t.tally.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
+				t.results.addError(fmt.Errorf("%q: %w", path, fetch.ErrSuperseded))
 			default:
 				t.addEntry(ctx, e.catalog.newExNode(ctx, entry))
 			}

@@ -103,7 +103,7 @@ func (m *mirror) close(keepPartials bool) {
 	m.transfer.jobs.Wait()
 	for _, pending := range m.pending {
 		if !keepPartials {
-			m.transfer.tally.addError(pending.partial.Remove())
+			m.transfer.results.addError(pending.partial.Remove())
 		}
 		pending.partial.Close()
 	}

@@ -30,7 +30,7 @@ const plannerCount = 8
 type transfer struct {
 	remoteRoot, localPath string
 	filter                *pattern.Filter
-	tally                 *tally
+	results               *resultCollector
 	batcher               *batcher
 	options               Options
 	slots                 fileSlots
@@ -60,9 +60,9 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	defer abort(nil)
 	t := &transfer{
 		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, options: options,
-		tally: newTally(options.OnProgress, options.OnNotice), slots: newFileSlots(),
+		results: newResultCollector(options.OnProgress, options.OnNotice), slots: newFileSlots(),
 	}
-	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.tally.reportNotice(FormatWaitNotice(reason)) })
+	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.results.reportNotice(FormatWaitNotice(reason)) })
 	t.batcher = startBatcher(ctx, e)
 	t.planners.SetLimit(min(plannerCount, destination.GetSyncLimit()))
 	t.publishers.SetLimit(destination.GetSyncLimit())
@@ -71,15 +71,15 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	t.jobs.Wait()
 	t.batcher.stop()
 	if t.tree != nil {
-		t.tally.addError(t.tree.Finish())
+		t.results.addError(t.tree.Finish())
 	}
 	if ctx.Err() != nil {
-		return t.tally.result, context.Cause(ctx)
+		return t.results.result, context.Cause(ctx)
 	}
 	if err == nil {
 		err = t.filter.CheckMatches()
 	}
-	return t.tally.result, errors.Join(err, t.tally.toError())
+	return t.results.result, errors.Join(err, t.results.toError())
 }
 
 // newFilter lets a pattern start with the remote root, and with its name if that becomes part of the local path, as in rsync.
@@ -140,7 +140,7 @@ func (t *transfer) openDestination(first exnode.File) (err error) {
 	}
 	directory := t.localPath
 	t.rootName = destination.RootName
-	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, OnWarning: t.tally.reportNotice}
+	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, OnWarning: t.results.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err
@@ -198,7 +198,7 @@ func (t *transfer) isSelected(file exnode.File) bool {
 
 // countTotals leaves the totals unknown if nodes fails.
 func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
-	if t.tally.onProgress == nil {
+	if t.results.onProgress == nil {
 		return
 	}
 	var fileCount, byteCount int64
@@ -211,17 +211,17 @@ func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 			byteCount += node.Size
 		}
 	}
-	t.tally.setTotals(fileCount, byteCount)
+	t.results.setTotals(fileCount, byteCount)
 }
 
 // recordError aborts the transfer only for an error that every other file would get too.
 func (t *transfer) recordError(remotePath string, err error) {
 	switch {
 	case errors.Is(err, fetch.ErrSuperseded):
-		t.tally.addSuperseded(remotePath)
+		t.results.addSuperseded(remotePath)
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EROFS):
 		t.abort(err)
 	default:
-		t.tally.addError(err)
+		t.results.addError(err)
 	}
 }

@@ -1,0 +1,104 @@
+package download
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+)
+
+// maxReportedErrors bounds the error text when, for example, no file can be written.
+const maxReportedErrors = 10
+
+// resultCollector accumulates the progress and failures of a transfer. It is safe for concurrent use.
+type resultCollector struct {
+	onProgress func(Progress)
+	onNotice   func(message string)
+
+	mutex      sync.Mutex
+	progress   Progress
+	result     Result
+	missing    missingSet
+	superseded []string
+	errs       []error
+	errorCount int
+}
+
+func newResultCollector(onProgress func(Progress), onNotice func(message string)) *resultCollector {
+	return &resultCollector{onProgress: onProgress, onNotice: onNotice, missing: missingSet{}}
+}
+
+func (c *resultCollector) update(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	before := c.progress
+	change()
+	if c.onProgress != nil && c.progress != before {
+		c.onProgress(c.progress)
+	}
+}
+
+func (c *resultCollector) reportNotice(message string) {
+	if c.onNotice != nil {
+		c.update(func() { c.onNotice(message) })
+	}
+}
+
+func (c *resultCollector) setTotals(fileCount, byteCount int64) {
+	c.update(func() { c.progress.TotalFiles, c.progress.TotalBytes = fileCount, byteCount })
+}
+
+// addLocalBytes counts bytes that the destination already has.
+func (c *resultCollector) addLocalBytes(byteCount int64) {
+	c.update(func() { c.progress.Bytes += byteCount })
+}
+
+func (c *resultCollector) addTransferredBytes(byteCount int64) {
+	c.update(func() {
+		c.progress.Bytes += byteCount
+		c.result.TransferredBytes += byteCount
+	})
+}
+
+func (c *resultCollector) addDeliveredFile(size int64) {
+	c.update(func() {
+		c.progress.Files++
+		c.result.Files++
+		c.result.Bytes += size
+	})
+}
+
+func (c *resultCollector) addMissing(missing missingSet) {
+	c.update(func() { maps.Copy(c.missing, missing) })
+}
+
+func (c *resultCollector) addSuperseded(remotePath string) {
+	c.update(func() { c.superseded = append(c.superseded, remotePath) })
+}
+
+func (c *resultCollector) takeSuperseded() (remotePaths []string) {
+	c.update(func() { remotePaths, c.superseded = c.superseded, nil })
+	return remotePaths
+}
+
+// addError ignores nil.
+func (c *resultCollector) addError(err error) {
+	if err == nil {
+		return
+	}
+	c.update(func() {
+		c.errorCount++
+		if c.errorCount <= maxReportedErrors {
+			c.errs = append(c.errs, err)
+		}
+	})
+}
+
+// toError is called after the transfer has ended.
+func (c *resultCollector) toError() error {
+	var omitted error
+	if count := c.errorCount - len(c.errs); count > 0 {
+		omitted = fmt.Errorf("%d more errors are not shown", count)
+	}
+	return errors.Join(errors.Join(c.errs...), omitted, c.missing.toError())
+}
