@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 
@@ -92,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		RootStableAttr: new(getIdentity(entry)), NullPermissions: true, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
 	})
 	if err != nil {
-		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %w", config.Directory, err)
+		return fmt.Errorf("mount %s (this needs /dev/fuse and fusermount3): %s", config.Directory, strings.TrimSpace(err.Error()))
 	}
 	config.Logger.Info("mounted", "remote", entry.Path, "directory", config.Directory)
 	unmounted := make(chan struct{})
