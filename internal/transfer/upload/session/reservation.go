@@ -2,23 +2,15 @@ package session
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
-	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (
 	// A reservation that grows asks for extra bytes, so that a stream does not ask for each extent.
 	minExtraBytes = 1 << 20
 	maxExtraBytes = 1 << 30
-
-	baseRetryInterval = 100 * time.Millisecond
-	maxRetryInterval  = time.Second
 )
 
 // reservation counts bytes since the session was opened, before replication.
@@ -87,43 +79,4 @@ func (s *Session) requestSpaceOnce(extraBytes int64, sendRequest func(remainingB
 		r.grantedBytes.Store(totalBytes)
 	}
 	return err
-}
-
-// RetryWhileRefused repeats attempt until it is not refused or the timeout has passed.
-// onWait, if set, receives the first refusal.
-func (c Cluster) RetryWhileRefused(ctx context.Context, onWait func(error), attempt func() error) error {
-	var stall stallClock
-	for retryCount := 0; ; retryCount++ {
-		err := attempt()
-		stall.recordAttempt(2 * maxRetryInterval)
-		switch {
-		case !isRefusal(err):
-			return err
-		case stall.elapsed >= c.Timeout:
-			return fmt.Errorf("upload refused after waiting %v: %w", c.Timeout, err)
-		case retryCount == 0 && onWait != nil:
-			onWait(err)
-		}
-		interval := wait.ComputeBackoff(baseRetryInterval, retryCount, maxRetryInterval)
-		if err := wait.Sleep(ctx, min(interval, c.Timeout-stall.elapsed)); err != nil {
-			return err
-		}
-	}
-}
-
-func isRefusal(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }
-
-// stallClock measures how long a retry loop has gone without progress. It leaves out the time for which the
-// process was suspended, or one attempt waited for the managers: that outage has a timeout of its own.
-type stallClock struct {
-	elapsed     time.Duration
-	attemptedAt time.Time
-}
-
-// recordAttempt adds the time since the previous attempt, up to the limit that such a round normally takes.
-func (c *stallClock) recordAttempt(limit time.Duration) {
-	if !c.attemptedAt.IsZero() {
-		c.elapsed += min(time.Since(c.attemptedAt), limit)
-	}
-	c.attemptedAt = time.Now()
 }

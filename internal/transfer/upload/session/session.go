@@ -6,9 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/link"
-	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
@@ -36,9 +31,6 @@ const (
 
 // ErrExpired reports that the catalog dropped the upload while its client was suspended or cut off for a long time.
 var ErrExpired = errors.New("the upload expired while this client was silent")
-
-// minConsideredCapacity keeps one tiny depot from making every extent tiny.
-const minConsideredCapacity = 4 << 20
 
 // Cluster is what the sessions of one client share.
 type Cluster struct {
@@ -153,24 +145,6 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	return s, nil
 }
 
-// readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
-func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
-	candidates := placement.ListCandidates(directory, s.minLease)
-	largestBySite, leastCapacity := map[exnode.Site]int64{}, int64(math.MaxInt64)
-	for _, candidate := range candidates {
-		leastCapacity = min(leastCapacity, max(candidate.CapacityBytes, minConsideredCapacity))
-		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
-	}
-	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
-		s.depotFreeBytes.Store(min(largest[len(largest)-s.Policy.MinReplicas], leastCapacity))
-	}
-	return candidates
-}
-
-// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites,
-// but no more than the smallest depot's capacity, because a repair may have to use that depot.
-func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
-
 // GetInheritedPolicy returns the policy that the catalog gives a file that replaces one with policy replaced.
 func (s *Session) GetInheritedPolicy(replaced exnode.Policy) exnode.Policy {
 	return s.Policy.Inherit(replaced, s.options.Policy.MinReplicas != 0)
@@ -242,69 +216,4 @@ func (s *Session) addSentBytes(sentBytes, repeatedBytes int64) {
 // GetSentBytes returns the bytes that the client has sent to depots, and how many of those were repeats.
 func (s *Session) GetSentBytes() (sentBytes, repeatedBytes int64) {
 	return s.sentBytes.Load(), s.repeatedBytes.Load()
-}
-
-func (s *Session) sendHeartbeats(interval time.Duration) {
-	wasBlocked := false
-	for wait.Sleep(s.ctx, interval) == nil {
-		blockedErr := s.schedulers.getBlockedError()
-		if blockedErr != nil && !wasBlocked {
-			s.options.OnWait(blockedErr)
-		}
-		wasBlocked = blockedErr != nil
-		// An update that is already in flight serves as the heartbeat.
-		if s.reservation.updateLock.TryAcquire(1) {
-			_ = s.updateUpload(s.ctx, s.reservation.getRemainingBytes()) // the next heartbeat is the retry
-			s.reservation.updateLock.Release(1)
-		}
-	}
-}
-
-// updateUpload sets the reservation and refreshes the list of depots.
-func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
-	sentAt := time.Now()
-	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
-	switch {
-	case err == nil:
-		s.answeredAt.Store(&sentAt)
-		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
-	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err):
-		s.fail(err)
-	}
-	return err
-}
-
-// FilterPendingFiles discards the files that an earlier client of this upload left uncommitted,
-// except those for which shouldKeep returns true.
-func (s *Session) FilterPendingFiles(ctx context.Context, shouldKeep func(path string, content exnode.ContentID) (bool, error)) error {
-	request := &pb.ListPendingRequest{Path: []byte(s.options.Root), UploadId: s.token.GetId()}
-	for hasMore := s.isResumed; hasMore; hasMore = len(request.Cursor) > 0 {
-		page, err := s.cluster.Files.ListPending(ctx, request)
-		if err != nil {
-			return err
-		}
-		for _, file := range page.GetFiles() {
-			isKept, err := shouldKeep(string(file.GetPath()), exnode.ContentID(file.GetContentId()))
-			if err == nil && !isKept {
-				err = s.DiscardPendingFile(ctx, string(file.GetPath()))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		request.Cursor = page.GetNextCursor()
-	}
-	return nil
-}
-
-// DiscardPendingFile discards the extents that are registered for path. No File may be writing it.
-func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Restart: true}, 0)
-	return err
-}
-
-// SetDirectoryProgress sets or clears the upload's unfinished mark on a directory.
-func (s *Session) SetDirectoryProgress(ctx context.Context, path string, progress pb.DirectoryProgress) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Progress: progress}, 0)
-	return err
 }

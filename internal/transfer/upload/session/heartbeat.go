@@ -1,0 +1,67 @@
+package session
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func (s *Session) sendHeartbeats(interval time.Duration) {
+	wasBlocked := false
+	for wait.Sleep(s.ctx, interval) == nil {
+		blockedErr := s.schedulers.getBlockedError()
+		if blockedErr != nil && !wasBlocked {
+			s.options.OnWait(blockedErr)
+		}
+		wasBlocked = blockedErr != nil
+		// An update that is already in flight serves as the heartbeat.
+		if s.reservation.updateLock.TryAcquire(1) {
+			_ = s.updateUpload(s.ctx, s.reservation.getRemainingBytes()) // the next heartbeat is the retry
+			s.reservation.updateLock.Release(1)
+		}
+	}
+}
+
+// updateUpload sets the reservation and refreshes the list of depots.
+func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error {
+	sentAt := time.Now()
+	response, err := s.cluster.Uploads.UpdateUpload(ctx, &pb.UpdateUploadRequest{Token: s.token, RemainingBytes: remainingBytes})
+	switch {
+	case err == nil:
+		s.answeredAt.Store(&sentAt)
+		s.schedulers.updateCandidates(s.readDirectory(response.GetDepots()))
+	case connect.CodeOf(err) == connect.CodeAborted && !s.isEndedByCompletion(err):
+		s.fail(err)
+	}
+	return err
+}
+
+// minConsideredCapacity keeps one tiny depot from making every extent tiny.
+const minConsideredCapacity = 4 << 20
+
+// readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
+func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
+	candidates := placement.ListCandidates(directory, s.minLease)
+	largestBySite, leastCapacity := map[exnode.Site]int64{}, int64(math.MaxInt64)
+	for _, candidate := range candidates {
+		leastCapacity = min(leastCapacity, max(candidate.CapacityBytes, minConsideredCapacity))
+		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
+	}
+	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
+		s.depotFreeBytes.Store(min(largest[len(largest)-s.Policy.MinReplicas], leastCapacity))
+	}
+	return candidates
+}
+
+// GetDepotFreeBytes returns the most space that is free on each of k depots at distinct sites,
+// but no more than the smallest depot's capacity, because a repair may have to use that depot.
+func (s *Session) GetDepotFreeBytes() int64 { return s.depotFreeBytes.Load() }
