@@ -92,7 +92,8 @@ func TestWipedDepotIsUnreachableNotEmpty(t *testing.T) {
 	f := newFixture(t, 1)
 	extent, original := f.storeExtents(smallLength)[0], f.depots[0].Depot
 
-	require.NoError(t, os.RemoveAll(f.depots[0].Directory))
+	// A rename is atomic, whereas a running depot writes its metadata again during a RemoveAll.
+	require.NoError(t, os.Rename(f.depots[0].Directory, t.TempDir()+"/removed"))
 	_, err := f.client.Refresh(t.Context(), original, extent.keys, depotclient.LongestLease)
 	require.ErrorIs(t, err, depotclient.ErrUnreachable, "a depot whose directory is gone must not grant leases")
 
