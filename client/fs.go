@@ -105,7 +105,8 @@ func (f *fileSystem) walkPath(name string, followsLast bool) (entry Entry, err e
 			return Entry{}, errSymlinkEscapes
 		}
 		entry, err = f.statEntry(next)
-		switch remaining = remaining[1:]; {
+		remaining = remaining[1:]
+		switch {
 		case err != nil:
 			return Entry{}, err
 		case entry.Type != exnode.TypeSymlink || len(remaining) == 0 && !followsLast:

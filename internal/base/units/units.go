@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 	"time"
@@ -96,3 +97,6 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText parses text into the duration.
 func (d *Duration) UnmarshalText(text []byte) error { return d.Set(string(text)) }
+
+// RoundDownToPowerOfTwo returns the largest power of two that is at most byteCount, which must be positive.
+func RoundDownToPowerOfTwo(byteCount int64) int64 { return 1 << (bits.Len64(uint64(byteCount)) - 1) }

@@ -67,7 +67,8 @@ func (f *follower) run(ctx context.Context) (err error) {
 		}
 		previous = uploads
 		quietPeriod, outcome := f.predictOutcome(uploads)
-		switch wait = min(maxPollWait, max(0, quietPeriod-time.Since(quietSince))); {
+		wait = min(maxPollWait, max(0, quietPeriod-time.Since(quietSince)))
+		switch {
 		case f.hasJustListed:
 			wait = 0
 		case isActive:

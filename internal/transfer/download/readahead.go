@@ -92,7 +92,8 @@ func (c *segmentCache) finishRead(segments []*segment) {
 	releaseSegments(segments)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch c.activeReadCount--; {
+	c.activeReadCount--
+	switch {
 	case c.isClosed:
 	case c.idleTimer == nil:
 		c.idleTimer = time.AfterFunc(idleTimeout, c.releaseIfIdle)

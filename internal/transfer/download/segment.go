@@ -3,11 +3,11 @@ package download
 import (
 	"cmp"
 	"context"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
@@ -57,7 +57,7 @@ func (r *Reader) fitSegmentLength(length int64, isOptional bool) int64 {
 	case isOptional && (allowance < exnode.BlockSize || heldBytes >= r.segmentSize):
 		return 0
 	default:
-		return min(length, int64(1)<<(bits.Len64(uint64(max(allowance, exnode.BlockSize)))-1))
+		return min(length, units.RoundDownToPowerOfTwo(max(allowance, exnode.BlockSize)))
 	}
 }
 

@@ -1,9 +1,9 @@
 package download
 
 import (
-	"math/bits"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
@@ -53,5 +53,5 @@ func (w *streamWindow) recordSegment(length int, waitTime, writeTime time.Durati
 // getLimits returns the size of the window and that of its segments, which is a size class of bufferPools.
 func (w *streamWindow) getLimits(roundTrip time.Duration) (windowBytes, segmentBytes int64) {
 	windowBytes = min(minWindowBytes+int64(roundTrip.Seconds()*windowRate)+w.grownBytes, maxWindowBytes)
-	return windowBytes, min(int64(1)<<(bits.Len64(uint64(windowBytes/minSegmentsPerWindow))-1), fetch.MaxRequestBytes)
+	return windowBytes, min(units.RoundDownToPowerOfTwo(windowBytes/minSegmentsPerWindow), fetch.MaxRequestBytes)
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"io"
 	"math"
-	"math/bits"
 	"sync"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/base/wait"
 )
 
@@ -83,7 +83,7 @@ func newBufferQuota(memory *budget.Memory) *bufferQuota {
 func (q *bufferQuota) getMaxBufferSize() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return 1 << (bits.Len64(uint64(max(q.heldBytes+q.memory.GetAllowance(q.heldBytes), minScarceBufferSize))) - 1)
+	return units.RoundDownToPowerOfTwo(max(q.heldBytes+q.memory.GetAllowance(q.heldBytes), minScarceBufferSize))
 }
 
 // acquire waits until the stream may fill a buffer of size bytes.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math/bits"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
@@ -37,7 +36,7 @@ func (o Options) chooseExtentSize(fileSize, depotFreeBytes int64) int64 {
 func fitExtentSize(size, fileSize, depotFreeBytes int64) int64 {
 	size = min(size, depotFreeBytes/minExtentsPerDepot)
 	size = min(max(size, fileSize/(targetExtentCount*minExtentsPerDepot), 1<<10), exnode.MaxExtentSize)
-	return 1 << (bits.Len64(uint64(size)) - 1)
+	return units.RoundDownToPowerOfTwo(size)
 }
 
 // byteRange is the offsets in [start, end).
