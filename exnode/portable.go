@@ -81,7 +81,8 @@ func encodeEntry(file File) *entryRecord {
 func (r *entryRecord) decode() File {
 	var tree Tree
 	for _, mark := range r.Unfinished {
-		if mark.IsDirect = true; r.Type == TypeDirectory {
+		mark.IsDirect = true
+		if r.Type == TypeDirectory {
 			tree.Unfinished = append(tree.Unfinished, mark)
 		}
 	}

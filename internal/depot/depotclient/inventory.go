@@ -60,7 +60,8 @@ func (c *Client) FenceTags(ctx context.Context, depot exnode.Depot, tags []uint6
 		if err != nil {
 			return nil, newUnreachableError(depot, err)
 		}
-		if ids = append(ids, page...); response.GetNextCursor() <= request.Cursor {
+		ids = append(ids, page...)
+		if response.GetNextCursor() <= request.Cursor {
 			return ids, nil
 		}
 		request.Cursor = response.GetNextCursor()

@@ -217,7 +217,8 @@ func TestOneFailedCallLosesNothingAndCorruptsNothing(t *testing.T) {
 					if operation == disktest.Stat && path != "/depot" {
 						return // there are too many to try each
 					}
-					if callCount++; callCount == failingCall {
+					callCount++
+					if callCount == failingCall {
 						failure, err = fmt.Sprintf("%s of %s failed", operation, path), syscall.EIO
 					}
 				})

@@ -41,7 +41,8 @@ func (t *transaction) changeAccess(request *pb.ChangeAccessRequest) (*pb.ChangeA
 		case connect.CodeOf(err) != connect.CodePermissionDenied:
 			return nil, err
 		default:
-			if response.RefusedEntries++; response.GetFirstRefusedPath() == nil {
+			response.RefusedEntries++
+			if response.GetFirstRefusedPath() == nil {
 				response.FirstRefusedPath = []byte(entry.Path)
 			}
 		}

@@ -111,7 +111,8 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 		return err
 	}
 	for child, err := range m.scanChildren(source, "") {
-		if m.mergedCount++; m.mergedCount > maxMergedEntries {
+		m.mergedCount++
+		if m.mergedCount > maxMergedEntries {
 			return reject(connect.CodeFailedPrecondition, "%q exists, and a move merges at most %d entries into existing directories", destination.Path, maxMergedEntries)
 		}
 		if err == nil {

@@ -32,7 +32,8 @@ func (t *transaction) leaseDirectories(request *pb.RevalidateRequest) error {
 			return err
 		}
 	}
-	if t.leaseRequest = request; len(request.GetScopes()) > 0 {
+	t.leaseRequest = request
+	if len(request.GetScopes()) > 0 {
 		t.setRow(newKey(tableReadLease), appendInt64(nil, int64(t.time)))
 	}
 	return nil
@@ -47,7 +48,8 @@ func (s *Store) updateReadLeases(t *transaction) {
 			scopes[index] = readlease.Scope{Path: string(scope.GetPath()), IsTree: scope.GetIsTree()}
 		}
 		s.readLeases.Acknowledge(holder, request.GetAfterRevision())
-		if s.readLeases.Grant(holder, scopes); request.GetRelease() {
+		s.readLeases.Grant(holder, scopes)
+		if request.GetRelease() {
 			s.readLeases.Release(holder)
 		}
 	}

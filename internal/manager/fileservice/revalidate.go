@@ -82,7 +82,8 @@ func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.C
 	isListed := map[readlease.Scope]bool{}
 	addScope := func(scopePath string, isTree bool) {
 		if scope := (readlease.Scope{Path: scopePath, IsTree: isTree}); !isListed[scope] {
-			if isListed[scope] = true; scopePath == root || !isHidden(access, path.Dir(scopePath)) {
+			isListed[scope] = true
+			if scopePath == root || !isHidden(access, path.Dir(scopePath)) {
 				outdated = append(outdated, &pb.CacheScope{Path: []byte(scopePath), IsTree: isTree})
 			}
 		}
@@ -95,7 +96,8 @@ func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.C
 		case change.Path == root || isTree && exnode.IsWithin(root, change.Path):
 			addScope(root, isTree)
 		case exnode.IsWithin(change.Path, root):
-			if addScope(path.Dir(change.Path), false); isTree {
+			addScope(path.Dir(change.Path), false)
+			if isTree {
 				addScope(change.Path, true)
 			}
 		}

@@ -226,7 +226,8 @@ func (r *Renewer) finishAttempt(depot catalog.Depot, err error) {
 		return
 	}
 	r.metrics.failedSweeps.Inc()
-	if state.failureCount++; state.failureCount == 1 {
+	state.failureCount++
+	if state.failureCount == 1 {
 		r.config.Logger.Warn("sweep failed", "depot", depot.ID, "address", depot.Address, "error", err)
 	}
 }

@@ -178,7 +178,8 @@ type replicatedLog struct {
 
 func (l replicatedLog) Propose(ctx context.Context, command []byte) (consensus.Result, error) {
 	for l.simulation.noQuorum.Load() {
-		if time.Sleep(time.Second); ctx.Err() != nil {
+		time.Sleep(time.Second)
+		if ctx.Err() != nil {
 			return consensus.Result{}, ctx.Err()
 		}
 	}

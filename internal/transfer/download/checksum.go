@@ -134,7 +134,8 @@ func (r *checksumRun) deliverJobs(ctx context.Context) error {
 			r.results.addError(job.err)
 			continue
 		}
-		if r.result.Files++; job.done != nil {
+		r.result.Files++
+		if job.done != nil {
 			r.result.ComputedFiles++
 			r.unstored = append(r.unstored, &pb.SetChecksumsRequest_Item{ContentId: uint64(job.file.Content), Checksums: pbconv.EncodeChecksums(job.file.Checksums)})
 		}
@@ -166,7 +167,8 @@ func (r *checksumRun) waitForJob(ctx context.Context, job *checksumJob) error {
 
 func (r *checksumRun) storeChecksums(ctx context.Context) error {
 	items := r.unstored
-	if r.unstored, r.storedAt = nil, time.Now(); len(items) == 0 {
+	r.unstored, r.storedAt = nil, time.Now()
+	if len(items) == 0 {
 		return nil
 	}
 	response, err := r.engine.catalog.Files.SetChecksums(ctx, &pb.SetChecksumsRequest{RequestId: managerclient.NewRequestID(), Items: items})

@@ -51,7 +51,8 @@ func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool
 func (e *Engine) listForExport(ctx context.Context, root string, unfinished *exnode.UnfinishedError) iter.Seq2[exnode.ExNode, error] {
 	return func(yield func(exnode.ExNode, error) bool) {
 		e.catalog.listTree(ctx, root, listing.Options{IncludeExtents: true})(func(node exnode.ExNode, err error) bool {
-			if unfinished.AddDirectory(node.File); node.Unreadable {
+			unfinished.AddDirectory(node.File)
+			if node.Unreadable {
 				err = listing.NewUnreadableError(node.File)
 			}
 			return yield(node, err)

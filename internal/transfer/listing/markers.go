@@ -36,7 +36,8 @@ func (r Reader) listWithMarkers(ctx context.Context, root string, options Option
 	yieldMarkersUpTo := func(sortKey string) bool {
 		for len(pending) > 0 && pending[len(pending)-1].Path <= sortKey {
 			marker := pending[len(pending)-1]
-			if pending, hiddenPath = pending[:len(pending)-1], marker.Path; !yield(marker, nil) {
+			pending, hiddenPath = pending[:len(pending)-1], marker.Path
+			if !yield(marker, nil) {
 				return false
 			}
 		}

@@ -64,7 +64,8 @@ func (c *Cache) listDirectories(l *load) (map[string]*directory, error) {
 		if err != nil {
 			return nil, err
 		}
-		if entryCount++; entryCount > l.entryLimit {
+		entryCount++
+		if entryCount > l.entryLimit {
 			return nil, errTooManyEntries
 		}
 		// A parent is missing if it was created behind the cursor. That change outdates it anyway.

@@ -72,7 +72,8 @@ func (u *treeImport) saveTree(destinationExists bool) error {
 	u.markUnfinished(unfinished)
 	var unfinishedSource exnode.UnfinishedError
 	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		if u.saveFile(u.newSourceFile(remotePath, node)); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
+		u.saveFile(u.newSourceFile(remotePath, node))
+		if len(node.Tree.Unfinished) > 0 && !u.options.Partial {
 			unfinishedSource.AddDirectory(node.File)
 			u.directories.recordWalkError()
 		}
