@@ -1,0 +1,57 @@
+package directory
+
+import (
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Status is a depot's report on itself.
+type Status struct {
+	CapacityBytes   int64
+	UsedBytes       int64
+	FreeBytes       int64
+	AllocationCount int64
+	MaxLease        time.Duration // L
+	ActiveTransfers int
+	Version         string // of its program; empty if that is too old to report one
+	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
+	DamagedAllocations int64
+	LastDamageAt       time.Time
+	// Cache is nil if the depot has no site cache. It is never modified.
+	Cache *pb.CacheStatus
+}
+
+// GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.
+func (s Status) GetLastDamageAge() time.Duration {
+	if s.DamagedAllocations == 0 {
+		return 0
+	}
+	return time.Since(s.LastDamageAt)
+}
+
+// Entry is what one manager knows about a depot. For one silence timeout after
+// the manager starts, a depot without a heartbeat is neither online nor offline.
+type Entry struct {
+	// Depot, Status, NodeName and StartedAt come from the last heartbeat, and are zero without one.
+	exnode.Depot
+	Status
+	NodeName  string
+	StartedAt time.Time
+
+	Online bool
+	// OfflineSince is zero unless the depot is offline.
+	OfflineSince time.Time
+	// LastHealthyAt is the time of the last heartbeat. It is zero if there was
+	// none, or if no manager could renew the depot's leases at that time.
+	LastHealthyAt time.Time
+	// LastGrantAt is the latest time accepted by [Directory.ReportGrant], or zero.
+	LastGrantAt time.Time
+
+	// blocker is what keeps the depot offline although its heartbeats arrive.
+	blocker string
+}
+
+// IsOffline reports whether the depot is known to be down.
+func (e Entry) IsOffline() bool { return !e.OfflineSince.IsZero() }
