@@ -11,7 +11,7 @@ import (
 )
 
 // isRequired reports whether the download is incomplete without the content of file, or the listing of a directory.
-func (t *transfer) isRequired(file exnode.File) bool {
+func (t *treeDownload) isRequired(file exnode.File) bool {
 	if file.Type == exnode.TypeDirectory {
 		return file.Path == t.remoteRoot || t.filter.MayContainSelected(t.getLocalName(file.Path))
 	}
@@ -20,7 +20,7 @@ func (t *transfer) isRequired(file exnode.File) bool {
 
 // addTree downloads the remote root as it is now. It delivers all that it can, and then fails if
 // something that the filter selects is unreadable, or is unfinished and allowsUnfinished is not set.
-func (e *Engine) addTree(ctx context.Context, t *transfer, allowsUnfinished bool) error {
+func (e *Engine) addTree(ctx context.Context, t *treeDownload, allowsUnfinished bool) error {
 	var unfinished exnode.UnfinishedError
 	err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
 		for node, err := range e.catalog.listTree(ctx, t.remoteRoot, t.selectListing(true)) {
@@ -70,7 +70,7 @@ func getLocalMode(mode fs.FileMode) fs.FileMode {
 
 // selectListing has the manager leave out what the filter cannot select. Beside includes it sends
 // no excludes, because the filter must also see an include's matches that are then excluded.
-func (t *transfer) selectListing(includeExtents bool) listing.Options {
+func (t *treeDownload) selectListing(includeExtents bool) listing.Options {
 	arguments := t.filter.Arguments
 	selection := listing.Options{IncludeExtents: includeExtents, Include: arguments.Includes, PatternRoots: arguments.RootPaths}
 	if len(selection.Include) == 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // previewEntry reports a selected file or symlink that the destination lacks. It reads local files, but no depot.
-func (t *transfer) previewEntry(ctx context.Context, node exnode.ExNode) {
+func (t *treeDownload) previewEntry(ctx context.Context, node exnode.ExNode) {
 	if !t.isSelected(node.File) || node.Type == exnode.TypeDirectory {
 		return
 	}

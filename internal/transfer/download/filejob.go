@@ -20,7 +20,7 @@ import (
 
 // fileJob writes extents of one content to one local file.
 type fileJob struct {
-	transfer     *transfer
+	transfer     *treeDownload
 	node         exnode.ExNode
 	localName    string
 	avoidedSites []exnode.Site
@@ -42,7 +42,7 @@ type fileJob struct {
 }
 
 // newFileJob returns a job that the transfer waits for. The caller must call startPlanner.
-func (t *transfer) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
+func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
 	job := &fileJob{
 		transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites,
 		onFinish: onFinish, done: make(chan struct{}), missing: missingSet{},

@@ -24,7 +24,7 @@ const maxPollWait = 5 * time.Second
 // everything that was saved at its root, so whatever it could not read is an error at the end.
 type follower struct {
 	catalog         *catalog
-	transfer        *transfer
+	transfer        *treeDownload
 	mirror          *mirror
 	timeout, linger time.Duration
 	isPartial       bool
@@ -40,7 +40,7 @@ type follower struct {
 	unreadable map[string]error
 }
 
-func newFollower(engine *Engine, t *transfer, options Options) *follower {
+func newFollower(engine *Engine, t *treeDownload, options Options) *follower {
 	return &follower{
 		catalog: engine.catalog, transfer: t, mirror: newMirror(t), timeout: engine.timeout, linger: options.Linger, isPartial: options.Partial,
 		unreadable: map[string]error{},

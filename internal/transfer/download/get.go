@@ -71,7 +71,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 	if options.Follow && options.OnDryRun != nil {
 		return Result{}, connect.NewError(connect.CodeInvalidArgument, errors.New("a dry run cannot follow an upload"))
 	}
-	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *transfer) error {
+	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		if options.Follow {
 			return newFollower(e, t, options).run(ctx)
 		}
@@ -91,7 +91,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 }
 
 // restartSuperseded downloads the new content of files that were replaced after they were listed.
-func (e *Engine) restartSuperseded(ctx context.Context, t *transfer) error {
+func (e *Engine) restartSuperseded(ctx context.Context, t *treeDownload) error {
 	for restartCount := 0; ; restartCount++ {
 		t.jobs.Wait()
 		paths := t.results.takeSuperseded()
@@ -120,7 +120,7 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 	if strings.HasSuffix(localPath, "/") {
 		localPath += "." // the root's name is not among the arguments, so its contents go into localPath
 	}
-	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *transfer) error {
+	return e.runTransfer(ctx, portable.Root, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		t.countTotals(portable.ExNodes())
 		var unfinished exnode.UnfinishedError
 		err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {

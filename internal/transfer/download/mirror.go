@@ -16,7 +16,7 @@ const maxPendingFiles = 256
 // and a path may be replaced, so it starts each state of a path once and lets
 // only one content write to a local file at a time. One goroutine uses it.
 type mirror struct {
-	transfer *transfer
+	transfer *treeDownload
 	saved    map[string]savedEntry
 	pending  map[string]*pendingFile
 	// changeCount counts the saved entries that were new or different.
@@ -39,7 +39,7 @@ type localState struct {
 	linkTarget string
 }
 
-func newMirror(t *transfer) *mirror {
+func newMirror(t *treeDownload) *mirror {
 	return &mirror{transfer: t, saved: map[string]savedEntry{}, pending: map[string]*pendingFile{}}
 }
 

@@ -19,7 +19,7 @@ import (
 // cache: the saved exNode decides, and an extent is kept only if the same range
 // with the same digest was written.
 type pendingFile struct {
-	transfer *transfer
+	transfer *treeDownload
 	partial  *destination.Partial
 	// claims are sorted and disjoint, so that no two prefetches write the same bytes.
 	claims     []*claim
@@ -32,7 +32,7 @@ type claim struct {
 	isWritten   bool
 }
 
-func openPendingFile(t *transfer, remotePath string) (*pendingFile, error) {
+func openPendingFile(t *treeDownload, remotePath string) (*pendingFile, error) {
 	partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0) // its bytes are not decided yet
 	if err := partial.Resume(); err != nil {
 		partial.Close()

@@ -25,7 +25,7 @@ func newValidHistory() *History {
 			{Interval: Interval{5, 6}, Kind: Get, Path: "/a", Outcome: Succeeded, State: FileState{Size: 9}},
 		},
 		Observations: []Observation{{
-			Interval: Interval{2, 3}, Occasion: AfterPut, Path: "/a", Size: 9,
+			Interval: Interval{2, 3}, Trigger: AfterPut, Path: "/a", Size: 9,
 			Extents: []ObservedExtent{{Replicas: []ObservedReplica{newReplica("x"), newReplica("y")}}},
 		}},
 	}
@@ -45,8 +45,8 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 	violations := map[string]func(*History, *ObservedReplica){
 		"saved means k sites with T left": func(_ *History, r *ObservedReplica) { r.ActualExpiry = time.Millisecond },
 		"leases are not overstated":       func(_ *History, r *ObservedReplica) { r.ClaimedExpiry = time.Hour },
-		"listed replicas are never freed": func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = Periodic, Absent },
-		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Occasion, r.Answer = AfterRepair, Unreachable },
+		"listed replicas are never freed": func(h *History, r *ObservedReplica) { h.Observations[0].Trigger, r.Answer = Periodic, Absent },
+		"extents are back at k within W":  func(h *History, r *ObservedReplica) { h.Observations[0].Trigger, r.Answer = AfterRepair, Unreachable },
 		"no lease lapses":                 func(h *History, r *ObservedReplica) { h.Expiries = []Expiry{{At: 4, Allocation: r.Allocation}} },
 		"downloads are exact":             func(h *History, _ *ObservedReplica) { h.Operations[2].HasWrongBytes = true },
 		"changes are linearizable":        func(h *History, _ *ObservedReplica) { h.Operations[1].State.TargetReplicas = 3 },
@@ -54,7 +54,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 		"uploads without k sites fail":    func(h *History, _ *ObservedReplica) { h.Operations[0].IsPastPromise = true },
 		"most requests succeed":           func(h *History, _ *ObservedReplica) { h.Operations[0].Outcome = Unknown },
 		"only faults take an extent below k": func(h *History, r *ObservedReplica) {
-			h.Observations[0].Occasion, r.Site = Periodic, "y"
+			h.Observations[0].Trigger, r.Site = Periodic, "y"
 			h.Faults = []Fault{{Interval: Interval{1, 3}, DamagedAddresses: []string{"y"}}} // a listed site explains no missing one
 		},
 		"every file is readable at the end": func(h *History, _ *ObservedReplica) {
@@ -88,7 +88,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 func TestCorruptReplicaFailsUnlessItsDepotWasDamagedSinceItsCreation(t *testing.T) {
 	const notRepaired, notIntact = "extents are back at k within W", "listed replicas are never freed"
 	h := newValidHistory()
-	h.Observations[0].Occasion, h.Observations[0].Extents[0].Replicas[0].Answer = AfterRepair, Corrupt
+	h.Observations[0].Trigger, h.Observations[0].Extents[0].Replicas[0].Answer = AfterRepair, Corrupt
 	require.Equal(t, []string{notRepaired, notIntact}, listFailedChecks(h))
 
 	h.Faults = []Fault{{Interval: Interval{1, 3}, DamagedAddresses: []string{"x"}}}
@@ -96,8 +96,8 @@ func TestCorruptReplicaFailsUnlessItsDepotWasDamagedSinceItsCreation(t *testing.
 
 	// The same fault does not explain a replica that was created on that depot an hour later.
 	before, after := newValidHistory().Observations[0], newValidHistory().Observations[0]
-	before.Occasion, before.Interval = Periodic, Interval{time.Hour, time.Hour}
-	after.Occasion, after.Interval = Periodic, Interval{2 * time.Hour, 2 * time.Hour}
+	before.Trigger, before.Interval = Periodic, Interval{time.Hour, time.Hour}
+	after.Trigger, after.Interval = Periodic, Interval{2 * time.Hour, 2 * time.Hour}
 	replica := &after.Extents[0].Replicas[0]
 	replica.Allocation, replica.Answer = exnode.AllocationID{'z'}, Corrupt
 	h.Observations = []Observation{before, after}
@@ -137,7 +137,7 @@ func TestRefusalIsDueOnlyDuringAShortage(t *testing.T) {
 
 func TestReplicaBehindAPartitionDoesNotCountAsRepaired(t *testing.T) {
 	h := newValidHistory()
-	h.Observations[0].Occasion = AfterRepair
+	h.Observations[0].Trigger = AfterRepair
 	h.Faults = []Fault{{Interval: Interval{0, 3}, IsolatedAddresses: []string{"x"}}}
 	require.Equal(t, []string{"extents are back at k within W"}, listFailedChecks(h))
 }

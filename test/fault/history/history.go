@@ -107,25 +107,25 @@ const (
 	Unreachable Answer = "unreachable"
 )
 
-// Occasion is the reason for an observation.
-type Occasion string
+// Trigger is the reason for an observation.
+type Trigger string
 
-// The occasions.
+// The triggers.
 const (
-	Periodic    Occasion = "periodic"
-	AfterPut    Occasion = "after put"           // of exactly the version that a put acknowledged
-	AfterRepair Occasion = "after repair window" // depots re-read the bytes
-	PastPromise Occasion = "past promise"
+	Periodic    Trigger = "periodic"
+	AfterPut    Trigger = "after put"           // of exactly the version that a put acknowledged
+	AfterRepair Trigger = "after repair window" // depots re-read the bytes
+	PastPromise Trigger = "past promise"
 )
 
 // Observation is a file's exNode, with each depot's own answer about its
 // replica. The exNode is read both before and after the depots are asked.
 type Observation struct {
 	Interval
-	Occasion Occasion
-	Path     string
-	Size     int64
-	Extents  []ObservedExtent
+	Trigger Trigger
+	Path    string
+	Size    int64
+	Extents []ObservedExtent
 }
 
 // ObservedExtent is one extent of an Observation.

@@ -12,12 +12,12 @@ import (
 // ObservationInterval is the time between two periodic observations of a file.
 const ObservationInterval = 500 * time.Millisecond
 
-// listExtents yields the extents observed on one of the occasions, or on any if none is given.
-func (h *History) listExtents(occasions ...Occasion) iter.Seq2[*Observation, ObservedExtent] {
+// listExtents yields the extents observed for one of the triggers, or for any if none is given.
+func (h *History) listExtents(triggers ...Trigger) iter.Seq2[*Observation, ObservedExtent] {
 	return func(yield func(*Observation, ObservedExtent) bool) {
 		for index := range h.Observations {
 			observation := &h.Observations[index]
-			if len(occasions) > 0 && !slices.Contains(occasions, observation.Occasion) {
+			if len(triggers) > 0 && !slices.Contains(triggers, observation.Trigger) {
 				continue
 			}
 			for _, extent := range observation.Extents {
@@ -181,15 +181,15 @@ func (h *History) checkListedSites(result *Result) {
 // checkLapses compares the depots' expiry records with the last time that each
 // allocation was listed. Unlisted allocations are garbage, and are meant to expire.
 func (h *History) checkLapses(result *Result) {
-	type sighting struct {
+	type replicaObservation struct {
 		at            time.Duration
 		path, address string
 	}
-	lastSightings := make(map[exnode.AllocationID]sighting)
+	lastObservations := make(map[exnode.AllocationID]replicaObservation)
 	for observation, extent := range h.listExtents() {
 		for _, replica := range extent.Replicas {
-			if observation.From >= lastSightings[replica.Allocation].at {
-				lastSightings[replica.Allocation] = sighting{observation.From, observation.Path, replica.Address}
+			if observation.From >= lastObservations[replica.Allocation].at {
+				lastObservations[replica.Allocation] = replicaObservation{observation.From, observation.Path, replica.Address}
 			}
 		}
 	}
@@ -197,7 +197,7 @@ func (h *History) checkLapses(result *Result) {
 	for _, expiry := range h.Expiries {
 		expiryTimes[expiry.Allocation] = expiry.At
 	}
-	for allocation, last := range lastSightings {
+	for allocation, last := range lastObservations {
 		expiredAt, hasExpired := expiryTimes[allocation]
 		hasLapsed := hasExpired && expiredAt <= last.at+3*ObservationInterval &&
 			!h.wasDamaged(last.address, Interval{expiredAt - h.MaxLease, expiredAt})

@@ -37,8 +37,8 @@ func newObserver(record *history.History, config client.Config) (*Observer, erro
 }
 
 // observeTree records an observation of every file below root.
-func (o *Observer) observeTree(ctx context.Context, root string, occasion history.Occasion) ([]history.Observation, error) {
-	return o.observeFiles(ctx, root, occasion, o.history.Now(), 0)
+func (o *Observer) observeTree(ctx context.Context, root string, trigger history.Trigger) ([]history.Observation, error) {
+	return o.observeFiles(ctx, root, trigger, o.history.Now(), 0)
 }
 
 // observePeriodically skips the rounds in which the catalog is unavailable.
@@ -61,7 +61,7 @@ type question struct {
 }
 
 // observeFiles observes the files at or below path; if version is not zero, only those with that version.
-func (o *Observer) observeFiles(ctx context.Context, path string, occasion history.Occasion, from time.Duration, version exnode.Version) ([]history.Observation, error) {
+func (o *Observer) observeFiles(ctx context.Context, path string, trigger history.Trigger, from time.Duration, version exnode.Version) ([]history.Observation, error) {
 	files, err := o.readExNodes(ctx, path)
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 		if version != 0 && file.Version != version {
 			continue
 		}
-		observation := history.Observation{Occasion: occasion, Path: file.Path, Size: file.Size}
+		observation := history.Observation{Trigger: trigger, Path: file.Path, Size: file.Size}
 		for _, extent := range file.extents {
 			records := make([]history.ObservedReplica, len(extent.Replicas))
 			for index, replica := range extent.Replicas {
@@ -88,7 +88,7 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 	}
 
 	ask, timeout := o.depots.Probe, probeTimeout
-	if occasion == history.AfterRepair || occasion == history.PastPromise {
+	if trigger == history.AfterRepair || trigger == history.PastPromise {
 		ask, timeout = o.verifyAllocations, verifyTimeout
 	}
 	var group sync.WaitGroup
@@ -104,7 +104,7 @@ func (o *Observer) observeFiles(ctx context.Context, path string, occasion histo
 	}
 	history.Append(o.history, &o.history.Observations, observations...)
 	for depot, depotQuestions := range questions {
-		if occasion == history.AfterPut && depotQuestions[0].record.Answer == history.Unreachable {
+		if trigger == history.AfterPut && depotQuestions[0].record.Answer == history.Unreachable {
 			o.retries.Go(func() { o.retryDepot(ctx, path, depot, depotQuestions) })
 		}
 	}

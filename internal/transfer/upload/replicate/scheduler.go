@@ -56,7 +56,7 @@ type Scheduler struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	leases     *leaseKeeper
+	leases     *leaseRefresher
 	flow       *link.Flow
 	health     *link.Health
 	dispatched chan struct{} // has a value if the queue may have become shorter
@@ -75,7 +75,7 @@ type Scheduler struct {
 func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, dispatched: make(chan struct{}, 1),
-		leases: newLeaseKeeper(config.Depots, config.Network.Health), chains: newChainPool(config),
+		leases: newLeaseRefresher(config.Depots, config.Network.Health), chains: newChainPool(config),
 		transfers: map[*transfer]struct{}{}, repeatBudget: initialRepeatBytes,
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)

@@ -73,7 +73,7 @@ func (t *transfer) getProgress() []depotclient.HopProgress {
 
 // run returns one outcome per extent. Every attempt has new keys, so that a delayed request of an
 // earlier attempt cannot affect its allocations.
-func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseKeeper, epoch uint64) []outcome {
+func (t *transfer) run(ctx context.Context, client DepotClient, leases *leaseRefresher, epoch uint64) []outcome {
 	outcomes := make([]outcome, len(t.extents))
 	for index, extent := range t.extents {
 		replicas := make([]Replica, len(t.chain.depots))

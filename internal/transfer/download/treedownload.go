@@ -24,10 +24,10 @@ import (
 // plannerCount is how many files are compared with the destination, or split into pieces, at once.
 const plannerCount = 8
 
-// transfer is one download of a tree. It is a pipeline with backpressure: one
+// treeDownload is one download of a tree. It is a pipeline with backpressure: one
 // goroutine adds entries, planners split files into pieces, the batcher
 // fetches and writes them, and publishers sync and rename the complete files.
-type transfer struct {
+type treeDownload struct {
 	remoteRoot, localPath string
 	filter                *pattern.Filter
 	results               *resultCollector
@@ -49,7 +49,7 @@ type transfer struct {
 
 // runTransfer calls addEntries, and waits for the files that it adds.
 func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, options Options,
-	addEntries func(context.Context, *transfer) error,
+	addEntries func(context.Context, *treeDownload) error,
 ) (Result, error) {
 	filter, err := newFilter(remoteRoot, localPath, options)
 	if err != nil {
@@ -58,7 +58,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	e.cache.RefreshDepots() // while the tree is listed
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
-	t := &transfer{
+	t := &treeDownload{
 		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, options: options,
 		results: newResultCollector(options.OnProgress, options.OnNotice), slots: newFileSlots(),
 	}
@@ -91,7 +91,7 @@ func newFilter(remoteRoot, localPath string, options Options) (*pattern.Filter, 
 	return pattern.NewFilter(options.Include, options.Exclude, rootPaths...)
 }
 
-func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
+func (t *treeDownload) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
 	for node, err := range nodes {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -105,7 +105,7 @@ func (t *transfer) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, er
 }
 
 // addEntry starts the download of one entry, if the filter selects it.
-func (t *transfer) addEntry(ctx context.Context, node exnode.ExNode) {
+func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 	if t.options.OnDryRun != nil {
 		t.previewEntry(ctx, node)
 		return
@@ -127,14 +127,14 @@ func (t *transfer) addEntry(ctx context.Context, node exnode.ExNode) {
 }
 
 // startFile blocks while every planner is busy.
-func (t *transfer) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
+func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
 	job := t.newFileJob(node, avoidedSites, (*fileJob).publishFile)
 	job.startPlanner(func() error { return job.planFile(ctx) })
 	return job
 }
 
 // openDestination does nothing after its first call.
-func (t *transfer) openDestination(first exnode.File) (err error) {
+func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	if t.directory != "" {
 		return nil
 	}
@@ -181,14 +181,14 @@ func resolveFileDestination(localPath string, file exnode.File) (directory, name
 	}
 }
 
-func (t *transfer) getLocalName(remotePath string) string {
+func (t *treeDownload) getLocalName(remotePath string) string {
 	if remotePath == t.remoteRoot {
 		return t.rootName
 	}
 	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
 }
 
-func (t *transfer) isSelected(file exnode.File) bool {
+func (t *treeDownload) isSelected(file exnode.File) bool {
 	isDirectory := file.Type == exnode.TypeDirectory
 	if file.Path == t.remoteRoot {
 		return isDirectory || t.filter.IsSelected(path.Base(file.Path), false)
@@ -197,7 +197,7 @@ func (t *transfer) isSelected(file exnode.File) bool {
 }
 
 // countTotals leaves the totals unknown if nodes fails.
-func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
+func (t *treeDownload) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 	if t.results.onProgress == nil {
 		return
 	}
@@ -215,7 +215,7 @@ func (t *transfer) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 }
 
 // recordError aborts the transfer only for an error that every other file would get too.
-func (t *transfer) recordError(remotePath string, err error) {
+func (t *treeDownload) recordError(remotePath string, err error) {
 	switch {
 	case errors.Is(err, fetch.ErrSuperseded):
 		t.results.addSuperseded(remotePath)
