@@ -63,9 +63,11 @@ func (r Reader) listWithMarkers(ctx context.Context, root string, options Option
 		if (!isRoot || includesRoot || !isDirectory) && !yield(entry, nil) {
 			return
 		}
-		if marker, found := entry.GetUnfinishedMarker(); found && marker.Path > options.StartAfter && isRoot {
+		switch marker, found := entry.GetUnfinishedMarker(); {
+		case !found:
+		case isRoot && marker.Path > options.StartAfter:
 			pending = slices.Insert(pending, 0, Entry{File: marker})
-		} else if found && !isRoot && options.Recursive {
+		case !isRoot && options.Recursive:
 			pending = append(pending, Entry{File: marker})
 		}
 	}
