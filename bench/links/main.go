@@ -105,6 +105,12 @@ func buildMissingBinaries(ctx context.Context, directory string) (err error) {
 
 // measureScenario runs inside the scenario's network.
 func measureScenario(ctx context.Context, s scenario, binaries []string) error {
+	if s.hasManyClients {
+		// Otherwise 100 Go runtimes that look for work on every core make the machine the limit.
+		if err := os.Setenv("GOMAXPROCS", "1"); err != nil {
+			return err
+		}
+	}
 	control, err := measureRoofline(ctx)
 	if err != nil {
 		return err

@@ -19,6 +19,8 @@ type scenario struct {
 	name, description string
 	network           string // the flags of bench/wan
 	depotsPerSite     int
+	siteCount         int // if set, this many sites all have depots
+	hasManyClients    bool
 	run               func(*trial) error
 }
 
@@ -41,6 +43,8 @@ var scenarios = []scenario{
 	{name: "real-data", description: "100 Mbit/s; copies of the directory -data, which may compress", network: "-mbit 100", run: measureRealData},
 	{name: "site-cache", description: "100 Mbit/s; eight readers of one run at a site with depots, and a later one", network: "-mbit 100", run: measureSiteCache},
 	{name: "lossy-cache", description: "the same with 0.1% loss", network: "-mbit 100 -loss 0.001", run: measureSiteCache},
+	{name: "many-writers", description: "100 Mbit/s; 100 writers of 4 MiB at four sites", network: "-mbit 100", hasManyClients: true, run: measureManyWriters},
+	{name: "many-sites", description: "40 sites of 1 to 100 Mbit/s and 10 to 200 ms; 20 writers, and 80 readers of a few busy runs", network: formatManySiteNetwork(), depotsPerSite: 1, siteCount: manySiteCount, hasManyClients: true, run: measureManySites},
 	{name: "lossy-faults", description: "lossy, with a tenth of the depots silent and a site lost on the way", network: lossyNetwork, depotsPerSite: 5, run: measureFaults},
 	{name: "unequal-faults", description: "unequal, with the same faults", network: unequalNetwork, depotsPerSite: 5, run: measureFaults},
 }

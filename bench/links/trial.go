@@ -49,7 +49,7 @@ func runTrial(ctx context.Context, s scenario, binary string, control roofline, 
 		return err
 	}
 	defer os.RemoveAll(t.directory)
-	if err := t.startCluster(binary, cmp.Or(s.depotsPerSite, 2)); err != nil {
+	if err := t.startCluster(binary, s); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, t.Down()) }()
@@ -57,11 +57,11 @@ func runTrial(ctx context.Context, s scenario, binary string, control roofline, 
 }
 
 // startCluster goes through the command line, which is the same in every release.
-func (t *trial) startCluster(binary string, depotsPerSite int) (err error) {
-	topology := testbed.NewTopology(firstReaderIndex+readerCount, depotsPerSite, true)
+func (t *trial) startCluster(binary string, s scenario) (err error) {
+	topology := testbed.NewTopology(cmp.Or(s.siteCount, firstReaderIndex+readerCount), cmp.Or(s.depotsPerSite, 2), true)
 	for index := range topology.Sites {
 		topology.Sites[index].Manager = index < managerCount
-		if index >= storageSiteCount {
+		if index >= cmp.Or(s.siteCount, storageSiteCount) {
 			topology.Sites[index].Depots = nil
 		}
 	}

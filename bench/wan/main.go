@@ -23,7 +23,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const siteCount = 250
+const (
+	siteCount        = 250
+	commandNiceValue = 19
+)
 
 type options struct {
 	defaults   siteConfig
@@ -91,6 +94,10 @@ func runInNetwork(o options, arguments []string) error {
 	defer network.printTraffic(os.Stderr)
 
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt) // the command needs the network while it cleans up
+	// The command inherits this thread's nice value. Many busy processes would otherwise delay the packets, which looks like a queue.
+	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, commandNiceValue); err != nil {
+		return fmt.Errorf("set the command's nice value to %d: %w", commandNiceValue, err)
+	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	return command.Run()
