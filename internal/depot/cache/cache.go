@@ -14,16 +14,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
 )
 
 const (
-	// maxRequestedBytes bounds the blocks that the requests in progress can keep in memory.
-	maxRequestedBytes = 512 << 20
+	// maxPinnedBytes bounds what the requests in progress can keep in memory. A block counts once, however many share it.
+	maxPinnedBytes = 512 << 20
+	// partOverhead is about the memory that a request needs for each of its blocks.
+	partOverhead = 128
 	// hashesIndex is the block index under which an extent's hash list is cached.
 	hashesIndex = -1
 )
@@ -48,7 +48,6 @@ type Config struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	config              Config
-	requestedBytes      *semaphore.Weighted
 	wakeWriter          chan struct{}
 	hitBytes, missBytes atomic.Int64
 	// evictionMutex is held until evicted files are deleted, so that Clear also waits for those. It is taken before mutex.
@@ -62,6 +61,7 @@ type Cache struct {
 	segments          []*segment // oldest first
 	sizeBytes         int64      // of the segments
 	lastSegmentNumber uint64
+	pinnedBytes       int64
 }
 
 // extentKey includes a read key, so that a digest alone finds nothing.
@@ -86,11 +86,44 @@ type block struct {
 	expiresAt time.Time
 	segment   *segment
 	location
+	// pinnedBytes count toward maxPinnedBytes while any request refers to the block.
+	referenceCount, pinnedBytes int32
+}
+
+// getLength returns the size of the block or hash list.
+func (k blockKey) getLength() int64 {
+	if k.index == hashesIndex {
+		return int64(exnode.CountBlocks(k.length) * exnode.HashSize)
+	}
+	return min(exnode.BlockSize, k.length-int64(k.index)*exnode.BlockSize)
+}
+
+// getPinCost returns what one more reference adds to the pinned bytes. It requires the cache's mutex.
+func (b *block) getPinCost() int64 {
+	if b.referenceCount > 0 || b.segment != nil {
+		return 0
+	}
+	return b.key.getLength()
+}
+
+func (c *Cache) pinLocked(pinned *block) {
+	cost := pinned.getPinCost()
+	pinned.referenceCount, pinned.pinnedBytes, c.pinnedBytes = pinned.referenceCount+1, pinned.pinnedBytes+int32(cost), c.pinnedBytes+cost
+}
+
+// unpinLocked accepts nil.
+func (c *Cache) unpinLocked(pinned *block) {
+	if pinned == nil {
+		return
+	}
+	if pinned.referenceCount--; pinned.referenceCount == 0 {
+		pinned.pinnedBytes, c.pinnedBytes = 0, c.pinnedBytes-int64(pinned.pinnedBytes)
+	}
 }
 
 // New returns an empty cache without touching the disk. It writes blocks only while Run runs.
 func New(config Config) *Cache {
-	return &Cache{config: config, requestedBytes: semaphore.NewWeighted(maxRequestedBytes), wakeWriter: make(chan struct{}, 1), blocks: map[blockKey]*block{}}
+	return &Cache{config: config, wakeWriter: make(chan struct{}, 1), blocks: map[blockKey]*block{}}
 }
 
 // Status is a snapshot of a cache's counters.

@@ -62,6 +62,10 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		defer writer.Wait()
 		defer cancel()
 		test(t, f)
+		synctest.Wait()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		require.Zero(t, f.pinnedBytes, "every request has ended")
 	})
 }
 
@@ -292,18 +296,34 @@ func TestRequestsBeyondTheMemoryLimitAreRefused(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		var requests []*Request
 		for {
-			request, err := f.BeginRequest(t.Context(), fromPaused, []wire.CachedLoadItem{newItem(0, blockCount)})
+			item := newItem(0, blockCount)
+			item.CacheKey = exnode.NewManageKey().ReadKey()
+			request, err := f.BeginRequest(t.Context(), fromPaused, []wire.CachedLoadItem{item})
 			if err != nil {
 				require.ErrorIs(t, err, ErrBusy)
 				break
 			}
 			requests = append(requests, request)
 		}
-		require.InDelta(t, maxRequestedBytes/extentLength, len(requests), 1)
+		require.InDelta(t, maxPinnedBytes/extentLength, len(requests), 1)
 		for _, request := range requests {
 			request.Close()
 		}
 		require.Equal(t, wire.CacheMiss, f.checkRead(fromSource, 0, blockCount))
+	})
+}
+
+func TestSharedBlocksCountOnceTowardTheMemoryLimit(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		var requests []*Request
+		for range 4 * maxPinnedBytes / extentLength {
+			request, err := f.BeginRequest(t.Context(), fromPaused, []wire.CachedLoadItem{newItem(0, blockCount)})
+			require.NoError(t, err)
+			requests = append(requests, request)
+		}
+		for _, request := range requests {
+			request.Close()
+		}
 	})
 }
 

@@ -34,15 +34,15 @@ type Request struct {
 	// Result describes the blocks as they were when the request began.
 	Result wire.CacheResult
 
-	cache       *Cache
-	ctx         context.Context
-	cancel      context.CancelFunc
-	options     wire.CachedLoadOptions
-	parts       []part // those not yet written, in the order of the response
-	byteCount   int64
-	replanCount int
-	fetches     sync.WaitGroup
-	reader      segmentReader
+	cache         *Cache
+	ctx           context.Context
+	cancel        context.CancelFunc
+	options       wire.CachedLoadOptions
+	parts         []part // those not yet written, in the order of the response
+	overheadBytes int64
+	replanCount   int
+	fetches       sync.WaitGroup
+	reader        segmentReader
 }
 
 // part is a block or a hash list in a response.
@@ -63,19 +63,44 @@ func (c *Cache) BeginRequest(ctx context.Context, options wire.CachedLoadOptions
 		}
 		if item.WithHashes {
 			addPart(hashesIndex)
-			r.byteCount += int64(exnode.CountBlocks(item.AllocationLength) * exnode.HashSize)
 		}
 		for offset := item.Offset; offset < item.Offset+item.Length; offset += exnode.BlockSize {
 			addPart(int(offset / exnode.BlockSize))
 		}
-		r.byteCount += item.Length
 	}
-	if !c.requestedBytes.TryAcquire(r.byteCount) {
+	r.overheadBytes = int64(len(r.parts)) * partOverhead
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pinnedBytes+r.overheadBytes+r.sumPinCostsLocked() > maxPinnedBytes {
 		return nil, ErrBusy
 	}
+	c.pinnedBytes += r.overheadBytes
 	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.Result = r.planParts()
+	r.Result = r.planPartsLocked()
 	return r, nil
+}
+
+func (r *Request) sumPinCostsLocked() (byteCount int64) {
+	now := time.Now()
+	for _, planned := range r.parts {
+		if found := r.cache.findLocked(planned.key, now); found != nil {
+			byteCount += found.getPinCost()
+		} else {
+			byteCount += planned.key.getLength()
+		}
+	}
+	return byteCount
+}
+
+// removeParts drops the first count parts, and their references to blocks.
+func (r *Request) removeParts(count int) {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	for _, removed := range r.parts[:count] {
+		r.cache.unpinLocked(removed.block)
+	}
+	clear(r.parts[:count])
+	r.parts = r.parts[count:]
 }
 
 // Close cancels the request's fetches. The requests that shared them fetch the remaining blocks themselves.
@@ -83,27 +108,29 @@ func (r *Request) Close() {
 	r.cancel()
 	r.fetches.Wait()
 	r.reader.close()
-	r.cache.requestedBytes.Release(r.byteCount)
+	r.removeParts(len(r.parts))
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	r.cache.pinnedBytes -= r.overheadBytes
 }
 
-// planParts finds the block of each part that the request is not already fetching, and starts one fetch for those that need it.
-func (r *Request) planParts() wire.CacheResult {
+// planPartsLocked finds the block of each part that the request is not already fetching, and starts one fetch for those that need it.
+func (r *Request) planPartsLocked() wire.CacheResult {
 	c, started, now := r.cache, &fetch{cache: r.cache, options: r.options}, time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	hasPending, hasOthers := false, false
 	for index := range r.parts {
 		planned := &r.parts[index]
 		if planned.isMiss {
 			continue
 		}
+		c.unpinLocked(planned.block)
 		if planned.block = c.findLocked(planned.key, now); planned.block == nil {
 			planned.block = &block{key: planned.key, done: make(chan struct{})}
 			c.blocks[planned.key], planned.isMiss = planned.block, true
 		} else if running := planned.block.fetch; running != nil {
 			planned.isMiss = running.options.Attempt < r.options.Attempt
 		}
-		if planned.isMiss {
+		if c.pinLocked(planned.block); planned.isMiss {
 			planned.block.fetch = started
 			started.addBlock(planned.block, planned.sourceKey)
 		}
@@ -145,7 +172,7 @@ func (r *Request) writeItem(response Response, itemIndex int) error {
 	}
 	if err != nil {
 		for hasMoreParts() {
-			r.parts = r.parts[1:]
+			r.removeParts(1)
 		}
 		return nil
 	}
@@ -156,7 +183,7 @@ func (r *Request) writeItem(response Response, itemIndex int) error {
 		if written := r.parts[0]; !written.isMiss && written.key.index != hashesIndex {
 			r.cache.hitBytes.Add(int64(len(data)))
 		}
-		if r.parts = r.parts[1:]; !hasMoreParts() {
+		if r.removeParts(1); !hasMoreParts() {
 			return nil
 		}
 		if data, err = r.readFirstPart(response); err != nil {
@@ -180,7 +207,9 @@ func (r *Request) readFirstPart(response Response) ([]byte, error) {
 		}
 		// Another request's fetch failed, or the block was evicted or damaged.
 		first.isMiss = false
-		r.planParts()
+		r.cache.mutex.Lock()
+		r.planPartsLocked()
+		r.cache.mutex.Unlock()
 	}
 }
 

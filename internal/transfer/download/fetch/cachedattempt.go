@@ -16,32 +16,39 @@ import (
 // fails to deliver is read directly, so a cache can cost time but cannot cause an error or a report.
 
 const (
-	// maxCachedAttempts lets a late attempt be replaced once through the cache, so that a slow source is replaced for all readers.
-	maxCachedAttempts = 2
+	// A late or broken attempt is replaced through a cache, so that the site's readers still share one fetch. A task makes
+	// at most maxCachedAttempts, and at most maxUnprovenAttempts through a cache that has delivered nothing lately.
+	maxCachedAttempts, maxUnprovenAttempts = 6, 2
 	// cachedLateFactor applies to an attempt that shares a fetch, since that may be longer and its own reader
-	// replaces a slow source. It also applies to the last attempt: on a congested link, direct reads only add load.
+	// replaces a slow source. Each replacement adds it once more: on a congested link, further ones only add load.
 	cachedLateFactor = 4
 )
 
 // route is the way to a replica. The zero value is direct.
 type route struct {
 	cache exnode.Depot
-	// attemptIndex counts the task's earlier attempts through a cache.
+	// attemptIndex counts the task's earlier attempts through this cache.
 	attemptIndex int
 }
 
 func (r route) isCached() bool { return r != route{} }
 
-func (r route) isLastAttempt() bool { return r.attemptIndex == maxCachedAttempts-1 }
+func (r route) isReplacement() bool { return r.attemptIndex > 0 }
 
 func (j *job) chooseRoute(t *task, source exnode.Depot, now time.Time) route {
-	if source.Site == j.config.Site || t.cachedAttemptCount >= maxCachedAttempts {
+	if source.Site == j.config.Site || source == t.failedSource || len(t.usedCaches) >= maxCachedAttempts {
 		return route{}
 	}
-	if cache := j.config.Cache.chooseDepot(t.Extent, now); cache != (exnode.Depot{}) {
-		return route{cache, t.cachedAttemptCount}
+	chosen := route{cache: j.config.Cache.chooseDepot(t.Extent, now)}
+	for _, id := range t.usedCaches {
+		if id == chosen.cache.ID {
+			chosen.attemptIndex++
+		}
 	}
-	return route{}
+	if chosen.attemptIndex >= maxUnprovenAttempts && !j.config.Cache.isDelivering(chosen.cache.ID) {
+		return route{}
+	}
+	return chosen
 }
 
 // omitLateSources prefers the replicas that no running attempt is reading through a cache.
@@ -70,12 +77,15 @@ func (t *task) preferFailedSource(best []exnode.Replica) []exnode.Replica {
 func (a *attempt) prepareCachedLoad(items []depotclient.LoadItem) loadFunc {
 	for index, request := range a.requests {
 		items[index].CacheKey = getCacheKey(request.task.Extent)
-		request.task.cachedAttemptCount++
+		request.task.usedCaches = append(request.task.usedCaches, a.route.cache.ID)
 	}
 	return func(ctx context.Context, source exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
 		return a.job.config.Cache.loader.LoadThroughCache(ctx, depotclient.CachedLoad{
 			Cache: a.route.cache, CachedLoadOptions: wire.CachedLoadOptions{Source: source, Attempt: a.route.attemptIndex}, OnAccepted: a.recordCacheResult,
-		}, items, deliver)
+		}, items, func(itemIndex int, offset int64, block []byte) error {
+			a.job.config.Cache.recordBlock(a.route.cache.ID)
+			return deliver(itemIndex, offset, block)
+		})
 	}
 }
 
@@ -92,8 +102,8 @@ func (a *attempt) recordCacheResult(result wire.CacheResult) {
 // assessCachedDelay adjusts the delay of a running attempt, and suspends its cache if that is the likely cause.
 func (a *attempt) assessCachedDelay(delay link.Delay) link.Delay {
 	caches, hasAnswered := a.job.config.Cache, a.cacheResult != ""
-	if hasAnswered && (a.cacheResult != wire.CacheMiss || a.route.isLastAttempt()) && !caches.isSuspended(a.route.cache.ID) {
-		delay.Lateness /= cachedLateFactor
+	if hasAnswered && (a.cacheResult != wire.CacheMiss || a.route.isReplacement()) && !caches.isSuspended(a.route.cache.ID) {
+		delay.Lateness /= float64(cachedLateFactor * max(1, a.route.attemptIndex))
 	}
 	if delay.Lateness >= 1 && (a.cacheResult == wire.CacheHit || delay.IsSilent && !hasAnswered) {
 		caches.suspendDepot(a.route.cache.ID)
@@ -108,7 +118,8 @@ func (a *attempt) applyCachedResults(ctx context.Context) {
 	a.stream.Finish(isComplete && a.cacheResult != wire.CacheShared)
 	switch health := a.job.health; {
 	case ctx.Err() != nil:
-	case a.cacheResult == "" && !a.isCancelled, a.route.isLastAttempt() && a.isCancelled && a.isSilent && a.isLate && a.receivedBytes == 0:
+	case a.cacheResult == "" && !a.isCancelled,
+		a.route.isReplacement() && a.isCancelled && a.isSilent && a.isLate && a.receivedBytes == 0 && !a.job.config.Cache.isDelivering(a.route.cache.ID):
 		// The cache refused the request, or got nothing from two sources while a direct read worked.
 		a.job.config.Cache.suspendDepot(a.route.cache.ID)
 	case a.cacheResult != wire.CacheMiss:
@@ -125,8 +136,8 @@ func (a *attempt) applyCachedResults(ctx context.Context) {
 		task.requests = slices.DeleteFunc(task.requests, func(other *replicaRequest) bool { return other == request })
 		if a.isCancelled {
 			task.replacedCount++
-		} else if result.Err != nil {
-			task.cachedAttemptCount, task.failedSource = maxCachedAttempts, a.depot
+		} else if result.Err != nil && a.err == nil {
+			task.failedSource = a.depot
 		}
 		if errors.Is(result.Err, depotclient.ErrCorrupt) { // a cache passes on only what it has verified
 			a.job.config.Cache.suspendDepot(a.route.cache.ID)

@@ -21,6 +21,8 @@ const (
 	maxCacheListWait = 250 * time.Millisecond
 	// The range of the time for which a depot is not used as a cache after it has failed as one.
 	minCacheSuspension, maxCacheSuspension = 2 * time.Second, time.Minute
+	// A cache that has delivered a block within deliveryRetention can reach other sites, so it is not the cause of a late attempt.
+	deliveryRetention = 10 * time.Second
 	// Extents below minSpreadLength are assigned by their depots, so that those stored together share a request.
 	minSpreadLength = 1 << 20
 )
@@ -46,6 +48,7 @@ type SiteCache struct {
 	depots      []exnode.Depot
 	listedAt    time.Time
 	suspensions map[exnode.DepotID]suspension
+	lastBlockAt map[exnode.DepotID]time.Time
 }
 
 // suspension is kept apart from link.Health, since a depot that fails as a cache may still serve its replicas.
@@ -57,6 +60,7 @@ type suspension struct {
 // NewSiteCache returns a SiteCache, which the caller must close. listDepots returns the site's usable caches.
 func NewSiteCache(loader CacheLoader, listDepots func(context.Context) ([]exnode.Depot, error)) *SiteCache {
 	c := &SiteCache{loader: loader, listDepots: listDepots, firstList: make(chan struct{}), suspensions: map[exnode.DepotID]suspension{}}
+	c.lastBlockAt = map[exnode.DepotID]time.Time{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.endFirstList = sync.OnceFunc(func() { close(c.firstList) })
 	c.limitFirstWait = sync.OnceFunc(func() { time.AfterFunc(maxCacheListWait, c.endFirstList) })
@@ -130,6 +134,18 @@ func (c *SiteCache) chooseDepot(extent exnode.Extent, now time.Time) (chosen exn
 		}
 	}
 	return chosen
+}
+
+func (c *SiteCache) recordBlock(id exnode.DepotID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastBlockAt[id] = time.Now()
+}
+
+func (c *SiteCache) isDelivering(id exnode.DepotID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.lastBlockAt[id]) < deliveryRetention
 }
 
 func (c *SiteCache) isSuspended(id exnode.DepotID) bool {

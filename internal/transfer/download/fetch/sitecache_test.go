@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
@@ -103,6 +105,50 @@ func TestCacheIsUsedAgainAfterItsSuspension(t *testing.T) {
 		time.Sleep(2 * minCacheSuspension)
 		f.requireFetchWithin(1, time.Second)
 		require.Positive(t, requestCount.Load())
+	})
+}
+
+func TestReadContinuesThroughAnotherCacheWhenOneFails(t *testing.T) {
+	for name, itemErr := range map[string]error{"killed": depotclient.ErrUnreachable, "paused": nil} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				var failedCache exnode.Depot
+				var sourceRequestCount atomic.Int64
+				var hasAnswered atomic.Bool
+				f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+					switch {
+					case load.Cache != failedCache:
+						assert.Zero(t, load.Attempt, "a first request must not take over the fetch of another reader")
+						sourceRequestCount.Add(1)
+						return f.passThrough(ctx, load, items, deliver)
+					case hasAnswered.Swap(true):
+						return newFailingCache("", itemErr, itemErr)(ctx, load, items, deliver)
+					default:
+						return newFailingCache(wire.CacheMiss, itemErr, itemErr)(ctx, load, items, deliver)
+					}
+				})
+				caches := &SiteCache{depots: []exnode.Depot{f.Depots[0], {ID: exnode.DepotID{0xff}, Site: "site-0"}}}
+				failedCache = caches.chooseDepot(f.extent, time.Now())
+				f.fetcher.config.Cache.listDepots = func(context.Context) ([]exnode.Depot, error) { return caches.depots, nil }
+				f.requireFetchWithin(4, 5*time.Second)
+				require.EqualValues(t, f.GetTraffic(f.Depots...).RequestCount, sourceRequestCount.Load(), "every request goes through a cache")
+			})
+		})
+	}
+}
+
+func TestCongestionCausesNoDirectReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var resumeAt time.Time
+		f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+			load.OnAccepted(wire.CacheMiss)
+			_ = wait.Sleep(ctx, time.Until(resumeAt))
+			return f.Load(ctx, load.Source, items, deliver)
+		})
+		f.requireFetchWithin(4, time.Second)
+		resumeAt = time.Now().Add(8 * time.Second)
+		f.requireFetchWithin(4, 10*time.Second)
+		require.False(t, time.Now().Before(resumeAt), "a direct read has ended the fetch early")
 	})
 }
 

@@ -25,9 +25,10 @@ type task struct {
 	requests []*replicaRequest
 	// isRetrying means that a failed replica has been made untried again.
 	isRetrying bool
-	// cachedAttemptCount is raised to its limit when an attempt through a cache fails. failedSource is that attempt's depot.
-	cachedAttemptCount int
-	failedSource       exnode.Depot
+	// usedCaches has the cache of each attempt that went through one.
+	usedCaches []exnode.DepotID
+	// failedSource is the last depot that a cache has reported it could not read.
+	failedSource exnode.Depot
 }
 
 // replicaRequest is one task's part in one attempt.
