@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +20,10 @@ import (
 	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
-const manySiteCount = 40
+const (
+	manySiteCount   = 40
+	arrivalInterval = 100 * time.Millisecond
+)
 
 // readersPerRun has 80 readers of 20 runs, in about a Zipf distribution.
 var readersPerRun = []int{22, 11, 7, 6, 4, 4, 3, 3, 3, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1, 1}
@@ -60,14 +64,15 @@ type clientCommand struct {
 	arguments []string
 }
 
-// runClients starts all commands at once, and returns the duration of each in seconds.
-func (t *trial) runClients(commands []clientCommand) ([]float64, error) {
+// runClients starts the commands in random order, startInterval apart. It returns the seconds from the first start to the end of each.
+func (t *trial) runClients(commands []clientCommand, startInterval time.Duration) ([]float64, error) {
 	var clients errgroup.Group
-	seconds := make([]float64, len(commands))
-	for index, command := range commands {
+	seconds, startedAt := make([]float64, len(commands)), time.Now()
+	for position, index := range rand.Perm(len(commands)) {
 		clients.Go(func() error {
-			_, elapsed, err := t.runClient(command.siteIndex, command.arguments...)
-			seconds[index] = elapsed.Seconds()
+			time.Sleep(time.Duration(position) * startInterval)
+			_, _, err := t.runClient(commands[index].siteIndex, commands[index].arguments...)
+			seconds[index] = time.Since(startedAt).Seconds()
 			return err
 		})
 	}
@@ -117,7 +122,7 @@ func measureManyWriters(t *trial) error {
 	if err != nil {
 		return err
 	}
-	seconds, err := t.runClients(commands)
+	seconds, err := t.runClients(commands, 0)
 	if err != nil {
 		return err
 	}
@@ -139,7 +144,7 @@ func measureManySites(t *trial) error {
 	for _, siteIndex := range writerSites {
 		load.addWrite(siteIndex, sampledata.SumSizes(files))
 	}
-	seconds, err := t.runClients(firstWriters)
+	seconds, err := t.runClients(firstWriters, arrivalInterval)
 	if err != nil {
 		return err
 	}
@@ -157,7 +162,7 @@ func measureManySites(t *trial) error {
 			load.addRead(siteIndex, extents)
 		}
 	}
-	if seconds, err = t.runClients(commands); err != nil {
+	if seconds, err = t.runClients(commands, arrivalInterval); err != nil {
 		return err
 	}
 	bound := load.computeBound()
