@@ -9,7 +9,7 @@ import (
 
 // ChecksumOptions are the options of [Client.Checksum].
 type ChecksumOptions struct {
-	// OnlyMD5 spares reading a file whose MD5 is stored. Its SHA-256 may then be empty.
+	// OnlyMD5 avoids reading a file whose MD5 is stored. Its SHA-256 may then be empty.
 	OnlyMD5 bool
 	// Partial accepts a tree that an upload has not finished.
 	Partial bool

@@ -40,13 +40,13 @@ type Config struct {
 	// AutoUpdate lets the command line keep Managers and the certificate up to date.
 	AutoUpdate bool `json:"auto_update,omitempty"`
 	// MaxStreams, if positive, limits the number of streams that one upload or download runs at
-	// once. By default the number follows the path, from one on a crowded link to dozens on a long, fast one.
+	// once. By default the number follows the path, from a few on a congested link to hundreds on a long, lossy one.
 	MaxStreams int `json:"max_streams,omitempty"`
 	// MaxRate, if positive, limits the bytes per second that all uploads together send, and those that all downloads receive.
 	MaxRate int64 `json:"-"`
 	// Timeout limits how long an operation waits without progress.
 	Timeout time.Duration `json:"-"`
-	// CacheDirectory, if set, is where a client leaves hints about the network when it is closed, which spare
+	// CacheDirectory, if set, is where a client leaves hints about the network when it is closed, which save
 	// the next one several round trips. Any number of processes may share it, and it may be deleted at any time.
 	CacheDirectory string `json:"-"`
 }

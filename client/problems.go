@@ -100,7 +100,7 @@ func (m ManagerStatus) addProblems(problems *problemList, hasLeader bool) {
 	}
 }
 
-// listClockProblems blames this host if its clock differs from those of most managers.
+// listClockProblems names this host if its clock differs from those of most managers.
 func (g ManagerGroup) listClockProblems() (problems problemList) {
 	const remedy = "Synchronize that clock with NTP. Leases do not depend on it, but certificates do."
 	describeOffset := func(offset time.Duration) string {

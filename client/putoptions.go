@@ -88,7 +88,7 @@ type PutStreamOptions struct {
 	// FailsFollowers makes readers that follow the destination fail if this upload does, until the file is saved. It also
 	// lets the process be suspended for a week. By default a stream that fails, or is silent for T, leaves no trace.
 	FailsFollowers bool
-	// SkipMD5 spares the computation of the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
+	// SkipMD5 skips computing the MD5 that is stored with a stream of up to 200 MiB, for a caller that keeps its own.
 	SkipMD5 bool
 	// GetAttributes, if set, is called at the end of the input. It supplies the file's mode,
 	// modification time and metadata, or an error that aborts the upload.

@@ -12,7 +12,7 @@ const (
 )
 
 // Timer is a timeout that counts only the time for which the process runs. The monotonic clock also
-// runs while a process is suspended, so an ordinary timer would blame the peer for the silence. This
+// runs while a process is suspended, so an ordinary timer would attribute the silence to the peer. This
 // one adds up short steps, and a suspension of any length costs at most one. It is safe for concurrent use.
 type Timer struct {
 	timeout  time.Duration

@@ -19,7 +19,7 @@ type Reader struct {
 	store   *Store
 	file    disk.File
 	segment uint32   // the number of file, or zero if it is not a segment
-	data    dataFile // of the open Content, which spares each one a heap allocation
+	data    dataFile // of the open Content, so that a Content needs no heap allocation
 }
 
 // Content is an open allocation. It stays readable, even if the allocation is

@@ -12,7 +12,7 @@ import (
 // that they cannot take the descriptors that the connections to depots need. A gateway opens no local files.
 func getConnectionLimit() int { return 2 * budget.Get().LocalFiles }
 
-// limitIdleConnections turns keep-alive off while more than half of connectionLimit are open, so that idle clients do not shut out others.
+// limitIdleConnections turns keep-alive off while more than half of connectionLimit are open, so that idle clients do not take every connection.
 func limitIdleConnections(server *http.Server, connectionLimit int) {
 	var mutex sync.Mutex
 	openCount := 0

@@ -74,7 +74,7 @@ func (h *directoryHandle) Readdirent(context.Context) (*fuse.DirEntry, syscall.E
 	return &fuse.DirEntry{Name: path.Base(entry.Path), Mode: identity.Mode, Ino: identity.Ino}, fs.OK
 }
 
-// Lookup answers READDIRPLUS from the listing, which spares a request per entry.
+// Lookup answers READDIRPLUS from the listing, which saves a request per entry.
 func (h *directoryHandle) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	if name != path.Base(h.last.Path) { // go-fuse is replaying an interrupted read
 		return h.node.Lookup(ctx, name, out)

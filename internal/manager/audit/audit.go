@@ -1,6 +1,6 @@
 // Package audit asks depots about listed replicas, and records in the catalog
 // any damage that they report. It does so on demand, for `verify`, `refresh`
-// and the reconciler; after a reader's complaint; on a paced cycle; and for
+// and the reconciler; after a reader's report; on a paced cycle; and for
 // a whole depot once any damage is found there.
 //
 // Only a depot's answer about an allocation, or bytes that fail verification,

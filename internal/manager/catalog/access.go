@@ -44,7 +44,7 @@ type Access struct {
 	groupsErr error // of that read, which the next refusal reports instead
 
 	directories map[string]Entry // by path; those that a lookup has passed through
-	// lastDirectory spares consecutive contents of one directory the search for its path.
+	// lastDirectory caches the last directory's path, since consecutive contents often share it.
 	lastDirectory Entry
 }
 

@@ -99,7 +99,7 @@ func (c Content) getCharge() contentCharge {
 	return contentCharge{c.Owner, c.Size, c.ExtentCount, c.Policy, c.Additions, c.directory}
 }
 
-// equals spares a repair, which changes no charge, the rewriting of every ancestor's summary.
+// equals lets a change that keeps the charge, such as a repair, skip rewriting every ancestor's summary.
 func (c contentCharge) equals(other contentCharge) bool {
 	isSameAddition := func(a, b ReplicaAddition) bool { return a.User == b.User && a.Replicas == b.Replicas }
 	return c.owner == other.owner && c.size == other.size && c.extentCount == other.extentCount && c.directory == other.directory &&

@@ -79,7 +79,7 @@ func (r *reader) PlanPolicyChange(command *pb.ChangePolicyCommand, caller *pb.Ca
 	} else {
 		response.Cost = whole.add(policyCost{page.space.Negate(), -page.quotaBytes}).encode()
 	}
-	// The page is checked by itself too, because only the client vouches for the cost of the whole.
+	// The page is checked by itself too, because the cost of the whole comes from the client.
 	for _, cost := range []policyCost{whole, page} {
 		if err := cmp.Or(r.checkQuota(caller.GetName(), account{dataBytes: cost.quotaBytes}), r.admitChange(space, cost.space)); err != nil {
 			return nil, nil, err

@@ -107,7 +107,7 @@ func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
 			ownerBytes += other.getReservedBytes()
 		}
 	}
-	// The quota is enforced as extents are registered. This spares sending bytes that cannot be saved.
+	// The quota is enforced as extents are registered. This check avoids sending bytes that cannot be saved.
 	return cmp.Or(t.checkQuota(upload.Owner, account{dataBytes: ownerBytes}), t.checkSpace(t.space, func(pool admission.Pool) error {
 		pool.Reserved.AddBytes(replaced.Policy, -replaced.getReservedBytes())
 		return pool.CheckUpload(upload.Policy, remainingBytes)

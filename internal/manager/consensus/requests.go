@@ -73,7 +73,7 @@ func (n *Node) hasSmallQuorum() bool {
 }
 
 // waitForWorkingSites keeps a group that has shrunk from acknowledging an entry
-// that the loss of fewer than k disks would erase, while more disks are at hand.
+// that the loss of fewer than k disks would erase, while more disks are available.
 func (n *Node) waitForWorkingSites(ctx context.Context, index uint64) error {
 	for n.hasSmallQuorum() {
 		workingSiteCount := n.Status().CountSites(func(member MemberStatus) bool { return member.CaughtUp })

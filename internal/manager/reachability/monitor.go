@@ -1,4 +1,4 @@
-// Package reachability deals with connections that fail between some nodes, or in one direction.
+// Package reachability handles connections that fail between some nodes, or in one direction.
 //
 // Repair, augment, trim, drain, the audit cycle and frees all run on the leader,
 // but Raft requires only that a leader reaches a majority of the managers. The

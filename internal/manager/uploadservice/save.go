@@ -78,7 +78,7 @@ func checkRequestSize(request *pb.SaveFilesRequest) error {
 	return nil
 }
 
-// planSaveFiles spares the round trips of a read barrier where it can. A stale
+// planSaveFiles avoids the round trips of a read barrier where it can. A stale
 // plan is safe, because the catalog counts only the replicas that a plan covers.
 func (s *Service) planSaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*catalog.ConfirmationPlan, error) {
 	user := transport.GetPeer(ctx).Name

@@ -105,7 +105,7 @@ func (j *fileJob) isOnePiece() bool {
 }
 
 // computeContentKey identifies the bytes of a saved file. The size and time tell apart
-// equal content IDs of two clusters. A portable exNode has no ID, but has its digests at hand.
+// equal content IDs of two clusters. A portable exNode has no ID, but includes its digests.
 func computeContentKey(node exnode.ExNode) (string, error) {
 	if node.Content != 0 {
 		return fmt.Sprint(node.Content, node.Size, node.ModTime.UnixNano()), nil

@@ -21,7 +21,7 @@ import (
 const (
 	// maxRestarts is how many times Get restarts a file that is replaced while it is read.
 	maxRestarts = 8
-	// countDelay spares a short download the listing that counts its totals.
+	// countDelay postpones the listing that counts a download's totals, so a short download never makes it.
 	countDelay = time.Second
 )
 

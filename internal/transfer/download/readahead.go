@@ -57,7 +57,7 @@ type sequentialRun struct {
 
 // getReadAheadDistance returns the bytes consumed before offset less the bytes
 // skipped. The window thus doubles each round trip, wastes no more than was
-// used, and stays shut for a strided reader.
+// used, and stays zero for a strided reader.
 func (r *sequentialRun) getReadAheadDistance(offset int64) int64 {
 	span := offset - r.start
 	if distance := 2*min(r.consumedBytes, span) - span; distance >= minRunBytes {

@@ -55,7 +55,7 @@ type Client struct {
 // answers within timeout fails with [connect.CodeUnavailable].
 func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout time.Duration) *Client {
 	httpTransport := dialer.NewTransport(identity.RoleManager)
-	// Concurrent calls share one connection, which spares each its handshake.
+	// Concurrent calls share one connection, so they need one handshake in all.
 	// Pings retire a connection that a partition has left in TCP backoff.
 	httpTransport.ForceAttemptHTTP2 = true
 	httpTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second}

@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// finishDelay spares a short upload the requests that finish its directories: completing it finishes them all.
+// finishDelay postpones the request that finishes a directory. A short upload needs none, because its completion finishes them all.
 const finishDelay = 250 * time.Millisecond
 
 // outcome is how the work on an entry, or on all entries below a directory, ended. The greatest value wins.

@@ -21,7 +21,7 @@ import (
 const (
 	maxSnapshotAttempts = 3
 	// A snapshot of up to maxBufferedSnapshotBytes is kept in memory, so that a small file that is
-	// rewritten all the time only has to hold still for two reads.
+	// rewritten all the time only has to stay unchanged for two reads.
 	maxBufferedSnapshotBytes = 256 << 10
 	// A snapshot gives up on a file that grows faster than it is read, at twice its size plus maxExtraGrowth.
 	maxExtraGrowth = 256 << 20

@@ -9,7 +9,7 @@ import (
 )
 
 // completionTracker finds the SaveFiles request that carries an upload's last commit. That request
-// also closes the upload, which spares a round of consensus. It is safe for concurrent use.
+// also closes the upload, which saves a round of consensus. It is safe for concurrent use.
 type completionTracker struct {
 	mutex      sync.Mutex
 	isExpected bool

@@ -56,7 +56,7 @@ type Options struct {
 	IsSelection bool
 	// Policy takes the cluster's defaults for its zero fields.
 	Policy exnode.Policy
-	// ExpectedBytes are reserved at once if they fit, which spares Reserve a request.
+	// ExpectedBytes are reserved at once if they fit, so that Reserve needs no request for them.
 	ExpectedBytes int64
 	// RequiresNewRoot makes Open fail if Root exists, or an ancestor is a symlink. Open then does not wait for admission either.
 	RequiresNewRoot bool
