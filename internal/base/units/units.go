@@ -55,6 +55,10 @@ func (d *Duration) Set(text string) error {
 	if !ok {
 		return fmt.Errorf("invalid duration %q: expected a value such as 90s, 4h, 30d, 2w or 1y, from 0 to 290 years", text)
 	}
+	// In rclone and systemd, 6M is six months. As a retention, six minutes would remove the files.
+	if strings.HasSuffix(strings.TrimSpace(text), "M") && !strings.ContainsAny(text, "hH") {
+		return fmt.Errorf("invalid duration %q: M could mean minutes or months; write m for minutes, or days as in 180d", text)
+	}
 	*d = Duration(parsed)
 	return nil
 }

@@ -22,11 +22,11 @@ func TestSize(t *testing.T) {
 
 func TestDuration(t *testing.T) {
 	var duration units.Duration
-	for text, expected := range map[string]time.Duration{"0": 0, "90s": 90 * time.Second, "30D": 720 * time.Hour, "1d12h": 36 * time.Hour, "2w": 336 * time.Hour, "1y1w1d": 373 * 24 * time.Hour} {
+	for text, expected := range map[string]time.Duration{"0": 0, "90s": 90 * time.Second, "30D": 720 * time.Hour, "1H30M": 90 * time.Minute, "1d12h": 36 * time.Hour, "2w": 336 * time.Hour, "1y1w1d": 373 * 24 * time.Hour} {
 		require.NoError(t, duration.Set(text))
 		require.Equal(t, expected, time.Duration(duration), text)
 	}
-	for _, text := range []string{"", "5", "-1s", "-1d", "nand", "1d2w", "w", "300y", "200000d", "d"} {
+	for _, text := range []string{"", "5", "-1s", "-1d", "nand", "1d2w", "w", "300y", "200000d", "d", "6M", "1y6M"} {
 		require.ErrorContains(t, duration.Set(text), "invalid duration", text)
 	}
 }
