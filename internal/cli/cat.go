@@ -23,7 +23,7 @@ Only verified bytes are written. If an extent is missing, the output stops befor
   depotfs cat /runs/42/chk_0001 --offset 1GiB --length 4KiB | xxd`,
 		Args: cobra.ExactArgs(1),
 	}
-	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+	command.RunE = a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 		file, err := c.Open(a.withWaitNotices(ctx), arguments[0])
 		if err != nil {
 			return err

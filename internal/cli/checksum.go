@@ -41,7 +41,7 @@ A file is read only once: both digests are then stored, if you may write the fil
 			options.OnlyMD5 = algorithm == "md5"
 			return nil
 		},
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			result, err := c.Checksum(a.withWaitNotices(ctx), arguments[0], options, func(file exnode.File) error {
 				report := checksumReport{Path: file.Path, Size: file.Size, Algorithm: algorithm, Checksum: file.Checksums.SHA256}
 				if options.OnlyMD5 {

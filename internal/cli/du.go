@@ -10,7 +10,7 @@ import (
 )
 
 func (a *app) newUsageCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:     "du [REMOTE]",
 		Short:   "Show the size of a tree, before replication",
 		Example: "  depotfs du /runs/42",
@@ -24,4 +24,6 @@ func (a *app) newUsageCommand() *cobra.Command {
 				terminal.FormatCount(usage.Files, "file"), terminal.FormatCount(usage.Directories, "directory"))
 		}),
 	}
+	acceptHumanReadableFlag(command)
+	return command
 }

@@ -26,7 +26,7 @@ It holds read keys, digests and depot addresses. Anyone who has it can download 
 data with "get --exnode", without an account or a manager, while those replicas exist.`,
 		Example: "  depotfs export /runs/42 run-42.exnode",
 		Args:    cobra.ExactArgs(2),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			if arguments[1] == "-" {
 				_, err := c.Export(ctx, arguments[0], a.stdout)
 				return ignoreUnfinished(err, isPartial)

@@ -55,7 +55,7 @@ matches nothing is an error.`,
 			if exNodePath != "" {
 				return a.getExNode(command.Context(), exNodePath, arguments[0], options)
 			}
-			return a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+			return a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 				return a.reportDownload(options, func(options client.GetOptions) (client.GetResult, error) {
 					return c.Get(ctx, arguments[0], arguments[1], options)
 				})

@@ -27,7 +27,7 @@ A tree's contents go into REMOTE. A file goes to REMOTE, or into it if that is a
 directory or ends in "/".`,
 		Example: "  depotfs import run-42.exnode /archive/42 --replicas 4",
 		Args:    cobra.ExactArgs(2),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(lastArgument, func(ctx context.Context, c *client.Client, arguments []string) error {
 			return withPortable(arguments[0], func(portable *exnode.Portable) error {
 				return a.reportUpload(&flags, func(options client.PutOptions) (client.PutResult, error) {
 					options.Partial = isPartial

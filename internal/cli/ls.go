@@ -31,7 +31,7 @@ func (a *app) newListCommand() *cobra.Command {
 		Short:   "List a directory",
 		Example: "  depotfs ls -l /runs/42\n  depotfs ls -r --json /runs",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			output := bufio.NewWriter(a.stdout)
 			err := a.writeListing(ctx, c, output, getPathOrRoot(arguments), options)
 			return cmp.Or(err, output.Flush())
@@ -39,6 +39,7 @@ func (a *app) newListCommand() *cobra.Command {
 	}
 	command.Flags().BoolVarP(&options.long, "long", "l", false, "show mode, target replica count, owner, group, size, modification time, expiry and unfinished uploads")
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "list subdirectories too")
+	acceptHumanReadableFlag(command)
 	return command
 }
 

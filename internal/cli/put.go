@@ -53,7 +53,7 @@ are kept and reported. A watch leaves small files, such as logs, until its end.`
   depotfs put ./run-42 /runs/42 --watch --until-file ./run-42/DONE --remove-source
   tar -c logs | depotfs put - /runs/42/logs.tar`,
 		Args: cobra.MinimumNArgs(2),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(lastArgument, func(ctx context.Context, c *client.Client, arguments []string) error {
 			localPaths, remotePath := arguments[:len(arguments)-1], arguments[len(arguments)-1]
 			return a.reportUpload(&flags, func(options client.PutOptions) (client.PutResult, error) {
 				if !slices.Contains(localPaths, "-") {
@@ -73,7 +73,7 @@ are kept and reported. A watch leaves small files, such as logs, until its end.`
 	a.transfer.register(command.Flags())
 	command.Flags().StringArrayVar(&flags.options.Include, "include", nil, "save only what matches `glob` (repeatable)")
 	command.Flags().StringArrayVar(&flags.options.Exclude, "exclude", nil, "leave out what matches `glob` (repeatable)")
-	command.Flags().BoolVar(&flags.options.DryRun, "dry-run", false, "list the files that would be sent, and change nothing")
+	command.Flags().BoolVarP(&flags.options.DryRun, "dry-run", "n", false, "list the files that would be sent, and change nothing")
 	command.Flags().BoolVar(&flags.options.Checksum, "checksum", false, "compare every file's content, and ignore its times")
 	flags.minAge = units.Duration(defaultMinAge)
 	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
@@ -88,7 +88,11 @@ are kept and reported. A watch leaves small files, such as logs, until its end.`
 
 func (a *app) putStandardInput(ctx context.Context, c *client.Client, remotePath string, options client.PutOptions) (client.PutResult, error) {
 	// The input cannot be read twice, so a wrong destination must be found before it is consumed.
-	existing, err := c.Stat(ctx, remotePath)
+	resolvedPath, err := c.ResolveParent(ctx, remotePath)
+	if err != nil {
+		return client.PutResult{}, err
+	}
+	existing, err := c.Stat(ctx, resolvedPath)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return client.PutResult{}, err
 	}
@@ -103,7 +107,7 @@ func (a *app) putStandardInput(ctx context.Context, c *client.Client, remotePath
 		_, err := io.CopyBuffer(output, struct{ io.Reader }{a.stdin}, make([]byte, 1<<20))
 		output.CloseWithError(err)
 	}()
-	return c.PutStream(ctx, input, remotePath, client.PutStreamOptions{Options: options, FailsFollowers: true})
+	return c.PutStream(ctx, input, resolvedPath, client.PutStreamOptions{Options: options, FailsFollowers: true})
 }
 
 // uploadFlags are the flags that put and import share.

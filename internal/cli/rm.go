@@ -50,6 +50,6 @@ minute. A depot that is unreachable keeps them until it is back, or its lease en
 	flags := command.Flags()
 	flags.BoolVarP(&options.Recursive, "recursive", "r", false, "remove a directory and its contents")
 	flags.BoolVar(&options.Purge, "purge", false, "bypass the trash, and remove the files permanently")
-	flags.BoolVar(&options.DryRun, "dry-run", false, "check and count what would be removed, and remove nothing")
+	flags.BoolVarP(&options.DryRun, "dry-run", "n", false, "check and count what would be removed, and remove nothing")
 	return command
 }

@@ -100,7 +100,7 @@ func (a *app) newStatCommand() *cobra.Command {
 		Short:   "Show a file's exNode: its extents, replicas and leases",
 		Example: "  depotfs stat /runs/42/chk_0001\n  depotfs stat -r --json /runs/42",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
 			return a.printExNodes(ctx, c, arguments[0], recursive)
 		}),
 	}

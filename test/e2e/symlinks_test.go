@@ -43,6 +43,14 @@ func TestSymlinksInArgumentsAreResolved(t *testing.T) {
 	require.Contains(t, cluster.MustRun("stat", "/run/latest/f").Stdout, "100 bytes")
 	require.EqualValues(t, 101, harness.DecodeLastLine[client.Usage](cluster.MustRun("du", "/run/latest/", "--json")).Bytes)
 
+	require.Equal(t, "2/\n", cluster.MustRun("ls", "/run/latest/..").Stdout)
+	requireRemoteContent(t, cluster.User, "/run/latest/../2/f", content)
+	cluster.MustRun("put", source+"/outputs/2/f", "/run/latest/../sibling")
+	requireRemoteContent(t, cluster.User, "/run/outputs/sibling", content)
+	cluster.MustRun("put", "-", "/run/latest/stream")
+	cluster.MustRun("rm", "/run/outputs/2/stream")
+	require.Contains(t, cluster.MustRun("ls", "-lh", "/run/latest/").Stdout, "100 B")
+
 	cluster.MustRun("mv", "/run/latest/f", "/run/latest/moved")
 	cluster.MustRun("rm", "/run/latest/g")
 	cluster.MustRun("rm", "-r", "/run/latest/")
