@@ -25,6 +25,8 @@ func TestRemoveSource(t *testing.T) {
 		"watch waits for a writer": testWatchWaitsForWriter,
 		"name is used again":       testRemovedNameIsUsedAgain,
 		"plain put keeps the copy": testPlainPutKeepsOnlyCopy,
+		"hard links":               testRemoveHardLinks,
+		"watch of file arguments":  testWatchRemovesFileArguments,
 		"new file repeats the old": testRemovedContentIsRepeated,
 		"two hosts use one name":   testRemovalsShareAName,
 		"racing writers and kills": testRemoveUnderRacesAndKills,
@@ -87,6 +89,32 @@ func testWatchWaitsForWriter(t *testing.T, user harness.User) {
 	run.waitUntilSaved("checkpoint", []byte("first half, second half"))
 	require.EqualValues(t, 4, run.endWatch(watch).Files)
 	require.Equal(t, map[string]string{"DONE": ""}, readFiles(t, run.source))
+}
+
+func testRemoveHardLinks(t *testing.T, user harness.User) {
+	source := t.TempDir()
+	harness.WriteRandomFile(t, source+"/checkpoint", 100)
+	for _, name := range []string{"latest", "restart"} {
+		require.NoError(t, os.Link(source+"/checkpoint", source+"/"+name))
+	}
+	expected := readFiles(t, source)
+	runPut(user, source, "/linked")
+	runPut(user, source, "/linked", "--remove-source")
+	require.Empty(t, readFiles(t, source))
+	require.Equal(t, expected, downloadFiles(t, user, "/linked"))
+}
+
+func testWatchRemovesFileArguments(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/arguments")
+	logPath, linkPath := run.source+"/log", run.source+"/link"
+	content := harness.WriteRandomFile(t, logPath, 10)
+	harness.WriteRandomFile(t, run.source+"/target", 10)
+	require.NoError(t, os.Symlink("target", linkPath))
+	watch := user.Command("put", logPath, linkPath, run.remotePath, "--json", "--watch", "--min-age", "0", "--until-file", run.untilFile, "--remove-source").Start()
+	run.waitUntilSaved("log", content)
+	require.EqualValues(t, 2, run.endWatch(watch).Files)
+	require.NoFileExists(t, logPath)
+	require.FileExists(t, linkPath)
 }
 
 func testRemovedNameIsUsedAgain(t *testing.T, user harness.User) {

@@ -24,6 +24,11 @@ type deferredRemovals struct {
 
 // tryDefer reports whether the removal of entry is deferred. Its answer for one version never changes.
 func (d *deferredRemovals) tryDefer(entry *localsource.Entry) bool {
+	if entry.IsArgument() { // the watch opens its arguments again after each outage
+		return true
+	} else if !entry.MayHaveUnseenWriter() {
+		return false
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.sizes == nil {
@@ -43,9 +48,10 @@ func (d *deferredRemovals) admitSize(relativePath string, size int64) bool {
 	return true
 }
 
-func (d *deferredRemovals) contains(relativePath string) bool {
+// contains reports whether the removal of some version of entry has been deferred.
+func (d *deferredRemovals) contains(entry *localsource.Entry) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	_, isKnown := d.sizes[relativePath]
-	return isKnown
+	_, isKnown := d.sizes[entry.RelativePath]
+	return isKnown || entry.IsArgument()
 }

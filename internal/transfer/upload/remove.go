@@ -26,7 +26,7 @@ func (u *treeUpload) isRemovable(entry *localsource.Entry) bool {
 	if !u.options.RemoveSource || !entry.Mode().IsRegular() && entry.Mode().Type() != os.ModeSymlink {
 		return false
 	}
-	if u.options.Watch != nil && !u.hasRunEnded && entry.MayHaveUnseenWriter() && u.deferred.tryDefer(entry) {
+	if u.options.Watch != nil && !u.hasRunEnded && u.deferred.tryDefer(entry) {
 		return false
 	}
 	if u.options.Watch == nil || filepath.Base(u.options.Watch.UntilFile) != entry.Name() {
@@ -52,6 +52,8 @@ func (u *treeUpload) removeSource(version savedVersion) error {
 	case err == nil:
 		u.reportAction(newAction(ActionRemove, entry, version.source.path))
 		return nil
+	case errors.Is(err, localsource.ErrFollowedLink):
+		return fmt.Errorf("%w %s: %w", errSourceKept, entry.Path, err)
 	case errors.Is(err, localsource.ErrHasWriter), errors.Is(err, localsource.ErrLeased):
 		return fmt.Errorf("%w %s: it is still open for writing", errSourceKept, entry.Path)
 	case errors.Is(err, localsource.ErrChanged), errors.Is(err, errMismatch), localsource.IsAbsent(err), connect.CodeOf(err) == connect.CodeNotFound:

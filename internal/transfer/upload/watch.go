@@ -94,7 +94,7 @@ func (u *treeUpload) watchTree(destinationExists bool) error {
 	if err := u.saveEntries(w.prepareLastRequest); err != nil {
 		return err
 	}
-	return errors.Join(u.tree.CheckSources(), u.tree.CheckMatches())
+	return u.tree.CheckMatches()
 }
 
 func (w *watcher) beginEntry(relativePath string, isDirectory bool) (onSettled func()) {
@@ -200,7 +200,7 @@ func (w *watcher) prepareRequest(entry *localsource.Entry) (saveRequest, error) 
 // prepareLastRequest is the requestFunc of the pass that ends a watch.
 func (w *watcher) prepareLastRequest(entry *localsource.Entry) (saveRequest, bool, error) {
 	isFile := entry.Mode().IsRegular()
-	if w.deferred.contains(entry.RelativePath) {
+	if w.isRemovable(entry) && w.deferred.contains(entry) {
 		w.attempted.add(entry.RelativePath) // the first comparison did not expect its removal
 	}
 	if !w.scanner.IsSaved(entry) || w.isRemovable(entry) || isFile && (entry.RelativePath == "" || !entry.HasReliableTimes() || !entry.IsCurrent()) {

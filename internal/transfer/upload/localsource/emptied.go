@@ -96,7 +96,7 @@ func (e *Entry) emptyFile(directory string) error {
 
 // openForEmptying returns nil for a file that must keep its bytes: it has another link, or is another user's and not writable.
 func (e *Entry) openForEmptying() (*os.File, error) {
-	if status, hasStatus := e.Sys().(*syscall.Stat_t); !hasStatus || status.Nlink > 1 {
+	if countLinks(e) > 1 {
 		return nil, nil
 	}
 	const ownerWriteAccess = 0o200

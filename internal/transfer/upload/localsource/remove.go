@@ -20,6 +20,12 @@ const (
 	maxNameLength    = 255
 )
 
+// ErrFollowedLink reports that an argument is a symbolic link, which stands for a file elsewhere.
+var ErrFollowedLink = errors.New("it is a symbolic link, and its target was saved")
+
+// linkMutexes order the removals of the hard links of one inode, each of which changes the ctime of the others.
+var linkMutexes [1024]sync.Mutex
+
 // waitInQuarantine lets a process that had looked up the file's name just before the rename finish opening it. Tests replace it.
 var waitInQuarantine = func() { time.Sleep(250 * time.Millisecond) }
 
@@ -41,6 +47,38 @@ var quarantines = struct {
 //
 // With keepsInode, the file is only emptied and hidden, until [Tree.RemoveEmptiedFiles].
 func (e *Entry) Remove(checkContent func(io.ReaderAt) error, keepsInode bool) error {
+	hasOtherLinks := e.Mode().IsRegular() && countLinks(e) > 1
+	if hasOtherLinks {
+		mutex := &linkMutexes[e.version.Inode%uint64(len(linkMutexes))]
+		mutex.Lock()
+		defer mutex.Unlock()
+	}
+	if hasOtherLinks || e.IsArgument() {
+		info, err := os.Lstat(e.Path)
+		if err != nil {
+			return err
+		} else if e.Mode().IsRegular() && e.IsArgument() && info.Mode().Type() == fs.ModeSymlink {
+			return ErrFollowedLink
+		}
+		if current := newEntry(e.source, e.Path, e.RelativePath, info); hasOtherLinks && current.version.differsOnlyInChangeTime(e.version) {
+			return current.removeVersion(checkContent, keepsInode)
+		}
+	}
+	if e.HasReliableTimes() || !e.Mode().IsRegular() {
+		checkContent = nil
+	}
+	return e.removeVersion(checkContent, keepsInode)
+}
+
+func countLinks(info fs.FileInfo) uint64 {
+	if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus {
+		return uint64(status.Nlink) //nolint:unconvert // the field's type depends on the platform
+	}
+	return 1
+}
+
+// removeVersion takes a nil checkContent if the entry's status proves its content.
+func (e *Entry) removeVersion(checkContent func(io.ReaderAt) error, keepsInode bool) error {
 	directory, name := filepath.Split(e.Path)
 	quarantine := directory + quarantineName
 	if err := enterQuarantine(quarantine); err != nil {
@@ -63,14 +101,12 @@ func (e *Entry) removeQuarantined(quarantinedPath string, checkContent func(io.R
 		return err
 	}
 	moved := newEntry(e.source, quarantinedPath, e.RelativePath, info)
-	expected := e.version
-	expected.ChangeTime = moved.version.ChangeTime // the rename has set it
-	if moved.version != expected {
+	if moved.version != e.version && !moved.version.differsOnlyInChangeTime(e.version) { // the rename may have set that
 		return ErrChanged
 	}
 	waitInQuarantine()
 	moved.isRecent = false
-	if e.Mode().IsRegular() && !e.HasReliableTimes() {
+	if checkContent != nil {
 		// Nothing can open the file any more, so one that has no writer now stays as it is read.
 		if err := moved.whileUnchanged(func() error { return nil }); err != nil {
 			return err

@@ -48,7 +48,7 @@ func OpenTree(paths, includes, excludes []string) (*Tree, error) {
 			return nil, err
 		}
 		if !info.IsDir() && !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%s is neither a regular file nor a directory", localPath)
+			return nil, fmt.Errorf(`%s is neither a regular file nor a directory; to save a pipe, make it standard input and pass "-"`, localPath)
 		}
 		added := &source{tree: t, path: localPath, isDirectory: info.IsDir()}
 		if len(paths) > 1 {
@@ -136,6 +136,9 @@ func (t *Tree) Lookup(relativePath string) (entry *Entry, err error) {
 	}
 	return entry, err
 }
+
+// IsArgument reports whether the entry is one of the paths that the tree was opened with.
+func (e *Entry) IsArgument() bool { return e.RelativePath == e.source.name }
 
 // CheckSources fails if one of the paths that the tree was opened with no longer exists.
 func (t *Tree) CheckSources() error {

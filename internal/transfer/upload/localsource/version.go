@@ -29,6 +29,12 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 	return version
 }
 
+func (v fileVersion) differsOnlyInChangeTime(other fileVersion) bool {
+	isSameTime := v.ChangeTime == other.ChangeTime
+	other.ChangeTime = v.ChangeTime
+	return v == other && !isSameTime
+}
+
 // Fingerprint identifies this version of the file. See [IsSameFingerprint].
 func (e *Entry) Fingerprint() []byte {
 	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
