@@ -73,13 +73,14 @@ func TestReaderSparesASiteThatIsWriting(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 4})
 	sites, source := cluster.Sites(), filepath.Join(t.TempDir(), "source")
-	harness.WriteRandomFile(t, source, 2<<20)
+	// A read is one request. With more, a busy machine makes the other sites look slow, and the writing site is rightly used.
+	harness.WriteRandomFile(t, source, 64<<10)
 	writer := cluster.AdminAt(sites[0])
-	writer.MustRun("put", source, "/saved", "--extent-size", "64KiB", "--site", string(sites[0]), "--site", string(sites[1]), "--site", string(sites[2]))
+	writer.MustRun("put", source, "/saved", "--site", string(sites[0]), "--site", string(sites[1]), "--site", string(sites[2]))
 	cluster.Kill(cluster.Depots()[3]) // the reader's site cache would answer every read after the first
 	output := filepath.Join(t.TempDir(), "output")
 	countReadsFromWriter := func() (count int) {
-		for range 20 {
+		for range 40 {
 			reader, err := cluster.Cluster.NewClient(sites[3])
 			require.NoError(t, err)
 			_, err = reader.Get(t.Context(), "/saved", output, client.GetOptions{SkipSync: true, OnSpeedReport: func(report client.SpeedReport) {
