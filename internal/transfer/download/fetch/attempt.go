@@ -37,6 +37,8 @@ type attempt struct {
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
 	isLate, isSilent, isCancelled bool
+	// wasLate stays set when a block ends the lateness, since the replacements that it caused may still cancel the attempt.
+	wasLate bool
 	// cacheResult is empty until a cache has answered.
 	cacheResult wire.CacheResult
 
@@ -94,7 +96,7 @@ func (a *attempt) checkProgress() {
 	}
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
-	a.isSilent = a.isSilent || a.isLate && delay.IsSilent
+	a.isSilent, a.wasLate = a.isSilent || a.isLate && delay.IsSilent, a.wasLate || a.isLate
 	// Cancelling closes the connection, so an attempt that has received everything is left to end.
 	if !a.isCancelled && (a.receivedBytes < a.expectedBytes || a.isSilent) && !slices.ContainsFunc(a.requests, a.isNeededFor) {
 		a.isCancelled = true
@@ -124,7 +126,7 @@ func (a *attempt) applyResults(ctx context.Context) {
 		health.RecordSuccess(a.depot.ID, a.stream.IsPrompt())
 	case errors.Is(a.err, depotclient.ErrUnreachable) || a.isSilent:
 		health.RecordFailure(a.depot, link.FailureUnreachable)
-	case a.isLate:
+	case a.isLate, a.wasLate && a.isCancelled:
 		health.RecordLate(a.depot.ID)
 	}
 	for index, request := range a.requests {

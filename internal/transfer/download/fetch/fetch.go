@@ -9,6 +9,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,8 @@ type Fetcher struct {
 	timeouts timeoutTable
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64
+	// startMutex keeps jobs that wake together from all passing the rate and stream limits before one of them is counted.
+	startMutex sync.Mutex
 }
 
 // New returns a Fetcher. It needs no closing.

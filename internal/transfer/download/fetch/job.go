@@ -79,13 +79,21 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 		attempt.checkProgress()
 	}
 	choices, exhausted := j.listChoices(now)
-	for len(choices) > 0 && j.hasRoomForAttempt() {
-		choices = j.startAttempt(ctx, choices, now)
+	if len(choices) > 0 {
+		j.startAttempts(ctx, choices, now)
 	}
 	if len(exhausted) > 0 {
 		j.handleExhausted(ctx, exhausted, now)
 	}
 	return len(j.tasks) > 0 || len(j.attempts) > 0
+}
+
+func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time) {
+	j.startMutex.Lock()
+	defer j.startMutex.Unlock()
+	for len(choices) > 0 && j.hasRoomForAttempt() {
+		choices = j.startAttempt(ctx, choices, now)
+	}
 }
 
 // removeFinishedTasks first fails the unfinished ones with err, if it is set.
@@ -176,7 +184,7 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		request := &replicaRequest{task: next.task, attempt: started, replica: next.best[index]}
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
 		roomBytes -= int64(len(next.task.Buffer))
-		if j.markStarted(next.task); !next.task.isRetrying {
+		if j.markStarted(next.task); !slices.Contains(next.task.retriedDepots, started.depot) {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
 		}
 	}

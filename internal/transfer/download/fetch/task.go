@@ -23,8 +23,8 @@ type task struct {
 	filled int
 	// requests has one element for each replica that is being read or has failed.
 	requests []*replicaRequest
-	// isRetrying means that a failed replica has been made untried again.
-	isRetrying bool
+	// retriedDepots have failed by themselves, not by a cancellation, and have been made untried again.
+	retriedDepots []exnode.Depot
 	// usedCaches has the cache of each attempt that went through one.
 	usedCaches []exnode.DepotID
 	// failedSource is the last depot that a cache has reported it could not read.
@@ -93,9 +93,13 @@ func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
 
 // forgetTransientFailures makes the replicas that might do better next time untried again.
 func (t *task) forgetTransientFailures() {
-	requestCount := len(t.requests)
-	t.requests = slices.DeleteFunc(t.requests, func(r *replicaRequest) bool { return r.err != nil && !r.hasFailedPermanently() })
-	t.isRetrying = t.isRetrying || len(t.requests) < requestCount
+	t.requests = slices.DeleteFunc(t.requests, func(r *replicaRequest) bool {
+		isTransient := r.err != nil && !r.hasFailedPermanently()
+		if isTransient && !r.attempt.isCancelled && !slices.Contains(t.retriedDepots, r.replica.Depot) {
+			t.retriedDepots = append(t.retriedDepots, r.replica.Depot)
+		}
+		return isTransient
+	})
 }
 
 // hasFailedPermanently is false for a corrupt replica once another has supplied the bad block.
