@@ -83,6 +83,12 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 	}
 }
 
+// HoldDirectory returns for how long the caller may assume that the directory of an entry still exists, without
+// asking again. That is some milliseconds or zero. An exact cache delays a move or a removal until the time has passed.
+func (t *TreeCache) HoldDirectory(entry Entry) time.Duration {
+	return t.cache.HoldDirectory(entry.Path)
+}
+
 // TakeSmallFile tells the cache that the file of an entry is about to be read. Once several small files have been, it reads
 // their neighbours ahead. It returns the verified content if it has it, and otherwise nil: the caller then opens the entry.
 func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {

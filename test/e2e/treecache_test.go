@@ -126,3 +126,25 @@ func TestLongListingIsStreamedAndSurvivesItsManager(t *testing.T) {
 		require.IsIncreasing(t, names)
 	}
 }
+
+func TestRemovalWaitsForAHeldDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	writer, reader := cluster.NewClient("site-01"), cluster.NewClient("site-02")
+	require.NoError(t, discardResult(writer.MakeDirectory(t.Context(), "/run/output", nil)))
+	cache, err := reader.OpenTreeCache(t.Context(), "/run", client.TreeCacheOptions{})
+	require.NoError(t, err)
+	defer cache.Close()
+	var entry client.Entry
+	var heldUntil time.Time
+	harness.WaitUntil(t, "the directory is held", func() bool {
+		entry, err = cache.Stat(t.Context(), "/run/output")
+		require.NoError(t, err)
+		startedAt := time.Now()
+		heldUntil = startedAt.Add(cache.HoldDirectory(entry))
+		return heldUntil.After(startedAt)
+	})
+	require.NoError(t, discardResult(writer.Remove(t.Context(), "/run/output", client.RemoveOptions{})))
+	require.True(t, time.Now().After(heldUntil), "the removal returned during the hold")
+	require.Zero(t, cache.HoldDirectory(entry))
+}

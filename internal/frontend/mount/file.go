@@ -20,7 +20,7 @@ type fileHandle struct {
 	file        *client.File
 	cancelReads context.CancelFunc
 	fills       sync.WaitGroup
-	// takePrefetched is first called by a read, because an open of a file that is in the page cache needs nothing.
+	// takePrefetched is called only by a read or by the node's first open. After that, the file may be in the page cache.
 	takePrefetched func() []byte
 }
 
@@ -40,6 +40,12 @@ func (n *node) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		return nil, 0, n.fileSystem.convertError("open", entry.Path, err)
 	}
 	takePrefetched := sync.OnceValue(func() []byte { return n.fileSystem.names.TakeSmallFile(ctx, *entry) })
+	// The store spares a read request. It cannot wait for a page that a read has locked, because no open has returned yet.
+	n.firstOpen.Do(func() {
+		if content := takePrefetched(); content != nil {
+			_ = n.WriteCache(0, content) // after a failure the kernel sends that request
+		}
+	})
 	return &fileHandle{node: n, file: file, cancelReads: cancel, takePrefetched: takePrefetched}, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, fs.OK
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"path"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,6 +35,7 @@ type node struct {
 	fileSystem *fileSystem
 	entry      atomic.Pointer[client.Entry]
 	fillPlan   fillPlan // shared by the open files, as the page cache is
+	firstOpen  sync.Once
 }
 
 var _ interface {
@@ -138,6 +140,10 @@ func (f *fileSystem) fillLookupReply(out *fuse.EntryOut, entry *client.Entry) {
 	fillAttributes(&out.Attr, entry)
 	out.SetAttrTimeout(f.getAttributeCacheTime(entry.Type))
 	out.SetEntryTimeout(f.kernelCacheTime)
+	if entry.Type == exnode.TypeDirectory && f.kernelCacheTime == 0 {
+		// This spares a request for each component of a path. The directory's attributes and entries are still asked for.
+		out.SetEntryTimeout(f.names.HoldDirectory(*entry))
+	}
 }
 
 func fillAttributes(out *fuse.Attr, entry *client.Entry) {

@@ -87,7 +87,16 @@ func (c *Cache) newRevalidation() *pb.RevalidateRequest {
 	return &pb.RevalidateRequest{Path: []byte(c.config.Root), AfterRevision: c.revision, HolderId: c.holderID}
 }
 
+// waitUntilAcknowledgeable must precede the sending of a result of newRevalidation.
+func (c *Cache) waitUntilAcknowledgeable() {
+	c.mutex.Lock()
+	acknowledgeAt := c.acknowledgeAt
+	c.mutex.Unlock()
+	time.Sleep(time.Until(acknowledgeAt))
+}
+
 func (c *Cache) renewLeases(message *pb.RevalidateRequest, renewed []*lease) error {
+	c.waitUntilAcknowledgeable()
 	sentAt := time.Now()
 	response, err := c.config.Files.Revalidate(c.ctx, message)
 	length := c.config.MaxStaleness
@@ -114,6 +123,9 @@ func (c *Cache) dropOutdated(response *pb.RevalidateResponse) {
 	outdated := scopeSet{}
 	for _, message := range response.GetOutdated() {
 		outdated[scope{string(message.GetPath()), message.GetIsTree()}] = true
+		if message.GetIsTree() { // no other change takes a directory from its path
+			c.acknowledgeAt = c.heldUntil
+		}
 	}
 	c.directories.removeOutdated(outdated)
 	for _, running := range c.loads {
@@ -126,6 +138,7 @@ func (c *Cache) dropOutdated(response *pb.RevalidateResponse) {
 // Correctness does not depend on it: a change that is never acknowledged waits for the end of the lease.
 func (c *Cache) watchRecalls() {
 	for message := c.continueWatch(); message != nil; message = c.continueWatch() {
+		c.waitUntilAcknowledgeable()
 		response, err := c.config.Files.Revalidate(managerclient.WithServerTime(c.ctx, watchDuration), message)
 		c.mutex.Lock()
 		c.dropOutdated(response)

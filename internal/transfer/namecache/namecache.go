@@ -61,6 +61,8 @@ type Cache struct {
 	// revision is the last whose changes have been applied to directories and loads.
 	revision   uint64
 	isWatching bool
+	// heldUntil is the end of the latest hold. No request may carry revision before acknowledgeAt.
+	heldUntil, acknowledgeAt time.Time
 }
 
 // Open returns an empty cache, which the caller must close.
@@ -84,9 +86,10 @@ func Open(ctx context.Context, config Config) (*Cache, error) {
 func (c *Cache) Close() {
 	c.mutex.Lock()
 	c.cancel()
-	holdsLeases := c.isWatching
+	holdsLeases, heldUntil := c.isWatching, c.heldUntil
 	c.mutex.Unlock()
 	if c.workers.Wait(); holdsLeases {
+		time.Sleep(time.Until(heldUntil))
 		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()
 		_, _ = c.config.Files.Revalidate(ctx, &pb.RevalidateRequest{Path: []byte(c.config.Root), HolderId: c.holderID, Release: true})
