@@ -76,7 +76,13 @@ func (r *reader) getDirectory(id DirectoryID) (*Directory, error) {
 	if directory, isChanged := r.changedDirectories[id]; isChanged {
 		return directory, nil
 	}
+	if directory, isCached := r.storedDirectories[id]; isCached {
+		return directory, nil
+	}
 	directory, found, err := rowstore.Get(&r.rows, encodeDirectoryKey(id), decodeDirectory)
+	if found && err == nil && r.storedDirectories != nil {
+		r.storedDirectories[id] = directory
+	}
 	switch {
 	case found || err != nil:
 		return directory, err

@@ -12,8 +12,9 @@ type reader struct {
 	rows rowstore.Reader
 	state
 
-	// Only a transaction has this.
+	// Only a transaction has these.
 	changedDirectories map[DirectoryID]*Directory // nil for one that has been deleted
+	storedDirectories  map[DirectoryID]*Directory // those that have been read; changedDirectories takes precedence
 }
 
 // Scan is an iteration over rows. After an error it ends, incomplete.

@@ -44,7 +44,7 @@ type transaction struct {
 func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transaction {
 	batch := s.db.NewIndexedBatch()
 	t := &transaction{
-		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}},
+		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}, storedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
 		treeChanges:       map[DirectoryID]*treeChange{},
