@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/suvela/depotfs/internal/base/sampledata"
 )
@@ -47,6 +48,9 @@ func (t trial) measureCommands(ctx context.Context) error {
 		{"", []string{"ls", "-r", "/moved"}, checkListing},
 		{"rm -r", []string{"rm", "-r", "/moved"}, nil},
 	} {
+		if t.skipsWholeTree && slices.Contains([]string{"put again", "ls -r", "get"}, step.name) {
+			continue
+		}
 		stdout, err := t.timeCommand(ctx, step.name, step.arguments...)
 		if err == nil && step.check != nil {
 			err = step.check(stdout)

@@ -34,9 +34,9 @@ const (
 type options struct {
 	commandFileCount, mountFileCount, runCount int
 	fileSize                                   units.Size
-	scratchDirectory, baselineBinary           string
+	scratchDirectory, binary, baselineBinary   string
 	nameCacheTime, toolTimeout                 time.Duration
-	usesSiteAddresses                          bool
+	usesSiteAddresses, skipsWholeTree          bool
 }
 
 // trial is one run of one binary, on a cluster of its own.
@@ -54,6 +54,8 @@ func main() {
 	flag.Var(&o.fileSize, "file-size", "size of each file")
 	flag.IntVar(&o.runCount, "runs", 3, "repetitions, each on a new cluster and new data")
 	flag.StringVar(&o.scratchDirectory, "scratch", os.TempDir(), "directory for the cluster and the data")
+	flag.BoolVar(&o.skipsWholeTree, "quick", false, "skip the repeated put, the first listing and the get of the whole tree")
+	flag.StringVar(&o.binary, "binary", "", "depotfs binary (default: build this checkout)")
 	flag.StringVar(&o.baselineBinary, "baseline", "", "depotfs binary to compare with")
 	flag.DurationVar(&o.nameCacheTime, "name-cache", 0, "--name-cache of the mount")
 	flag.DurationVar(&o.toolTimeout, "tool-timeout", time.Minute, "time after which a tool is stopped, and reported as +Inf")
@@ -68,9 +70,11 @@ func (o options) runTrials(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	binary, err := testbinary.Build(directory)
-	if err != nil {
-		return err
+	binary := o.binary
+	if binary == "" {
+		if binary, err = testbinary.Build(directory); err != nil {
+			return err
+		}
 	}
 	var current, baseline measure.Report
 	for range o.runCount {
@@ -82,7 +86,7 @@ func (o options) runTrials(ctx context.Context) error {
 			return err
 		}
 	}
-	current.PrintSummary("this checkout, seconds")
+	current.PrintSummary("seconds")
 	if o.baselineBinary != "" {
 		baseline.PrintSummary("baseline, seconds")
 	}
