@@ -114,7 +114,7 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	page.isBrief = request.GetBrief()
+	page.isBrief, page.omitsReplicas = request.GetBrief(), request.GetOmitReplicas()
 	l := &listing{request: request, root: root, lastMove: root.Revision, after: max(string(request.GetStartAfter()), root.SortKey())}
 	if root.IsDirectory() {
 		tree, err := page.view.GetTree(root)

@@ -24,7 +24,8 @@ type page struct {
 	view     *catalog.View
 	access   *catalog.Access
 	resolver *renewal.Resolver
-	isBrief  bool // as in pb.ListRequest
+	// isBrief and omitsReplicas are as in pb.ListRequest.
+	isBrief, omitsReplicas bool
 	// A listing sets these, because it reads the files in the order in which they were saved.
 	contents     *catalog.ContentReader
 	extentReader *catalog.ExtentReader
@@ -56,7 +57,7 @@ func (s *Service) newPage(ctx context.Context, view *catalog.View) *page {
 
 // startNext returns an empty page on the same view.
 func (p *page) startNext() *page {
-	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief}
+	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief, omitsReplicas: p.omitsReplicas}
 }
 
 func (p *page) isFull() bool {
@@ -203,6 +204,9 @@ func (p *page) encodeExtents() []*pb.Depot {
 }
 
 func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {
+	if p.omitsReplicas {
+		return nil
+	}
 	if p.resolved != nil {
 		return p.resolved[extentIndex].Replicas
 	}

@@ -209,16 +209,23 @@ func (s *Service) observePage(ctx context.Context, page *checkPage, observe obse
 // reloadFailedExtents returns the failed extents that have gained a replica,
 // with their indexes in the page. It empties those whose file is gone.
 func (s *Service) reloadFailedExtents(ctx context.Context, page *checkPage, observed []exnode.Extent) (indexes []int, changed []catalog.Extent, err error) {
+	var failedIndexes []int
+	for index, extent := range observed {
+		if !exnode.AssessHealth(extent.Replicas, 0).Satisfies(page.files[index].Policy.MinReplicas) {
+			failedIndexes = append(failedIndexes, index)
+		}
+	}
+	if len(failedIndexes) == 0 { // the view would cost a round among the managers
+		return nil, nil, nil
+	}
 	view, err := s.config.Catalog.OpenView(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer view.Close()
 	page.depots = view.Depots()
-	for index, previous := range page.extents {
-		if exnode.AssessHealth(observed[index].Replicas, 0).Satisfies(page.files[index].Policy.MinReplicas) {
-			continue
-		}
+	for _, index := range failedIndexes {
+		previous := page.extents[index]
 		isNew := func(replica catalog.Replica) bool { return previous.FindReplica(replica.Depot, replica.Key) < 0 }
 		content, current, found, err := view.GetLiveExtent(previous.ExtentID)
 		if found {

@@ -49,6 +49,8 @@ type Options struct {
 	PatternRoots []string
 	// ExtentsSizeLimit, if set, restricts IncludeExtents to files of at most this size.
 	ExtentsSizeLimit int64
+	// OmitReplicas leaves the extents of IncludeExtents only their ranges and digests, which halves a listing of small files.
+	OmitReplicas bool
 	// ChangedAfter, if set, omits the children of every directory whose tree has not changed after that version.
 	ChangedAfter exnode.Version
 	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
@@ -86,7 +88,7 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			Include: options.Include, Exclude: options.Exclude, ChangedAfter: uint64(options.ChangedAfter),
+			Include: options.Include, Exclude: options.Exclude, ChangedAfter: uint64(options.ChangedAfter), OmitReplicas: options.OmitReplicas,
 		}
 		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
 		isFirst := true

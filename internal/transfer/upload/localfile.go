@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"path"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -132,9 +134,14 @@ func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.E
 // setExtents makes source send the parts of entry that resumed lacks.
 func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) {
 	var sent []*replicate.Extent // only if the file's times do not show a change
+	var inlineHash *inlineMD5
 	source.data, source.skippedBytes = entry, entry.Size()-resumed.getUnsentBytes()
+	if entry.HasReliableTimes() && entry.Size() <= maxSmallFileSize {
+		inlineHash = &inlineMD5{data: entry, sum: md5.New()}
+		source.data = inlineHash
+	}
 	source.extents = func(yield func(*replicate.Extent, error) bool) {
-		for extent := range concatenateExtents(resumed.damaged, u.listLocalExtents(entry, entry.Size(), resumed.missing)) {
+		for extent := range concatenateExtents(resumed.damaged, u.listLocalExtents(source.data, entry.Size(), resumed.missing)) {
 			if !entry.HasReliableTimes() {
 				sent = append(sent, extent)
 			}
@@ -143,26 +150,39 @@ func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, re
 			}
 		}
 	}
-	source.detectsChanges = entry.HasReliableTimes()
+	source.hasTrailingMD5 = entry.HasReliableTimes() && inlineHash == nil
 	source.checkSource = func() (err error) {
-		if !entry.HasReliableTimes() {
-			// The MD5 is read between two reads that must agree.
-			if source.checksums, err = computeMD5(u.ctx, entry, entry.Size()); err != nil {
-				return err
-			}
-			lists := []iter.Seq2[exnode.Extent, error]{listDigests(sent)}
-			if source.prefix != nil {
-				lists = append(lists, u.reader.Extents(u.ctx, source.prefix.remote))
-			}
-			if resumed.content != 0 {
-				lists = append(lists, u.listPendingExtents(resumed.content))
-			}
-			if err := u.rereadFile(entry.Path, entry, lists...); err != nil {
-				return err
-			}
+		if inlineHash != nil {
+			source.checksums, err = inlineHash.finishChecksums(u.ctx, entry.Size())
+		} else if !entry.HasReliableTimes() {
+			source.checksums, err = u.rereadAndHash(source, entry, sent, resumed.content)
+		}
+		if err != nil {
+			return err
 		}
 		return checkEntry(entry, needsQuiet)
 	}
+}
+
+// rereadAndHash is rereadFile for all extents of source: those that were sent, those of its prefix, and those
+// of resumedContent unless that is zero. It returns the MD5 of the same bytes.
+func (u *treeUpload) rereadAndHash(source *sourceFile, entry *localsource.Entry, sent []*replicate.Extent, resumedContent exnode.ContentID) (*pb.Checksums, error) {
+	lists := []iter.Seq2[exnode.Extent, error]{listDigests(sent)}
+	if source.prefix != nil {
+		lists = append(lists, u.reader.Extents(u.ctx, source.prefix.remote))
+	}
+	if resumedContent != 0 {
+		lists = append(lists, u.listPendingExtents(resumedContent))
+	}
+	if len(lists) == 1 && entry.Size() <= maxSmallFileSize {
+		checksums, err := rereadSmallFile(u.ctx, entry, entry.Size(), sent)
+		return checksums, explainMismatch(entry.Path, err)
+	}
+	checksums, err := computeMD5(u.ctx, entry, entry.Size()) // between two reads that must agree
+	if err != nil {
+		return nil, err
+	}
+	return checksums, u.rereadFile(entry.Path, entry, lists...)
 }
 
 func checkEntry(entry *localsource.Entry, needsQuiet bool) error {
@@ -176,13 +196,19 @@ func checkEntry(entry *localsource.Entry, needsQuiet bool) error {
 // has then been read twice with the same result, so the file held them all between the reads.
 func (u *treeUpload) rereadFile(localPath string, data io.ReaderAt, lists ...iter.Seq2[exnode.Extent, error]) error {
 	for _, extents := range lists {
-		if err := checkDigests(u.ctx, data, extents); errors.Is(err, errMismatch) {
-			return fmt.Errorf("%s: %w", localPath, localsource.ErrChanged)
-		} else if err != nil {
-			return err
+		if err := checkDigests(u.ctx, data, extents); err != nil {
+			return explainMismatch(localPath, err)
 		}
 	}
 	return nil
+}
+
+// explainMismatch converts an errMismatch of a second read to ErrChanged.
+func explainMismatch(localPath string, err error) error {
+	if errors.Is(err, errMismatch) {
+		return fmt.Errorf("%s: %w", localPath, localsource.ErrChanged)
+	}
+	return err
 }
 
 // retryEntry takes the result of the first attempt at request, and makes others if they can do better.

@@ -5,10 +5,13 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
+	"sync"
 	"sync/atomic"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
 // S3 clients compare files by MD5, and rclone takes two files of one size for equal if it has none. An upload therefore records
@@ -122,4 +125,59 @@ func (s *streamMD5) Read(buffer []byte) (int, error) {
 		s.sum.Write(buffer[:byteCount])
 	}
 	return byteCount, err
+}
+
+// maxSmallFileSize is the size up to which a file's MD5 is computed from a read that the upload makes anyway.
+const maxSmallFileSize = int64(len(hashBuffer{}))
+
+// inlineMD5 hashes a small file as the upload reads it, which spares a second read. data must fail once it has changed.
+type inlineMD5 struct {
+	data io.ReaderAt
+
+	mutex       sync.Mutex
+	sum         hash.Hash
+	hashedBytes int64
+}
+
+func (m *inlineMD5) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := m.data.ReadAt(buffer, offset)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if offset == m.hashedBytes {
+		m.sum.Write(buffer[:byteCount])
+		m.hashedBytes += int64(byteCount)
+	}
+	return byteCount, err
+}
+
+// finishChecksums reads the bytes up to size that the upload has skipped, or has read out of order.
+func (m *inlineMD5) finishChecksums(ctx context.Context, size int64) (checksums *pb.Checksums, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for offset := m.hashedBytes; offset < size && err == nil; m.hashedBytes = offset {
+		offset, err = hashChunk(ctx, m.sum, m.data, offset, size)
+	}
+	return encodeMD5(m.sum), err
+}
+
+// rereadSmallFile returns the MD5 of a small file whose reads do not detect a change, or errMismatch
+// unless one more read finds the digests of sent. Those extents must cover the file.
+func rereadSmallFile(ctx context.Context, data io.ReaderAt, size int64, sent []*replicate.Extent) (*pb.Checksums, error) {
+	if getHashSlots().Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer getHashSlots().Release(1)
+	buffer, _ := hashBuffers.Get().(*hashBuffer)
+	defer hashBuffers.Put(buffer)
+	content := buffer[:size]
+	if byteCount, err := readSource(ctx, data, content, 0); byteCount < len(content) {
+		return nil, err
+	}
+	for _, extent := range sent {
+		if exnode.BlockHashes(nil).AppendBlocks(content[extent.Offset:][:extent.Length]).Digest() != extent.Digest {
+			return nil, errMismatch
+		}
+	}
+	sum := md5.Sum(content)
+	return &pb.Checksums{Md5: sum[:]}, nil
 }

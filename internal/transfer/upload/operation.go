@@ -10,21 +10,35 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
+const maxReportedErrors = 20
+
+// A small file is in flight for about commitLatencyFactor times the managers' latency, and the catalog saves about
+// catalogFilesPerSecond. An upload keeps enough files in flight for that rate (journal/small-files.md).
 const (
-	maxFilesInFlight  = 8192
-	maxReportedErrors = 20
+	commitLatencyFactor                = 7
+	catalogFilesPerSecond              = 25_000
+	minFilesInFlight, maxFilesInFlight = 1 << 13, 1 << 15
+	// memoryPerFileInFlight is mostly the stack of its goroutine.
+	memoryPerFileInFlight = 8 << 10
 )
+
+func chooseFilesInFlight(managerLatency time.Duration, availableBytes int64) int {
+	required := int64(commitLatencyFactor * managerLatency.Seconds() * catalogFilesPerSecond)
+	return int(max(minFilesInFlight, min(required, availableBytes/memoryPerFileInFlight, maxFilesInFlight)))
+}
 
 // sourceFile is one entry to save.
 type sourceFile struct {
@@ -47,8 +61,8 @@ type sourceFile struct {
 	// checkSource is called when the extents are stored, and may set checksums.
 	checkSource func() error
 	checksums   *pb.Checksums
-	// detectsChanges means that a read of data fails once the file has changed, so its MD5 can be computed beside the upload.
-	detectsChanges bool
+	// hasTrailingMD5 has the MD5 computed beside the upload. A read of data must then fail once the file has changed.
+	hasTrailingMD5 bool
 
 	queuedBytes  int64
 	countedBytes atomic.Int64 // in the progress
@@ -86,7 +100,6 @@ func (e *Engine) newOperation(ctx context.Context, root string, options Options)
 	o.directories = directoryTracker{root: root, onFinished: o.finishDirectory, open: map[string]*openDirectory{}}
 	o.rereadBytes.Store(e.RereadBytes)
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
-	o.commits.SetLimit(maxFilesInFlight)
 	return o
 }
 
@@ -97,6 +110,7 @@ func (o *operation) run(cluster session.Cluster, upload session.Options, saveFil
 	if o.session, err = session.Open(o.ctx, cluster, upload); err != nil {
 		return Result{}, err
 	}
+	o.commits.SetLimit(chooseFilesInFlight(o.session.GetManagerLatency(), budget.Get().Buffers.GetAllowance(0)))
 	if err := saveFiles(); err != nil {
 		o.cancel(err)
 	}
@@ -175,7 +189,7 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	if source.replacedPolicy != nil {
 		file.SetPolicy(o.session.GetInheritedPolicy(*source.replacedPolicy))
 	}
-	if source.detectsChanges && source.saved == nil {
+	if source.hasTrailingMD5 && source.saved == nil {
 		hasher = startTrailingMD5(file.Context(), source.data, source.size, &source.countedBytes)
 	}
 	if source.extents != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -190,7 +191,13 @@ func (u *treeUpload) prepareUpload(destinationExists bool) error {
 	if err := u.resumePendingFiles(); err != nil || !destinationExists {
 		return err
 	}
-	return u.compareDestination(u.selectRemoteEntries(), u.prepareComparison)
+	includes := u.selectRemoteEntries()
+	var walk sync.WaitGroup
+	defer walk.Wait()
+	if u.options.Watch == nil { // a watch has its own scans
+		walk.Go(func() { u.tree.CacheEntries(u.ctx) })
+	}
+	return u.compareDestination(includes, u.prepareComparison)
 }
 
 // saveTree takes the size of the tree if the destination does not exist.

@@ -132,7 +132,7 @@ func (o *operation) compareDestination(includes []string, preparePage preparePag
 	}
 	var page []listing.Entry
 	var pageBytes int64
-	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, SkipLeaseWait: true, Prefetch: true, Include: includes}
+	options := listing.Options{Recursive: true, IncludeRoot: true, IncludeExtents: true, OmitReplicas: true, SkipLeaseWait: true, Prefetch: true, Include: includes}
 	for remote, err := range o.reader.List(ctx, o.root, options) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = group.Wait()

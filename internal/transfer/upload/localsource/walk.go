@@ -1,6 +1,7 @@
 package localsource
 
 import (
+	"context"
 	"errors"
 	"io"
 	"iter"
@@ -10,15 +11,20 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/suvela/depotfs/internal/base/budget"
 )
 
 const (
 	// directoryPageSize is the number of names that a walk holds for each open directory.
 	directoryPageSize = 1024
 	namesPerGoroutine = 64
-	// maxCachedEntries is the size of the largest tree that is walked only once.
-	maxCachedEntries = 1 << 16
+	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
+	cachedEntryBytes = 1 << 10
 )
+
+// maxCachedEntries is the size of the largest tree that is walked only once.
+var maxCachedEntries = int(budget.Get().Buffers.GetAllowance(0) / cachedEntryBytes)
 
 type walkResult struct {
 	entry *Entry
@@ -40,6 +46,16 @@ func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 			if !yield(result.entry, result.err) {
 				return
 			}
+		}
+	}
+}
+
+// CacheEntries makes the walk that [Tree.Entries] will repeat. It gives up once ctx has ended, or the tree has proved too large.
+func (t *Tree) CacheEntries(ctx context.Context) {
+	entryCount := 0
+	for range t.Entries() {
+		if entryCount++; entryCount > maxCachedEntries || ctx.Err() != nil {
+			return
 		}
 	}
 }

@@ -16,10 +16,9 @@ import (
 )
 
 // The window bounds what is between Add and registration, and with it the session's memory: about
-// 8,000 small files, 32,000 tiny extents or 16 GiB.
+// 32,000 small files or tiny extents, or 16 GiB.
 const (
 	windowWeight   = 1 << 15
-	batchWeight    = 3
 	bytesPerWeight = 512 << 10
 )
 
@@ -257,7 +256,7 @@ func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
 	for _, extent := range batch.Extents {
 		submitted.byteCount += extent.Length
 	}
-	submitted.weight = batchWeight + int64(len(batch.Extents)) + submitted.byteCount/bytesPerWeight
+	submitted.weight = int64(len(batch.Extents)) + submitted.byteCount/bytesPerWeight
 	if f.session.window.Acquire(f.ctx, submitted.weight) != nil {
 		return nil, context.Cause(f.ctx)
 	}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -56,13 +59,18 @@ func (s *Session) FindUnsaved(ctx context.Context, contents []exnode.ContentID) 
 	return check.unsaved, check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0)
 }
 
-// FindDamaged is like FindUnsaved, and also has the replicas checked. Those of the first rereadBytes are re-read.
+// FindDamaged is like FindUnsaved, but has the replicas checked, and renews only the leases of files that fail. Those of the first rereadBytes are re-read.
 // Of any other that its depot wrote or re-read in the last half repair window, only the file's size and mtime are
 // checked. To miss the loss of an extent, it then takes silent damage at k sites within that time, which is more
 // than the cluster promises to survive.
 func (s *Session) FindDamaged(ctx context.Context, contents []exnode.ContentID, rereadBytes int64) (map[exnode.ContentID]bool, error) {
 	check := contentCheck{contents: contents, unsaved: map[exnode.ContentID]bool{}}
-	return check.unsaved, s.refreshAndVerify(ctx, &check, rereadBytes)
+	if err := s.verifyContents(ctx, &check, rereadBytes); err != nil {
+		return nil, err
+	}
+	// A file may have failed only for a short lease. The second check re-reads, so that it cannot miss damage that the first has found.
+	check = contentCheck{contents: slices.Collect(maps.Keys(check.unsaved)), unsaved: map[exnode.ContentID]bool{}}
+	return check.unsaved, s.refreshAndVerify(ctx, &check, math.MaxInt64)
 }
 
 // FindDamagedExtents is FindDamaged for a pending file. It returns the sites at which each damaged extent is intact, by offset.
@@ -75,6 +83,10 @@ func (s *Session) refreshAndVerify(ctx context.Context, check *contentCheck, rer
 	if err := check.run(ctx, s.cluster.Maintenance.RefreshFiles, 0, 0); err != nil {
 		return err
 	}
+	return s.verifyContents(ctx, check, rereadBytes)
+}
+
+func (s *Session) verifyContents(ctx context.Context, check *contentCheck, rereadBytes int64) error {
 	return check.run(managerclient.WithServerTime(ctx, verifyPageTime), s.cluster.Maintenance.VerifyFiles, rereadBytes, s.repairWindow/2)
 }
 

@@ -67,6 +67,9 @@ type saveReply struct {
 	findUnsaved func() (map[exnode.ContentID]bool, error)
 }
 
+// GetManagerLatency returns the time that the managers took to open the upload.
+func (s *Session) GetManagerLatency() time.Duration { return s.openLatency }
+
 // saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
 func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
 	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
