@@ -53,7 +53,7 @@ func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 // CacheEntries makes the walk that [Tree.Entries] will repeat. It gives up once ctx has ended, or the tree has proved too large.
 func (t *Tree) CacheEntries(ctx context.Context) {
 	entryCount := 0
-	for range t.Entries() {
+	for range t.Entries() { //nolint:errcheck // the errors are cached too
 		if entryCount++; entryCount > maxCachedEntries || ctx.Err() != nil {
 			return
 		}
