@@ -27,18 +27,12 @@ const (
 	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
 	minWideAreaRoundTrip = 2 * time.Millisecond
 
-	// A site is slow if its streams get less than slowStreamShare of the mean stream's rate, and
-	// sharing its goodput with one more stream would leave each less than slowSiteShare.
-	slowStreamShare, slowSiteShare = 0.7, 0.5
 	// From diskBoundShare of the streams on, the waits for the depots' disks count as a bottleneck. Each unit
 	// costs a depot several syncs, so units then stay large for diskBoundRetention.
 	diskBoundShare     = 0.33
 	diskBoundRetention = 15 * time.Second
 	// coldIntervals are ignored if no stream completes in them.
 	coldIntervals = 4
-
-	// slowSiteRetention is how long an unused site stays slow before it is measured again.
-	slowSiteRetention = 15 * time.Second
 )
 
 // Flow measures the streams of one direction, and decides their number and size. It is safe for concurrent use.
@@ -119,31 +113,6 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) in
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), max(totalBytes/streamCount/2, shortTransferUnitBytes), smallest)
 	}
 	return 1 << (bits.Len64(uint64(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))) - 1)
-}
-
-// ListSlowSites returns the sites that should get no further stream while another site will do. Streams thus
-// run at similar rates everywhere: a slow site takes a share that fits its link, and never the tail of a transfer.
-func (f *Flow) ListSlowSites() []exnode.Site { return f.listSlowSites(slowSiteShare) }
-
-// ListTailSites is ListSlowSites for the last units of a transfer that cannot resume them elsewhere.
-// It also has the slow sites that have room for a stream, which would end after all others.
-func (f *Flow) ListTailSites() []exnode.Site { return f.listSlowSites(math.Inf(1)) }
-
-func (f *Flow) listSlowSites(siteShare float64) (sites []exnode.Site) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	now := time.Now()
-	for site, measured := range f.sites {
-		measured.advanceTime(now)
-		if site == f.config.Site || measured.totalActiveSeconds < f.limit.GetInterval().Seconds() || now.Sub(measured.updatedAt) > slowSiteRetention {
-			continue
-		}
-		meanRate := f.remote.getStreamRate()
-		if measured.getStreamRate() < slowStreamShare*meanRate && measured.getGoodput()/float64(measured.streamCount+1) < siteShare*meanRate {
-			sites = append(sites, site)
-		}
-	}
-	return sites
 }
 
 // EstimateCost orders the sites from which byteCount bytes could come. It grows with the time

@@ -42,9 +42,7 @@ func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flow := newWideAreaFlow(t)
 		streams := runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "medium": 10e6, "slow": 5e6}, 10)
-		slowSites := flow.ListSlowSites()
-		flow.SortSlowestFirst(slowSites)
-		require.Equal(t, []exnode.Site{"slow", "medium"}, slowSites)
+		require.Equal(t, []exnode.Site{"slow", "medium"}, flow.ListSlowSites())
 
 		for _, stream := range streams["medium"][2:] {
 			stream.Finish(false)
@@ -57,6 +55,29 @@ func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 			drawCounts[flow.DrawByGoodput([]exnode.Depot{{Site: "slow"}, {Site: "fast"}}).Site]++
 		}
 		require.InDelta(t, 100, drawCounts["slow"], 60)
+	})
+}
+
+func TestSlowSiteStaysSlowWhenMostChainsCrossIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flow := newWideAreaFlow(t)
+		for _, streams := range runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "slow": 10e6}, 20) {
+			for _, stream := range streams {
+				stream.Finish(false)
+			}
+		}
+		var chains []*Stream
+		for range 50 {
+			chains = append(chains, flow.StartStream([]exnode.Depot{{Site: "fast"}, {Site: "slow"}}, 64<<20))
+		}
+		for step := range int64(100) {
+			time.Sleep(100 * time.Millisecond)
+			for _, chain := range chains {
+				chain.Advance(0, (step+1)*10e6/10/50)
+				chain.Advance(1, (step+1)*10e6/10/50)
+			}
+			require.Equal(t, []exnode.Site{"slow"}, flow.ListSlowSites(), "step %d", step)
+		}
 	})
 }
 

@@ -137,9 +137,8 @@ func (p *chainPool) chooseChain(r route, heldSites, slowSites []exnode.Site, byt
 	return chosen, nil
 }
 
-// chooseDepots is [placement.Pool.Choose], but if slow sites are needed, it takes the least slow ones.
+// chooseDepots is [placement.Pool.Choose], but if slow sites are needed, it takes the least slow ones, which come last.
 func (p *chainPool) chooseDepots(request placement.Request) ([]placement.Candidate, error) {
-	p.config.Network.Send.SortSlowestFirst(request.SlowSites)
 	for {
 		depots, err := p.pool.Choose(request)
 		if !slices.ContainsFunc(depots, func(depot placement.Candidate) bool {
