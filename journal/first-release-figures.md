@@ -376,7 +376,7 @@ On the lossy network, s5cmd with 96 connections moved 1,500 MiB to one MinIO, wh
 delivery of 40%. A `put` sent at most 0.04% of its bytes again on the lossy network, 0.6% on the unequal one, and 3.4% on the uncapped one; the target is 1%.
 
 In the next runs, one of the 12 depots was silent from the start, and a site with its manager from 30 s into the `put`. The
-[journal](link-layer.md#open-misses) has what is known about each miss.
+[journal](link-layer.md#misses-of-the-first-version-and-their-causes) has what is known about each miss.
 
 | Network | put, of its rate without faults | Target | Met |
 |---|---|---|---|

@@ -62,23 +62,26 @@ cover; and a first hop that fans out, or hops decoupled by the disk, of which th
 The first of these alone made the lossy `put` hold 380 Mbit/s, and then wait 26 s for seven extents of 32 MiB that had been cut while
 the limit was 2. The least slow site alone changed little (4.7 GB).
 
-## Open misses
+## Misses of the first version, and their causes
 
-Every run, in seconds. The runs with followers, and those on the unequal network with a site lost, are of 39eec73, and the others of 700ff44.
+The first version of this layer (39eec73) missed on four networks. A trace of each interval and each stream showed the causes. Times are in
+seconds. "Before" is the old version's runs; each "after" is one run with only the changes down to that row, unless it has several figures.
 
-| Work | Runs | What the client's trace shows |
-|---|---|---|
-| Lossy `put` of 2,880 MiB; its `get` | 67.5, 67.8, 68.8; 65.2, 64.9, 65.1 | The link needs 62.6 |
-| Its delivery to three followers | 78.7, 74.9, 74.4 | The `put` takes 69 to 74, and the last reader 5 more. On 700ff44: 75.2, 110.5, 99.2, not explained |
-| Unequal `put` of 7 GiB | 66.2, 65.6, 65.6, 66.0, 73.6 | The slow run was not examined |
-| Slow disks, `put` of 7 GiB | 38.3, 36.1, 36.1 | The link needs 30.1. Not examined |
-| Lossy `put`, with a site lost at 30 s, 700ff44 | 79.2, 79.6, 104.9 | In the slow run, requests to the lost site failed again at 93 s, a minute after it was first avoided |
-| Unequal `put`, with a site lost at 30 s, 39eec73 | 147.4, 95.7, 148.1 | See below |
-| The same, with the site lost before the start, or at about 5 s | 70.9; 75.0 | |
+| Work, and the time that the link needs | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Lossy `put` beside three followers, 62.6 | Bursts queue for 5 to 15 ms on a link that is 80 to 93% full. That counted as full, so the limit swung between 66 and 115 streams where 100 were needed | A queue counts from half the deepest recent one | 69 to 74 | 66.3 |
+| Its last follower, after the `put` ends | A follower waited for a file's prefetches before it asked for the rest, and the writer held a long file's last extents for 2 s | Neither waits. Not measured apart | 5.0 to 6.0 | 3.9 |
+| Unequal `put`, a site lost, 60.1 | The client named a briefly suspected depot as silent, the manager repeated that, and the client took it as the manager's word and avoided the depot for 30 s | Its own word does not count, and avoidance starts at 4 s | 147.4, 95.7, 148.1, 71.9 | 68.0, 126.5, 102.7 |
+| The same | While the lost site's streams stalled, the limit rose, and 120 new chains crossed a slow site. The mean stream rate was then that site's own, so it no longer looked slow | A site is compared with the flow's peak rate per stream | 126.5, 102.7 | 67.8, 71.1, 69.9 |
+| Unequal `put`, 60.1 | A last unit of 8 MiB on a slow site | The last eighth avoids lagging sites. Not measured apart | 65.6 to 73.6 | 65.0, 63.7 |
+| Slow disks, 30.1 | A pause of the disks looked like a link with room. The limit rose to 547, units fell to 1 MiB, and their syncs used up the 200 IOPS | Disk waits hold the limit, and keep units at 4 MiB | 36.1 to 38.3; 49.4 with the first row's change | 33.9 |
 
-With one of four fast sites lost, every chain needs all three others, and one of those has a single depot left. In the first slow run that depot
-was avoided for 30 s, although it was healthy, so the chains went through the sites of 100 and 50 Mbit/s. One way to blame a fast depot, a late copy from it
-to a slow one, was removed in 094e14a. Before that the runs took 147, 161, 132 and 181 s. Another way remains.
+The unequal runs changed from 60,000-byte to 9,000-byte packets between the first and second figure of the third row. A queue of 50 ms at
+50 Mbit/s holds only five of the large ones. Mixing 1,500-byte packets to the slow sites with large ones elsewhere was no better a model: the small
+ones got 1 Mbit/s a stream at the writer's queue.
+
+One lossy run of 29a160d took 74.2 s. For 25 s its probes showed 60 to 110 ms of queueing, more than the link's buffer of 50 ms, while each stream's rate stayed
+the same. So the delay probably came from the hosts of the tunnels. The limit fell, as it must for a queue that other clients cause.
 
 Compression was first measured on an overloaded machine, where `put` had 112% (66%), 268% (128%) and 146% (54%) of the link for the three data sets.
 
@@ -90,5 +93,9 @@ Compression was first measured on an overloaded machine, where `put` had 112% (6
   With 12 writers of 64 MiB it is faster: 31.4 against 41.8 s for `put`, and 12.4 against 17.6 s for `get`.
 - **That all slow sites are alike.** With one fast site lost and another busy, placement fell back on any slow site. The slowest got
   400 streams, which stalled, while probes of the fast sites showed no queue and raised the limit to 630.
+- **That one bad rule caused the slow runs on unequal sites.** Three did, and each alone left a run above 100 s. The first trace after the second fix showed
+  68 s, and only two more runs showed the third.
+- **That a constant queue could be told from a full link.** A model in which bursts add a fixed delay from half the capacity on defeated every
+  threshold that also keeps many clients fair. To one client the two look the same. The measured queue grows with the load, and the model now does too.
 - **That small units cost nothing.** With 256 KiB, a `put` of 100 MiB on a clean path took 4.2 s, since each unit waits five round
   trips for its reply.

@@ -64,6 +64,30 @@ So the two commands seem to stay in phase: they share the link, and then leave i
 and the chain's tail. In phase, the managers' steps and the last get alone would cap delivery near 65%. Reaching 75% needs one command to send while
 the other waits, which fair sharing does not bring about, or one process for the whole run, as with `put --watch`.
 
+## With 1,500-byte packets
+
+The figures above had 60,000-byte packets, with which slow start is over at once. With 1,500 bytes, the 16 outputs took 29.5 and 30.5 s to put.
+
+| Finding | Change | Gain |
+|---|---|---|
+| The two first probes disagreed while 48 handshakes or the other command ran, and a `get` of 48 MiB then spent 2.5 of its 4 s on 2 to 8 streams | Hints keep each site's round trip, so one probe decides. Without them, large windows raise the limit at once | Every traced command now starts on 42 streams |
+| A file of a few hundred bytes set the rate from which units are sized, so they fell to 256 KiB | Such streams do not count | Together: 29.6, 28.4 and 30.5 s. No gain, because of the next row |
+| Half the streams of a `put` ended at 1.75 s, nine in ten at 2.4 s, and the last at 3.4 s. All leave slow start together and overrun the queue | A short upload has two units for each stream | 12.5 and 13.2 s to 9.8 s for six outputs |
+
+Six outputs of 48 MiB, two at a time, at 500 Mbit/s; and one file of 100 MiB at 1 Gbit/s, of which iperf3 carried 758 Mbit/s. Seconds to put:
+
+| First unit | Least unit, round trips | First streams | Six outputs | 100 MiB, median of five or six |
+|---|---|---|---|---|
+| 1 MiB | 16 | 42 | 13.2, 12.5 | 3.7 |
+| 512 KiB | 8 | 42 | 10.1, 10.7 | 4.0 |
+| 256 KiB | 8 | 42 | 10.4, 11.5 | 4.8 |
+| 512 KiB | 8 | 63 | 11.2, 10.8 | 3.7 |
+| 256 KiB | 4 | 63 | 9.5, 9.8 | 4.1 |
+| 512 KiB | 4 | 28 | 11.5, 11.6 | 5.0 |
+
+These times include 0.16 s of the timing script. No setting suits both sizes, so the unit follows the size. Shrinking it with the bytes that *remain* cost
+100 MiB with large packets 0.4 s (2.79 against 2.39, medians of ten), and was replaced by the upload's whole size.
+
 ## Not built
 
 | Option | Reason |
@@ -71,6 +95,8 @@ the other waits, which fair sharing does not bring about, or one process for the
 | Sending before admission | Everything that takes depot space must have passed admission, and the keys depend on the epoch that the open returns. It would save 2 round trips |
 | Receipts signed by depots, in place of the confirmation | A receipt does not show that the allocation still exists, and its lease would need a shared clock. It would save 1 |
 | Leader leases, in place of the read barrier | A paused leader could answer with stale data. It would save 1 |
+| A second copy of a late unit, beside the first | It would cut the tail of a short upload by about 0.5 s, and send 2 to 4% of its bytes twice |
+| Several units in one request, chosen as it runs | It would remove the four idle round trips of each unit, but a request states its length first, so it needs a new depot protocol |
 | Choosing chains from a remembered directory | It would extend connecting in advance to pools above 32 depots, for puts. There was no time. Such pools pay 2 round trips more |
 
 ## Wrong guesses
