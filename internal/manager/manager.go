@@ -1,5 +1,5 @@
-// Package manager assembles a manager process from its components. It has no
-// logic of its own: the services are in its sub-packages.
+// Package manager assembles a manager process from the services in its sub-packages. It also
+// registers depots, restores backups, and restarts the process after a storage fault.
 package manager
 
 import (
@@ -63,7 +63,7 @@ type manager struct {
 	resolver              *renewal.Resolver
 	renewer               *renewal.Renewer
 	auditor               *audit.Auditor
-	keeper                inventory.Keeper
+	recoverer             inventory.Recoverer
 	prober                reachability.Service
 	watcher               *reachability.Watcher
 	referrer              *reachability.Referrer
@@ -116,7 +116,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 		Resolver: m.resolver, Depots: m.renewalDepots, Logger: logger, Registerer: registry,
 	})
 	m.auditor = audit.New(audit.Config{Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Logger: logger, Registerer: registry})
-	m.keeper = inventory.Keeper{Catalog: m.catalog, Depots: m.depots, Logger: logger}
+	m.recoverer = inventory.Recoverer{Catalog: m.catalog, Depots: m.depots, Logger: logger}
 	m.prober = reachability.Service{
 		Catalog: m.catalog, Depots: m.depots, Directory: m.resolver.Directory, GetGroupStatus: m.node.Status, SilentSites: &reachability.SilentSites{},
 	}
@@ -193,7 +193,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.referrer.Run,
 		m.disk.Run,
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
-		m.keeper.Run,
+		m.recoverer.Run,
 		metrics.Run,
 	} {
 		group.Go(func() error {

@@ -58,7 +58,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	// The methods of these two services narrow the roles further.
 	mountFor(identity.AllRoles...)(pbconnect.NewAccessServiceHandler(m.access, small))
 	mountFor(identity.RoleUser, identity.RoleAdmin, identity.RoleManager)(pbconnect.NewGroupServiceHandler(groupservice.Service{
-		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.keeper, DescribeHealth: m.describeHealth,
+		Node: m.node, Store: m.store, Catalog: m.catalog, Inventory: m.recoverer, DescribeHealth: m.describeHealth,
 	}, small))
 
 	mountFor(identity.AllRoles...)("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))

@@ -23,7 +23,7 @@ type Service struct {
 	Node           *consensus.Node
 	Store          *catalog.Store
 	Catalog        *catalog.Catalog
-	Inventory      inventory.Keeper
+	Inventory      inventory.Recoverer
 	DescribeHealth func() *pb.ManagerHealth
 }
 

@@ -96,8 +96,8 @@ func findConfirmedSites(extent catalog.Extent, depots map[catalog.DepotNumber]*d
 // AdoptCopies gives extents that are short of replicas new ones, from unlisted
 // allocations with their digest. It copies each allocation and never takes it
 // over, because the allocation may belong to an upload in progress.
-func (k Keeper) AdoptCopies(ctx context.Context) error {
-	result, err := k.surveyDepots(ctx)
+func (r Recoverer) AdoptCopies(ctx context.Context) error {
+	result, err := r.surveyDepots(ctx)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (k Keeper) AdoptCopies(ctx context.Context) error {
 	for _, depot := range result.report.GetDepots() {
 		unlistedCount += depot.GetUnlistedCount()
 	}
-	k.Logger.Warn(`nothing is freed until an admin runs "depotfs catalog release"`,
+	r.Logger.Warn(`nothing is freed until an admin runs "depotfs catalog release"`,
 		"unlisted_allocations", unlistedCount, "adoptable_allocations", result.report.GetAdoptableCount())
 
 	var group errgroup.Group
@@ -116,7 +116,7 @@ func (k Keeper) AdoptCopies(ctx context.Context) error {
 			for len(adoptions) > 0 {
 				count, batchBytes := measureBatch(adoptions)
 				totalBytes += batchBytes
-				err = cmp.Or(err, k.adoptBatch(ctx, source.depot, result.chooseTarget(source, totalBytes), adoptions[:count]))
+				err = cmp.Or(err, r.adoptBatch(ctx, source.depot, result.chooseTarget(source, totalBytes), adoptions[:count]))
 				adoptions = adoptions[count:]
 			}
 			return err
@@ -141,16 +141,16 @@ func (s survey) chooseTarget(source *depotSurvey, byteCount int64) catalog.Depot
 }
 
 // adoptBatch lists the copies that succeed, and returns the first failure.
-func (k Keeper) adoptBatch(ctx context.Context, source, target catalog.Depot, adoptions []adoption) error {
+func (r Recoverer) adoptBatch(ctx context.Context, source, target catalog.Depot, adoptions []adoption) error {
 	request := depotclient.CopyRequest{Source: source.Depot, Target: target.Depot}
 	keys := make([]exnode.ManageKey, len(adoptions))
 	for i, adopted := range adoptions {
 		keys[i] = exnode.NewManageKey()
 		request.Items = append(request.Items, depotclient.CopyItem{SourceID: &adopted.ID, TargetKey: keys[i].WriteKey(), Digest: adopted.Digest})
 	}
-	results, copyErr := k.Depots.Copy(ctx, request)
+	results, copyErr := r.Depots.Copy(ctx, request)
 
-	view := k.Catalog.OpenLocalView()
+	view := r.Catalog.OpenLocalView()
 	command := &pb.AddReplicasCommand{Time: int64(view.Time()), ValidityNanos: int64(target.MaxLease)}
 	view.Close()
 	for i, result := range results {
@@ -167,6 +167,6 @@ func (k Keeper) adoptBatch(ctx context.Context, source, target catalog.Depot, ad
 	if len(command.Additions) == 0 {
 		return copyErr
 	}
-	_, err := k.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
+	_, err := r.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})
 	return cmp.Or(err, copyErr)
 }

@@ -35,7 +35,7 @@ func TestUnlistedCopyIsAdoptedOnlyForAnExtentBelowK(t *testing.T) {
 	}
 	require.NoError(t, c.DepotClient.Free(t.Context(), c.Depots[3].Depot, []exnode.ManageKey{extents[0].Replicas[2].Key}))
 
-	service := inventory.Keeper{Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Logger: c.Logger}
+	service := inventory.Recoverer{Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Logger: c.Logger}
 	report, err := service.TakeInventory(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.GetDepots()[2].GetMissingCount())

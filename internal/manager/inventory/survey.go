@@ -38,13 +38,13 @@ type survey struct {
 }
 
 // TakeInventory compares the catalog with the depots' contents, and changes neither.
-func (k Keeper) TakeInventory(ctx context.Context) (*pb.TakeInventoryResponse, error) {
-	result, err := k.surveyDepots(ctx)
+func (r Recoverer) TakeInventory(ctx context.Context) (*pb.TakeInventoryResponse, error) {
+	result, err := r.surveyDepots(ctx)
 	return result.report, err
 }
 
-func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
-	view, err := k.Catalog.OpenView(ctx)
+func (r Recoverer) surveyDepots(ctx context.Context) (survey, error) {
+	view, err := r.Catalog.OpenView(ctx)
 	if err != nil {
 		return survey{}, err
 	}
@@ -62,7 +62,7 @@ func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
 				return err
 			}
 			defer memory.Release(weight)
-			return k.compareDepot(ctx, view, surveyed)
+			return r.compareDepot(ctx, view, surveyed)
 		})
 	}
 	isHeld, err := view.IsHeld()
@@ -81,7 +81,7 @@ func (k Keeper) surveyDepots(ctx context.Context) (survey, error) {
 }
 
 // compareDepot fills in a depot's survey. It keeps only the IDs that the catalog lists there, and one page of the depot's.
-func (k Keeper) compareDepot(ctx context.Context, view *catalog.View, surveyed *depotSurvey) error {
+func (r Recoverer) compareDepot(ctx context.Context, view *catalog.View, surveyed *depotSurvey) error {
 	rows := view.ScanDepotIndex(surveyed.depot.Number, catalog.IndexRow{})
 	listed := make([]exnode.AllocationID, 0, view.GetDepotUsage(surveyed.depot.Number).Replicas)
 	for row, err := range rows {
@@ -92,7 +92,7 @@ func (k Keeper) compareDepot(ctx context.Context, view *catalog.View, surveyed *
 	}
 	slices.SortFunc(listed, compareIDs)
 	isStored, unlisted := make([]bool, len(listed)), map[exnode.AllocationID]depotclient.InventoryItem{}
-	surveyed.freeBytes, surveyed.err = k.scanAllocations(ctx, surveyed.depot.Depot, func(item depotclient.InventoryItem) {
+	surveyed.freeBytes, surveyed.err = r.scanAllocations(ctx, surveyed.depot.Depot, func(item depotclient.InventoryItem) {
 		if index, found := slices.BinarySearchFunc(listed, item.ID, compareIDs); found {
 			isStored[index] = true
 		} else {
@@ -120,16 +120,16 @@ func (k Keeper) compareDepot(ctx context.Context, view *catalog.View, surveyed *
 func compareIDs(a, b exnode.AllocationID) int { return bytes.Compare(a[:], b[:]) }
 
 // scanAllocations visits a depot's allocations. After an error, it may have visited only some.
-func (k Keeper) scanAllocations(ctx context.Context, depot exnode.Depot, visit func(depotclient.InventoryItem)) (freeBytes int64, err error) {
+func (r Recoverer) scanAllocations(ctx context.Context, depot exnode.Depot, visit func(depotclient.InventoryItem)) (freeBytes int64, err error) {
 	ctx, reportProgress, stop := wait.WithStallTimeout(ctx, depotTimeout, depotclient.ErrStalled)
 	defer stop()
-	status, err := k.Depots.GetStatus(ctx, depot)
+	status, err := r.Depots.GetStatus(ctx, depot)
 	if err != nil {
 		return 0, err
 	}
 	for cursor := uint32(0); ; {
 		reportProgress()
-		page, nextCursor, err := k.Depots.ListAllocations(ctx, depot, cursor)
+		page, nextCursor, err := r.Depots.ListAllocations(ctx, depot, cursor)
 		if err != nil {
 			return 0, err
 		}

@@ -25,7 +25,7 @@ type dispatcher struct {
 	events          chan func()
 	backlogBytes    atomic.Int64 // of repair, as last scanned
 	jobs            sync.WaitGroup
-	shortages       shortageBoard
+	shortages       shortageTable
 	displacements   displacementTable
 	targetPenalties targetPenalties
 

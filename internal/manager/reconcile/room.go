@@ -28,8 +28,8 @@ func (r *Reconciler) getFreeReportDelay() time.Duration {
 	return freeDelay + r.config.Resolver.Directory.GetHeartbeatInterval()
 }
 
-// shortageBoard passes the latest findings of each scanner to the room maker.
-type shortageBoard struct {
+// shortageTable passes the latest findings of each scanner to the room maker.
+type shortageTable struct {
 	mutex   sync.Mutex
 	results [scannerCount]scanResult
 	version int
@@ -37,29 +37,29 @@ type shortageBoard struct {
 	isRepairShort atomic.Bool
 }
 
-func (b *shortageBoard) publishResult(scanner int, result scanResult) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(result.shortages)+len(b.results[scanner].shortages) > 0 {
-		b.version++
+func (t *shortageTable) publishResult(scanner int, result scanResult) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(result.shortages)+len(t.results[scanner].shortages) > 0 {
+		t.version++
 	}
-	b.results[scanner] = result
-	b.isRepairShort.Store(slices.ContainsFunc(b.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
+	t.results[scanner] = result
+	t.isRepairShort.Store(slices.ContainsFunc(t.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
 }
 
 // readResults omits the shortages of a scan that preceded the return of one of sites. The replicas
 // there may have ended them, and its free space would attract needless moves. Another scan follows.
-func (b *shortageBoard) readResults(sites []exnode.Site) (shortages []shortage, hasEssentialWork bool, version int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, result := range b.results {
+func (t *shortageTable) readResults(sites []exnode.Site) (shortages []shortage, hasEssentialWork bool, version int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, result := range t.results {
 		hasEssentialWork = hasEssentialWork || result.hasEssentialWork
 		if len(result.shortages) > 0 && len(exnode.SubtractSites(sites, result.space.sites)) == 0 {
 			shortages = append(shortages, result.shortages...)
 		}
 	}
 	slices.SortFunc(shortages, compareShortages)
-	return shortages, hasEssentialWork, b.version
+	return shortages, hasEssentialWork, t.version
 }
 
 // roomMaker runs the [roomPlanner], and follows its displacements to their end.

@@ -30,8 +30,8 @@ type saveRequest struct {
 	entry *localsource.Entry
 	// isRepeated means that this upload has saved the path before, or tried to.
 	isRepeated bool
-	// needsQuiet makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
-	needsQuiet bool
+	// requiresStableSource makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
+	requiresStableSource bool
 }
 
 // readAttributes returns attributes with no Type for an entry that cannot be saved, such as a socket.
@@ -104,17 +104,17 @@ func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, er
 	case request.isRepeated || u.destination.files.contains(source.path) || replaced.size > 0 && replaced.size < source.size:
 		u.hasDeferredFile = true
 		u.commits.Go(func() error {
-			finish(u.saveOverRemoteFile(source, entry, resumed, request.needsQuiet))
+			finish(u.saveOverRemoteFile(source, entry, resumed, request.requiresStableSource))
 			return nil
 		})
 	default:
-		u.setExtents(source, entry, resumed, request.needsQuiet)
+		u.setExtents(source, entry, resumed, request.requiresStableSource)
 		u.startFile(source, finish)
 	}
 }
 
 // saveOverRemoteFile saves a file that may equal or extend the one at its remote path.
-func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) (session.Saved, error) {
+func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.Entry, resumed resumedFile, requiresStableSource bool) (session.Saved, error) {
 	prefix, err := u.compareRemoteFile(source, entry, entry)
 	if err != nil {
 		return session.Saved{}, err
@@ -124,7 +124,7 @@ func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.E
 	} else {
 		resumed.missing = []byteRange{{prefix.getLength(), entry.Size()}}
 	}
-	u.setExtents(source, entry, resumed, needsQuiet)
+	u.setExtents(source, entry, resumed, requiresStableSource)
 	u.applyPrefix(source, prefix)
 	u.addBytes(prefix.getLength())
 	u.session.ReleaseReservation(prefix.getLength())
@@ -132,7 +132,7 @@ func (u *treeUpload) saveOverRemoteFile(source *sourceFile, entry *localsource.E
 }
 
 // setExtents makes source send the parts of entry that resumed lacks.
-func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, resumed resumedFile, needsQuiet bool) {
+func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, resumed resumedFile, requiresStableSource bool) {
 	var sent []*replicate.Extent // only if the file's times do not show a change
 	var inlineHash *inlineMD5
 	source.data, source.skippedBytes = entry, entry.Size()-resumed.getUnsentBytes()
@@ -160,7 +160,7 @@ func (u *treeUpload) setExtents(source *sourceFile, entry *localsource.Entry, re
 		if err != nil {
 			return err
 		}
-		return checkEntry(entry, needsQuiet)
+		return checkEntry(entry, requiresStableSource)
 	}
 }
 
@@ -185,8 +185,8 @@ func (u *treeUpload) rereadAndHash(source *sourceFile, entry *localsource.Entry,
 	return checksums, u.rereadFile(entry.Path, entry, lists...)
 }
 
-func checkEntry(entry *localsource.Entry, needsQuiet bool) error {
-	if needsQuiet && entry.HasWriter() {
+func checkEntry(entry *localsource.Entry, requiresStableSource bool) error {
+	if requiresStableSource && entry.HasWriter() {
 		return localsource.ErrHasWriter
 	}
 	return entry.CheckUnchanged()
@@ -217,7 +217,7 @@ func (u *treeUpload) retryEntry(request saveRequest, version savedVersion, err e
 	for range maxSnapshotAttempts {
 		if isPrefixRejected(version.source, err) {
 			reusesPrefix = false
-		} else if !u.isReplacementRejected(version.source, err) && (request.needsQuiet || !isSourceConflict(err)) {
+		} else if !u.isReplacementRejected(version.source, err) && (request.requiresStableSource || !isSourceConflict(err)) {
 			break
 		}
 		version, err = u.saveSnapshot(request, version, reusesPrefix)

@@ -105,7 +105,7 @@ func (u *treeUpload) saveSnapshot(request saveRequest, earlier savedVersion, reu
 	if err != nil {
 		return earlier, err
 	}
-	if request.needsQuiet {
+	if request.requiresStableSource {
 		source.checkSource = func() error { return checkEntry(request.entry, true) }
 	}
 	u.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: source.skippedBytes - earlier.source.countedBytes.Load()})

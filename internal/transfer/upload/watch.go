@@ -180,7 +180,7 @@ func (w *watcher) sendQueuedEntries(ctx context.Context) {
 			w.cancel(err)
 			return
 		}
-		request.needsQuiet = true
+		request.requiresStableSource = true
 		w.saveEntry(request, func(version savedVersion, err error) {
 			finished := w.finishEntry(version, err)
 			finished.Ready = ready

@@ -34,15 +34,15 @@ const (
 )
 
 // saver combines concurrent file updates into SaveFiles requests. A few updates are sent at once.
-// Otherwise a request takes whatever has queued while it waited for its turn.
+// Otherwise a request takes whatever has queued while it waited to start.
 type saver struct {
 	requestLimit int
 
-	mutex        sync.Mutex
-	queue        []*queuedUpdate
-	requestCount int
-	updateCount  int // queued or in a request
-	lastTurnTime time.Time
+	mutex           sync.Mutex
+	queue           []*queuedUpdate
+	requestCount    int
+	updateCount     int // queued or in a request
+	lastRequestTime time.Time
 	// observedRevision is that of the upload's latest command that has been answered.
 	observedRevision uint64
 }
@@ -102,23 +102,23 @@ func (q *saver) enqueue(update *queuedUpdate) (needsSender bool) {
 	return true
 }
 
-// reserveTurn returns how long the caller must wait before it starts a request.
-func (q *saver) reserveTurn() (delay time.Duration) {
+// scheduleRequest returns how long the caller must wait before it starts a request.
+func (q *saver) scheduleRequest() (delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.queue) == 0 {
 		return 0
 	}
 	if q.requestCount > 1 && q.updateCount > maxUnpacedUpdates {
-		delay = max(0, saveRequestInterval-time.Since(q.lastTurnTime))
+		delay = max(0, saveRequestInterval-time.Since(q.lastRequestTime))
 	}
-	q.lastTurnTime = time.Now().Add(delay)
+	q.lastRequestTime = time.Now().Add(delay)
 	return delay
 }
 
 // takeBatch returns the next request's updates. If there are none, the calling goroutine must end.
 func (q *saver) takeBatch() (batch []*queuedUpdate) {
-	time.Sleep(q.reserveTurn())
+	time.Sleep(q.scheduleRequest())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0

@@ -3,7 +3,7 @@
 //
 // After a restore, the catalog lists replicas that were since moved, and lacks
 // the keys of those that replaced them. Until an admin releases the catalog's
-// hold, a [Keeper] renews every allocation, listed or not, and lists new copies
+// hold, a [Recoverer] renews every allocation, listed or not, and lists new copies
 // of those whose digest matches an extent that is short of replicas.
 package inventory
 
@@ -26,15 +26,15 @@ const (
 	depotConcurrency = 32
 )
 
-// Keeper protects the depots' contents while the catalog is held.
-type Keeper struct {
+// Recoverer protects the depots' contents while the catalog is held.
+type Recoverer struct {
 	Catalog *catalog.Catalog
 	Depots  *depotclient.Client
 	Logger  *slog.Logger
 }
 
 // Run works until ctx ends. It does nothing unless the catalog is held.
-func (k Keeper) Run(ctx context.Context) {
+func (r Recoverer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	// A task keeps its key busy while it runs and for the delay that it returns.
@@ -45,18 +45,18 @@ func (k Keeper) Run(ctx context.Context) {
 		}
 	}
 	for {
-		view := k.Catalog.OpenLocalView()
+		view := r.Catalog.OpenLocalView()
 		isHeld, err := view.IsHeld()
 		depots, settings := view.Depots().List(), view.Settings()
 		view.Close()
 		if isHeld || err != nil {
 			for _, depot := range depots {
-				startTask(depot.ID, func() time.Duration { return k.refreshDepot(ctx, depot.Depot, depot.MaxLease) })
+				startTask(depot.ID, func() time.Duration { return r.refreshDepot(ctx, depot.Depot, depot.MaxLease) })
 			}
-			if k.Catalog.IsLeader() {
+			if r.Catalog.IsLeader() {
 				startTask("adoption", func() time.Duration {
-					if err := k.AdoptCopies(ctx); err != nil {
-						k.Logger.Warn("adoption of unlisted copies failed", "error", err)
+					if err := r.AdoptCopies(ctx); err != nil {
+						r.Logger.Warn("adoption of unlisted copies failed", "error", err)
 					}
 					return settings.MinLease / 4
 				})
@@ -69,11 +69,11 @@ func (k Keeper) Run(ctx context.Context) {
 }
 
 // refreshDepot returns the delay until the depot is due again.
-func (k Keeper) refreshDepot(ctx context.Context, depot exnode.Depot, maxLease time.Duration) time.Duration {
+func (r Recoverer) refreshDepot(ctx context.Context, depot exnode.Depot, maxLease time.Duration) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, depotTimeout)
 	defer cancel()
-	if err := k.Depots.RefreshAll(ctx, depot, depotclient.LongestLease); err != nil {
-		k.Logger.Debug("refresh of unlisted allocations failed", "depot", depot.ID, "error", err)
+	if err := r.Depots.RefreshAll(ctx, depot, depotclient.LongestLease); err != nil {
+		r.Logger.Debug("refresh of unlisted allocations failed", "depot", depot.ID, "error", err)
 		return 0
 	}
 	return maxLease / 3
