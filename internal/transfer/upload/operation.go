@@ -5,21 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
-	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -38,34 +33,6 @@ const (
 func chooseFilesInFlight(managerLatency time.Duration, availableBytes int64) int {
 	required := int64(commitLatencyFactor * managerLatency.Seconds() * catalogFilesPerSecond)
 	return int(max(minFilesInFlight, min(required, availableBytes/memoryPerFileInFlight, maxFilesInFlight)))
-}
-
-// sourceFile is one entry to save.
-type sourceFile struct {
-	path       string
-	attributes exnode.Attributes
-	size       int64
-	// saved, if set, has the entry's content already, and at most needs new attributes.
-	saved *savedEntry
-	// replacedPolicy, if set, is that of the file at path, and isSameContent says whether that has the same bytes.
-	replacedPolicy *exnode.Policy
-	isSameContent  bool
-	// replacedVersion is that of the entry at path, if one was found there. See [Options.checksReplacedVersion].
-	replacedVersion exnode.Version
-	// prefix, if set, is the file at path, which has the first bytes of this one.
-	prefix *savedPrefix
-	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
-	extents      iter.Seq2[*replicate.Extent, error]
-	skippedBytes int64
-	data         io.ReaderAt
-	// checkSource is called when the extents are stored, and may set checksums.
-	checkSource func() error
-	checksums   *pb.Checksums
-	// hasTrailingMD5 has the MD5 computed beside the upload. A read of data must then fail once the file has changed.
-	hasTrailingMD5 bool
-
-	queuedBytes  int64
-	countedBytes atomic.Int64 // in the progress
 }
 
 // operation saves many files in one session. A file that fails does not stop the others, unless
@@ -132,19 +99,6 @@ func (o *operation) run(cluster session.Cluster, upload session.Options, saveFil
 		o.errs = append(o.errs, &exnode.MissingExtentsError{Extents: o.missing})
 	}
 	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
-}
-
-func (o *operation) getOutcome() session.Outcome {
-	o.resultMutex.Lock()
-	defer o.resultMutex.Unlock()
-	switch {
-	case o.isRootRejected:
-		return session.Dropped
-	case o.session.Err() != nil || o.errorCount > 0 || len(o.missing) > 0:
-		return session.Incomplete
-	default:
-		return session.Completed
-	}
 }
 
 // saveFile is startFile for an entry of a depth-first walk. It records the result.
@@ -220,107 +174,4 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 			return err
 		})
 	}
-}
-
-func (s *sourceFile) addExtents(file *session.File, onRegistered func(byteCount int64)) error {
-	batch, byteCount := session.Batch{OnRegistered: onRegistered}, int64(0)
-	for extent, err := range s.extents {
-		if err != nil {
-			return err
-		}
-		count := len(batch.Extents)
-		if count == replicate.MaxBatchExtents || count > 0 && (byteCount+extent.Length > replicate.MaxBatchBytes || extent.Offset < batch.Extents[count-1].Offset) {
-			if err := file.Add(batch); err != nil {
-				return err
-			}
-			s.queuedBytes += byteCount
-			batch.Extents, byteCount = nil, 0
-		}
-		batch.Extents, byteCount = append(batch.Extents, extent), byteCount+extent.Length
-	}
-	s.queuedBytes += byteCount
-	return file.AddLast(batch)
-}
-
-// recordFile records how the saving of an entry ended.
-func (o *operation) recordFile(source *sourceFile, saved session.Saved, err error) outcome {
-	if err != nil {
-		o.recordFileError(source.path, err)
-		return outcomeIncomplete
-	}
-	if source.saved == nil && source.attributes.IsPrivate() {
-		o.resultMutex.Lock()
-		o.privateCount, o.privatePath = o.privateCount+1, cmp.Or(o.privatePath, source.path)
-		o.resultMutex.Unlock()
-	}
-	if source.attributes.Type == exnode.TypeFile {
-		o.addProgress(Progress{Files: 1})
-		o.countFile(source, saved)
-	}
-	if source.saved != nil && !source.saved.needsCommit {
-		return outcomeUnchanged
-	}
-	return outcomeSaved
-}
-
-func (o *operation) countFile(source *sourceFile, saved session.Saved) {
-	o.resultMutex.Lock()
-	defer o.resultMutex.Unlock()
-	o.result.addFile(source, o.options)
-	if source.path == o.root {
-		o.result.Version, o.result.Content = saved.Version, saved.Content
-	}
-}
-
-func (r *Result) addFile(source *sourceFile, options Options) {
-	r.Files++
-	r.Bytes += source.size
-	if options.Retention > 0 && !source.isPermanent() {
-		r.ExpiringFiles++
-	}
-}
-
-// getUnqueuedBytes returns the part of the file's reservation that no batch has taken.
-func (s *sourceFile) getUnqueuedBytes() int64 { return s.size - s.skippedBytes - s.queuedBytes }
-
-// isPermanent reports whether the destination has this content without a retention, which no upload then adds.
-func (s *sourceFile) isPermanent() bool {
-	return s.saved != nil && s.saved.isPermanent || s.isSameContent && s.replacedPolicy.Retention == 0
-}
-
-// recordFileError records why a file was not saved.
-func (o *operation) recordFileError(path string, err error) {
-	missing, isMissing := errors.AsType[*replicate.NoSourceError](err)
-	if !isMissing {
-		o.recordError(fmt.Errorf("saving %s: %w", path, err))
-	}
-	o.resultMutex.Lock()
-	defer o.resultMutex.Unlock()
-	if isMissing {
-		o.missing = append(o.missing, missing.Extents...)
-	}
-	if path == o.root && isWriteConflict(err) {
-		o.isRootRejected = true
-	}
-}
-
-func (o *operation) recordError(err error) {
-	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		o.cancel(err)
-	}
-	if o.session.Err() != nil {
-		return // that error explains this one
-	}
-	o.resultMutex.Lock()
-	defer o.resultMutex.Unlock()
-	o.errorCount++
-	if o.errorCount <= maxReportedErrors {
-		o.errs = append(o.errs, err)
-	}
-}
-
-// isWriteConflict reports whether a commit failed because the path belongs to another writer's version.
-func isWriteConflict(err error) bool {
-	code := connect.CodeOf(err)
-	return code == connect.CodeAborted || code == connect.CodePermissionDenied
 }
