@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/bits"
 	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/units"
 )
 
 const (
@@ -112,7 +112,7 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) in
 		streamBytes := int64(f.remote.unitRate * unitRoundTrips * roundTrip.Seconds())
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), max(totalBytes/streamCount/2, shortTransferUnitBytes), smallest)
 	}
-	return 1 << (bits.Len64(uint64(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))) - 1)
+	return units.RoundDownToPowerOfTwo(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))
 }
 
 // EstimateCost orders the sites from which byteCount bytes could come. It grows with the time
@@ -122,7 +122,8 @@ func (f *Flow) EstimateCost(site exnode.Site, byteCount int64) float64 {
 	defer f.mutex.Unlock()
 	rate, streamCount := cmp.Or(f.remote.getStreamRate(), initialResumableRate), 0
 	if measured := f.sites[site]; measured != nil {
-		if streamCount = measured.streamCount; measured.totalBytes >= maxMinUnitBytes {
+		streamCount = measured.streamCount
+		if measured.totalBytes >= maxMinUnitBytes {
 			rate = measured.getStreamRate()
 		}
 	}

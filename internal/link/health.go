@@ -96,7 +96,8 @@ func (h *Health) GetCondition(depot exnode.Depot) Condition {
 	defer h.mutex.Unlock()
 	if entry := h.suspects[depot.ID]; entry != nil && !entry.hasAnswered {
 		entry.depot = depot // it may have restarted at another address
-		if h.startDueProbe(entry); entry.silentAt.IsZero() {
+		h.startDueProbe(entry)
+		if entry.silentAt.IsZero() {
 			return Refusing
 		}
 		return Unreachable

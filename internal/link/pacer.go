@@ -1,10 +1,10 @@
 package link
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/units"
 )
 
 const (
@@ -33,7 +33,7 @@ func (p *pacer) limitUnit(unitBytes int64) int64 {
 	if p.maxRate <= 0 {
 		return unitBytes
 	}
-	return min(unitBytes, 1<<(bits.Len64(uint64(max(p.maxRate/unitsPerSecond, exnode.BlockSize)))-1))
+	return min(unitBytes, units.RoundDownToPowerOfTwo(max(p.maxRate/unitsPerSecond, exnode.BlockSize)))
 }
 
 // IsPaced reports whether the rate limit forbids another stream now. The caller should ask again within 100 ms.

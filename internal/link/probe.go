@@ -97,7 +97,8 @@ func (f *Flow) probePath(depot exnode.Depot, chain ...exnode.Depot) {
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
 		queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip)
-		if f.limit.SetRoundTrip(f.GetRoundTrip()); isKnown {
+		f.limit.SetRoundTrip(f.GetRoundTrip())
+		if isKnown {
 			f.queueDelays = append(f.queueDelays, max(queueDelay, f.paths.findLongestQueue(chain)))
 			f.profiler.recordProbe(depot.Site, queueDelay)
 		}

@@ -86,7 +86,8 @@ func (p *profiler) getSite(site exnode.Site) *SiteProfile {
 
 func (p *profiler) recordProbe(site exnode.Site, queueDelay time.Duration) {
 	measured := p.getSite(site)
-	if measured.ProbeCount++; queueDelay > queueThreshold {
+	measured.ProbeCount++
+	if queueDelay > queueThreshold {
 		measured.QueuedCount++
 		measured.QueueSeconds += queueDelay.Seconds()
 	}
@@ -114,7 +115,8 @@ type depotWait struct {
 func (s *Stream) RecordDepotWait(hop int, isThrottled, isOnDisk bool) {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	if s.waits[hop] = (depotWait{}); isThrottled || isOnDisk {
+	s.waits[hop] = (depotWait{})
+	if isThrottled || isOnDisk {
 		s.waits[hop] = depotWait{isThrottled: isThrottled, reportedAt: time.Now()}
 	}
 }

@@ -72,7 +72,8 @@ func (f *Flow) DrawByGoodput(depots []exnode.Depot) (drawn exnode.Depot) {
 		if measured := f.sites[depot.Site]; measured != nil {
 			weight = 1 + measured.getGoodput()
 		}
-		if totalWeight += weight; rand.Float64()*totalWeight <= weight {
+		totalWeight += weight
+		if rand.Float64()*totalWeight <= weight {
 			drawn = depot
 		}
 	}

@@ -38,7 +38,8 @@ type baseline struct {
 
 func (b *baseline) addRateSample(size int64, duration time.Duration) {
 	rate := statistics.ComputeRate(size, duration)
-	if b.completedRate = statistics.UpdateMovingAverage(b.completedRate, rate); size >= minUnitBytes {
+	b.completedRate = statistics.UpdateMovingAverage(b.completedRate, rate)
+	if size >= minUnitBytes {
 		b.unitRate = statistics.UpdateMovingAverage(b.unitRate, rate)
 	}
 }

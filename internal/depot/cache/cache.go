@@ -116,7 +116,8 @@ func (c *Cache) unpinLocked(pinned *block) {
 	if pinned == nil {
 		return
 	}
-	if pinned.referenceCount--; pinned.referenceCount == 0 {
+	pinned.referenceCount--
+	if pinned.referenceCount == 0 {
 		pinned.pinnedBytes, c.pinnedBytes = 0, c.pinnedBytes-int64(pinned.pinnedBytes)
 	}
 }

@@ -82,7 +82,8 @@ func (f *fixture) loadFromSource(ctx context.Context, source exnode.Depot, items
 			item.OnHashes(extentHashes)
 		}
 		for blockIndex := item.FirstBlock; blockIndex < item.FirstBlock+item.BlockCount; blockIndex++ {
-			if time.Sleep(blockTime); ctx.Err() != nil {
+			time.Sleep(blockTime)
+			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
 			data := getBlocks(blockIndex, blockIndex+1)

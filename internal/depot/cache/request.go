@@ -130,7 +130,8 @@ func (r *Request) planPartsLocked() wire.CacheResult {
 		} else if running := planned.block.fetch; running != nil {
 			planned.isMiss = running.options.Attempt < r.options.Attempt
 		}
-		if c.pinLocked(planned.block); planned.isMiss {
+		c.pinLocked(planned.block)
+		if planned.isMiss {
 			planned.block.fetch = started
 			started.addBlock(planned.block, planned.sourceKey)
 		}
@@ -183,7 +184,8 @@ func (r *Request) writeItem(response Response, itemIndex int) error {
 		if written := r.parts[0]; !written.isMiss && written.key.index != hashesIndex {
 			r.cache.hitBytes.Add(int64(len(data)))
 		}
-		if r.removeParts(1); !hasMoreParts() {
+		r.removeParts(1)
+		if !hasMoreParts() {
 			return nil
 		}
 		if data, err = r.readFirstPart(response); err != nil {

@@ -24,7 +24,7 @@ type Entry struct {
 // Options selects what List returns.
 type Options struct {
 	Recursive bool
-	// IncludeExtents fetches each file's first extents with the listing, which spares a request per file.
+	// IncludeExtents fetches each file's first extents with the listing, which saves a request per file.
 	IncludeExtents bool
 	// SkipLeaseWait lets the leases of those extents be unknown, so that no unresponsive depot delays the listing.
 	SkipLeaseWait bool

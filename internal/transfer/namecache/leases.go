@@ -36,7 +36,7 @@ func (l *lease) isValidAt(instant time.Time) bool {
 	return instant.Before(l.validUntil) && instant.Round(0).Before(l.validUntil.Round(0))
 }
 
-// getLease records a use of a scope's lease. Without leases, one revalidation vouches for the whole tree. The caller holds the mutex.
+// getLease records a use of a scope's lease. Without leases, one revalidation covers the whole tree. The caller holds the mutex.
 func (c *Cache) getLease(s scope) *lease {
 	if c.config.MaxStaleness > 0 {
 		s = scope{c.config.Root, true}

@@ -4,7 +4,7 @@
 // which no change is acknowledged to its writer before this cache has dropped what the change outdated. With a
 // tolerance for staleness, the same revalidation request takes no lease, and its answer is trusted for that long.
 //
-// The cache is only an accelerator: whatever it cannot hold or vouch for is read from the managers.
+// The cache is only an accelerator: whatever it cannot hold, or does not know to be current, is read from the managers.
 package namecache
 
 import (
@@ -88,7 +88,8 @@ func (c *Cache) Close() {
 	c.cancel()
 	holdsLeases, heldUntil := c.isWatching, c.heldUntil
 	c.mutex.Unlock()
-	if c.workers.Wait(); holdsLeases {
+	c.workers.Wait()
+	if holdsLeases {
 		time.Sleep(time.Until(heldUntil))
 		ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 		defer cancel()

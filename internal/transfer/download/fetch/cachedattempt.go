@@ -93,7 +93,8 @@ func (a *attempt) prepareCachedLoad(items []depotclient.LoadItem) loadFunc {
 func (a *attempt) recordCacheResult(result wire.CacheResult) {
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
-	if a.cacheResult = result; result == wire.CacheHit {
+	a.cacheResult = result
+	if result == wire.CacheHit {
 		a.stream.Finish(false)
 		a.stream = a.job.flow.StartStream([]exnode.Depot{a.route.cache}, a.expectedBytes)
 	}

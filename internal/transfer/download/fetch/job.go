@@ -184,7 +184,8 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		request := &replicaRequest{task: next.task, attempt: started, replica: next.best[index]}
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
 		roomBytes -= int64(len(next.task.Buffer))
-		if j.markStarted(next.task); !slices.Contains(next.task.retriedDepots, started.depot) {
+		j.markStarted(next.task)
+		if !slices.Contains(next.task.retriedDepots, started.depot) {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
 		}
 	}

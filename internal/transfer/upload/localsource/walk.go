@@ -54,7 +54,8 @@ func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 func (t *Tree) CacheEntries(ctx context.Context) {
 	entryCount := 0
 	for range t.Entries() { //nolint:errcheck // the errors are cached too
-		if entryCount++; entryCount > maxCachedEntries || ctx.Err() != nil {
+		entryCount++
+		if entryCount > maxCachedEntries || ctx.Err() != nil {
 			return
 		}
 	}

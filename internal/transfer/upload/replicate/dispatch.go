@@ -78,7 +78,8 @@ func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
 	unusedBytes := s.recordDepotResults(t, outcomes)
 	s.chains.release(t.chain, unusedBytes)
 	hasSucceeded := slices.Max(unusedBytes) == 0
-	if t.stream.Finish(hasSucceeded); hasSucceeded {
+	t.stream.Finish(hasSucceeded)
+	if hasSucceeded {
 		s.storedBytes += t.byteCount
 		s.repeatBudget += t.byteCount / repeatDivisor
 	}

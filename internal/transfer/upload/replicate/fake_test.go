@@ -218,7 +218,8 @@ func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) 
 		if err := sleep(ctx, transferTime+target.slowness); err != nil {
 			return nil, err
 		}
-		if hopErrors[hop] = cmp.Or(targetErr, target.itemErr); targetErr != nil {
+		hopErrors[hop] = cmp.Or(targetErr, target.itemErr)
+		if targetErr != nil {
 			break
 		}
 	}

@@ -37,7 +37,8 @@ func (s *Scheduler) cancelLateTransfers() {
 		hops := t.getProgress()
 		hop := findBottleneck(hops, t.byteCount)
 		depot := t.chain.depots[hop].Depot
-		if s.health.RecordLate(depot.ID); t.route.method == methodCopy {
+		s.health.RecordLate(depot.ID)
+		if t.route.method == methodCopy {
 			s.health.RecordLate(t.route.source.ID) // either end may be the cause
 		} else if hops[hop].ReceivedBytes == 0 {
 			s.probeSite(depot.Site)

@@ -63,7 +63,8 @@ func (r *leaseRefresher) stopRefreshing(replicas []Replica) {
 	defer r.mutex.Unlock()
 	for _, replica := range replicas {
 		if leases := r.held[replica.Depot.Depot]; leases != nil {
-			if delete(leases.keys, replica.Key); len(leases.keys) == 0 {
+			delete(leases.keys, replica.Key)
+			if len(leases.keys) == 0 {
 				delete(r.held, replica.Depot.Depot)
 			}
 		}

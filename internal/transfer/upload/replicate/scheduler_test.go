@@ -135,7 +135,8 @@ func TestUnreadableDataFailsOnlyItsOwnJob(t *testing.T) {
 		scheduler := depots.startScheduler(t)
 		jobs := make([]*Job, 100)
 		for index := range jobs {
-			if jobs[index] = newRandomJob(1, 64); index%2 == 0 {
+			jobs[index] = newRandomJob(1, 64)
+			if index%2 == 0 {
 				jobs[index].Extents[0].Data = readerAtFunc(func([]byte, int64) (int, error) { return 0, errRead })
 			}
 			scheduler.Submit(jobs[index])
