@@ -17,8 +17,9 @@ import (
 const (
 	cacheListInterval = 15 * time.Second
 	// A read of at least minWaitingBytes waits for the first list, but only until maxCacheListWait after the first that did.
+	// That allows for retransmissions on a full link, where a reader without the list would fetch a copy of its own.
 	minWaitingBytes  = 256 << 10
-	maxCacheListWait = 250 * time.Millisecond
+	maxCacheListWait = 2 * time.Second
 	// The range of the time for which a depot is not used as a cache after it has failed as one.
 	minCacheSuspension, maxCacheSuspension = 2 * time.Second, time.Minute
 	// A cache that has delivered a block within deliveryRetention can reach other sites, so it is not the cause of a late attempt.

@@ -188,6 +188,7 @@ func TestReadsDoNotWaitLongForTheListOfCaches(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
+		f.requireFetchWithin(4, maxCacheListWait+time.Second)
 		f.requireFetchWithin(4, time.Second)
 	})
 }
