@@ -37,3 +37,25 @@ times as many packages and tests at once. The first series already had the fix f
 | `TestExtremeLeasesAreCappedAndKeptAcrossRestart` | It looked like an allocation lost in a restart. Four reproductions showed a store that had failed on a connection to the previous run, and that the test ignored | It checks the store, on a new depot each time |
 | `TestSiteLoss` | An extent pinned to the killed site was still readable. 150 repeats of the set-up did not reproduce that. Pausing the pinned site does put the extent elsewhere, so a stall is the likely cause | The set-up waits until the replica is at its site |
 | `TestPausedHopIsNamedAndEarlierHopsComplete` | By the log, a healthy hop after the paused one was suspected; not reproduced | The test doubles its timeout in that case too, which is slightly looser |
+
+## The second search
+
+CI failed again, on `TestCopyAvoidsASourceThatCannotConnectOutward` (26 of 207 runs by itself), and the end-to-end tests had failed under the race
+detector in three runs of three. Each in-process test was repeated for 4 s (up to 400 times), and then whole packages and every step of CI on
+overloaded machines with 8 cores. Tests on a fake clock were made to print each request, which showed the cause in the first failing run.
+
+**Wrong guess:** that the cache tests timed out because a reader does not wait for the list of caches. The cache was full; its counter was wrong.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| The site cache tests | 3 of 5 runs of the suite under the race detector | Product. A miss was counted when the block was sent to the request that had fetched it. If the reader cancelled that request, the block was cached but never counted | It is counted when it arrives. A new test fails without that |
+| `TestRangeIsExactOrMissing` | About 1% | Product, a wrong answer. A request that the reader had itself cancelled counted as a failure, so the retry of that slow depot did not get the whole timeout | The timeout restarts for every depot that has not failed by itself: 0 of 1,500 |
+| `TestDepotThatFailsMidTransferIsReplaced` | 3 of 800 | Product. A block that arrived between an attempt's replacement and its cancellation ended its lateness, so the throttled depot was used again | The attempt remembers that it was late: 0 of 2,000 |
+| `TestRateLimitHolds` | 2 of about 700 | Product. Jobs that woke on one tick all saw that the limit had room before any was charged: 22 requests at once | One lock covers the check and the charge |
+| `TestRepairInAFullPoolIsBoundedAndEndsWhenTheSiteReturns` | 3 of 48 under load | Product. Room was made for the shortages of a scan from before a site returned, by moving replicas to that site | Such shortages are ignored. A new test fails without that |
+| `TestMemberBehindOneWayCutIsDemotedAndPromotedAgain` | 2 runs | Test. Raft ignores a leadership transfer to a member that has not applied the last change of voters | It repeats the request, as the monitor does |
+| `TestWipedDepotIsUnreachableNotEmpty` | 2 of 20 under load | Test. The running depot wrote its metadata again during `RemoveAll` | It renames the directory |
+| `TestReaderSparesASiteThatIsWriting` | Never failed, but took over 4 minutes on 2 cores | Test. It needed 20 reads of 32 extents without one late request, since a replacement may go to the writing site | 40 reads of one extent |
+
+Two changes are precautions, with no failure behind them. Puts that must succeed in `space_test.go` no longer have a 3 s timeout. And `.ci/run`
+runs at most 4 tests of a package at once on 32 cores, instead of 32.
