@@ -43,6 +43,8 @@ type TreeOperation struct {
 	// IsPrivate is the mode that ChangeMode sets. IsForeign means that a user other than the owner sent the request.
 	IsPrivate, IsForeign bool `json:",omitempty"`
 	IsFinal              bool `json:",omitempty"` // as in Operation
+	// IsInitial marks an upload from before the pool was filled and the faults began.
+	IsInitial bool
 
 	Outcome Outcome
 	Error   string `json:",omitempty"`
@@ -323,10 +325,13 @@ func (o TreeOperation) mayBeDisturbedBy(change TreeOperation) bool {
 	return !change.isRead() && isConcurrent && isRelated
 }
 
-// CountTreeOutcomes counts the operations on trees by kind and outcome.
+// CountTreeOutcomes counts the operations on trees by kind and outcome, apart from the initial uploads.
 func (h *History) CountTreeOutcomes() map[OperationKind]map[Outcome]int {
 	counts := make(map[OperationKind]map[Outcome]int)
 	for _, operation := range h.TreeOperations {
+		if operation.IsInitial {
+			continue
+		}
 		if counts[operation.Kind] == nil {
 			counts[operation.Kind] = make(map[Outcome]int)
 		}

@@ -26,7 +26,8 @@ const (
 	// waitingFollowerTimeout ends a follower of a missing or unfinished tree, which may never be saved.
 	waitingFollowerTimeout = time.Second
 	// Every file of the tree with index i has minTreeFileSize+i bytes, so that a listing shows which tree it is.
-	minTreeFileSize = 1000
+	minTreeFileSize  = 1000
+	initialTreeCount = 3
 )
 
 var treeFilePaths = []string{"header", "step-0/density", "step-0/level-1/density", "step-1/density", "step-1/level-1/density"}
@@ -34,7 +35,8 @@ var treeFilePaths = []string{"header", "step-0/density", "step-0/level-1/density
 // projects is the part of the workload in which clients upload, move, remove, restore and read whole trees.
 type projects struct {
 	*Workload
-	root string
+	root  string
+	owner user
 	// requests is held for reading during each request, so that a holder for writing sees no tree move.
 	requests sync.RWMutex
 
@@ -52,12 +54,29 @@ type treeClient struct {
 	isForeign bool
 }
 
+// saveInitialTrees enrolls the owner. It runs before the pool is filled, so that there are finished trees to check even if every later upload is refused.
+func (p *projects) saveInitialTrees(ctx context.Context) (err error) {
+	if p.owner, err = p.enrollUser(ctx, "simulator", 0); err != nil {
+		return err
+	}
+	c := treeClient{projects: p, localPath: filepath.Join(p.options.ScratchDirectory, "initial-tree")}
+	if c.client, err = p.owner.connect(0); err != nil {
+		return err
+	}
+	defer c.client.Close()
+	for index := 0; index < initialTreeCount && err == nil; index++ {
+		var operation history.TreeOperation
+		if operation, err = c.writeNextTree(); err == nil {
+			operation.IsInitial = true
+			err = errors.Join(c.uploadTree(ctx, operation), os.RemoveAll(c.localPath))
+		}
+	}
+	return err
+}
+
 // enrollClients returns one function per concurrent client, which sends its next request.
 func (p *projects) enrollClients(ctx context.Context) (senders []func(context.Context) error, err error) {
-	owner, err := p.enrollUser(ctx, "simulator", 0)
-	if err != nil {
-		return nil, err
-	}
+	owner := p.owner
 	colleague, err := p.enrollUser(ctx, "colleague", 0)
 	if err != nil {
 		return nil, err
@@ -130,13 +149,27 @@ func (p *projects) recordTreeOperation(operation history.TreeOperation, send fun
 	history.Append(p.history, &p.history.TreeOperations, operation)
 }
 
-// putTree interrupts one upload in four, which leaves an unfinished tree.
-func (c treeClient) putTree(ctx context.Context) error {
+// writeNextTree creates the files of the next upload at localPath.
+func (c treeClient) writeNextTree() (history.TreeOperation, error) {
 	c.mutex.Lock()
 	project, tree := c.treeCount/history.TreesPerProject, c.treeCount%history.TreesPerProject
 	c.treeCount++
 	c.mutex.Unlock()
-	if err := writeTree(c.localPath, project, tree); err != nil {
+	return history.TreeOperation{Kind: history.PutTree, Project: project, Name: history.SlotCount + tree, Tree: tree}, writeTree(c.localPath, project, tree)
+}
+
+func (c treeClient) uploadTree(ctx context.Context, operation history.TreeOperation) (err error) {
+	c.recordTreeOperation(operation, func(_ *history.TreeOperation, path string) error {
+		_, err = c.client.Put(ctx, c.localPath, path, client.PutOptions{})
+		return err
+	})
+	return err
+}
+
+// putTree interrupts one upload in four, which leaves an unfinished tree.
+func (c treeClient) putTree(ctx context.Context) error {
+	operation, err := c.writeNextTree()
+	if err != nil {
 		return err
 	}
 	if c.random.IntN(4) == 0 {
@@ -144,11 +177,7 @@ func (c treeClient) putTree(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(c.random.Int64N(int64(maxInterruptDelay))))
 		defer cancel()
 	}
-	operation := history.TreeOperation{Kind: history.PutTree, Project: project, Name: history.SlotCount + tree, Tree: tree}
-	c.recordTreeOperation(operation, func(_ *history.TreeOperation, path string) error {
-		_, err := c.client.Put(ctx, c.localPath, path, client.PutOptions{})
-		return err
-	})
+	_ = c.uploadTree(ctx, operation) // the history has the outcome
 	return nil
 }
 

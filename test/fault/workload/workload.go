@@ -101,7 +101,7 @@ func (w *Workload) newRandom(name string) *rand.Rand {
 	return rand.New(rand.NewPCG(w.options.Seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
 }
 
-// SaveInitialFiles saves each client's own files, and then the archive.
+// SaveInitialFiles saves each client's own files and the first trees, and then the archive.
 func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 	var group errgroup.Group
 	for _, worker := range w.workers {
@@ -112,6 +112,7 @@ func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 			return err
 		})
 	}
+	group.Go(func() error { return w.projects.saveInitialTrees(ctx) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
