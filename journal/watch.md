@@ -44,7 +44,11 @@ nothing portable shows a remote open, and no call frees space on condition that 
 | Truncate, and keep the inode under a hidden name | Chosen. Later bytes stay on disk, and fail every `put`. The window for a loss shrinks from the rest of the run to the time between two system calls |
 | Leave small files until the end | Added, so that a log simply arrives whole |
 
-This was tested with a writer in the backing directory of a bindfs mount. The test machine's kernel has no NFS client, so no network file system was tried.
+The test has a writer in the backing directory of a bindfs mount. The same steps were tried by hand on NFS 3 and 4.2, with two mounts of the
+kernel's server in a QEMU guest (Linux 6.1). The log arrived whole, the paused writer's later bytes were kept and reported, and on NFS 4 a locked
+file stayed. `put` and `get` also saw every edit, rename and removal made through the other mount. The first NFS 4 trial showed a stale file, and
+the likely cause was the setup: two `nosharecache` mounts are one client to the server, which then recalls no delegation. With the second mount as
+a separate client (version 4.1), nothing was stale. Lustre and GPFS have not been tried.
 
 At first only a `put --remove-source` kept the only copy of a removed source. But the natural way to finish after a killed watch is a plain
 `put`, and it sent the first part of a reopened log to the trash. Now it renames too, unless the new file begins with the old one's bytes.
