@@ -18,7 +18,7 @@ func TestConcurrentPutsShareOneLimitWhenASmallSiteIsTheFullest(t *testing.T) {
 	}
 	var puts []*harness.Command
 	for index, site := range []string{"site-02", "site-02", "site-03"} {
-		puts = append(puts, f.preparePut(fmt.Sprint("/run-", index), fileCount, "--site", site))
+		puts = append(puts, f.preparePut(fmt.Sprint("/run-", index), fileCount, "--site", site, refusalTimeoutFlag))
 	}
 	for _, put := range puts {
 		put.Start()
