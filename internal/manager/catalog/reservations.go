@@ -151,6 +151,6 @@ func (t *transaction) consumeReservation(upload Upload) error {
 
 func (t *transaction) recordHeartbeat(upload Upload, remainingBytes int64) {
 	upload.RemainingBytes = remainingBytes
-	upload.LastHeartbeat, upload.RootRemoved = t.time, false
+	upload.LastHeartbeat, upload.RootRemoved, upload.IsRepeated = t.time, false, false
 	t.setInterrupted(upload, false)
 }

@@ -44,6 +44,7 @@ type Upload struct {
 	LastHeartbeat  Time
 	Interrupted    bool
 	RootRemoved    bool // since the last heartbeat; it is dropped instead of becoming interrupted
+	IsRepeated     bool // like RootRemoved, for a stream whose owner has opened another upload of its file
 	WriterSite     exnode.Site
 }
 
@@ -95,6 +96,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		IsSelection:    record.GetIsSelection(),
 		OpenedAt:       Time(record.GetOpenTime()),
 		RootRemoved:    record.GetRootRemoved(),
+		IsRepeated:     record.GetIsRepeated(),
 		WriterSite:     exnode.Site(record.GetWriterSite()),
 	}, err
 }
@@ -117,6 +119,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		IsSelection:    upload.IsSelection,
 		OpenTime:       int64(upload.OpenedAt),
 		RootRemoved:    upload.RootRemoved,
+		IsRepeated:     upload.IsRepeated,
 		WriterSite:     string(upload.WriterSite),
 	})
 }
@@ -184,7 +187,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	} else if err == nil && upload.isFile() {
-		err = t.abortInterruptedStreams(upload)
+		err = t.abandonEarlierStreams(upload)
 	}
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
@@ -217,17 +220,32 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 	return Upload{}, false, nil
 }
 
-// abortInterruptedStreams returns the space of the earlier attempts that upload replaces.
-func (t *transaction) abortInterruptedStreams(upload Upload) error {
+// abandonEarlierStreams returns the space of the earlier attempts that upload replaces: that of an interrupted
+// one at once, and that of an active one if its client, which may have just been killed, stays silent.
+func (t *transaction) abandonEarlierStreams(upload Upload) error {
 	for other, err := range t.ScanUploads() {
-		if err == nil && other.isStream() && other.Interrupted && other.Owner == upload.Owner && other.Root == upload.Root {
-			err = t.abortUpload(other)
+		if err == nil && other.isStream() && other.Owner == upload.Owner && other.Root == upload.Root {
+			other.IsRepeated = true
+			if other.Interrupted {
+				err = t.abortUpload(other)
+			} else {
+				t.writeUpload(other)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// abortRepeatedStream also clears the stream's mark if its file has been saved since, because finishFile has left that to an active upload.
+func (t *transaction) abortRepeatedStream(upload Upload) error {
+	file, found, err := t.GetEntry(upload.Root)
+	if found && file.Revision > Revision(upload.ID) {
+		err = t.clearMarksWithin(upload.ID, "")
+	}
+	return cmp.Or(err, t.abortUpload(upload))
 }
 
 func (t *transaction) closeUpload(request *pb.CloseUploadRequest) error {
@@ -298,6 +316,8 @@ func (t *transaction) expireUploads() error {
 		case err != nil:
 		case silence > interruptTimeout && upload.RootRemoved:
 			err = t.abortRemovedUpload(upload)
+		case silence > interruptTimeout && upload.IsRepeated:
+			err = t.abortRepeatedStream(upload)
 		case silence > upload.getDropTimeout(t.settings):
 			err = t.abortUpload(upload)
 		case silence > interruptTimeout && !upload.Interrupted:

@@ -94,8 +94,10 @@ func TestSilentUploadIsInterruptedAndThenDropped(t *testing.T) {
 func TestSilentStreamKeepsItsExtentsForAWeekOrUntilItIsReplaced(t *testing.T) {
 	s := startSession(t)
 	s.closeUpload(false)
-	startStream := func(path string) {
-		s.startUpload(pb.UploadKind_UPLOAD_KIND_FILE, path, "").saveFile(newRegistration(path, catalogtest.NewExtent(0, 1, 2, 3)))
+	startStream := func(path string) session {
+		stream := s.startUpload(pb.UploadKind_UPLOAD_KIND_FILE, path, "")
+		stream.saveFile(newRegistration(path, catalogtest.NewExtent(0, 1, 2, 3)))
+		return stream
 	}
 	listOpenRoots := func() (roots []string) {
 		for _, upload := range collectAll(t, s.GetView().ScanUploads()) {
@@ -109,11 +111,30 @@ func TestSilentStreamKeepsItsExtentsForAWeekOrUntilItIsReplaced(t *testing.T) {
 	s.AdvanceTime(7 * 24 * time.Hour)
 	require.Equal(t, []string{"/replaced", "/suspended"}, listOpenRoots())
 
-	startStream("/replaced")
-	startStream("/replaced") // an active stream is not replaced
+	running := startStream("/replaced")
+	startStream("/replaced") // a stream whose client still sends requests is not replaced
+	running.saveFile(newRegistration("/replaced", catalogtest.NewExtent(1, 1, 2, 3)))
 	require.Equal(t, []string{"/suspended", "/replaced", "/replaced"}, listOpenRoots())
 	s.AdvanceTime(time.Minute)
 	require.Equal(t, []string{"/replaced", "/replaced"}, listOpenRoots())
+}
+
+func TestStreamThatIsRepeatedRightAfterItsKillIsDropped(t *testing.T) {
+	for _, isSaved := range []bool{true, false} {
+		s := startSession(t)
+		s.closeUpload(false)
+		s.startUpload(pb.UploadKind_UPLOAD_KIND_FILE, "/run/log", "").saveFile(newRegistration("/run/log", catalogtest.NewExtent(0, 1, 2, 3)))
+		repeat := s.startUpload(pb.UploadKind_UPLOAD_KIND_FILE, "/run/log", "")
+		if isSaved {
+			repeat.mustSaveFile(catalogtest.NewFile("/run/log", 1))
+			repeat.completeUpload()
+		} else {
+			repeat.closeUpload(false)
+		}
+		s.AdvanceTime(time.Minute)
+		require.Empty(t, collectAll(t, s.GetView().ScanUploads()))
+		require.Equal(t, isSaved, len(s.listUnfinished()) == 0)
+	}
 }
 
 func TestRestartAloneAbandonsAPendingFile(t *testing.T) {

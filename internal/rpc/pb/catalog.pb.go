@@ -2842,6 +2842,7 @@ type UploadRecord struct {
 	Kind           UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
 	OpenTime       int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
 	IsSelection    bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
+	IsRepeated     bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2963,6 +2964,13 @@ func (x *UploadRecord) GetOpenTime() int64 {
 func (x *UploadRecord) GetIsSelection() bool {
 	if x != nil {
 		return x.IsSelection
+	}
+	return false
+}
+
+func (x *UploadRecord) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -3627,7 +3635,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xd3\x03\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xf4\x03\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3642,7 +3650,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\froot_removed\x18\v \x01(\bR\vrootRemoved\x12*\n" +
 	"\x04kind\x18\f \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12\x1b\n" +
 	"\topen_time\x18\r \x01(\x03R\bopenTime\x12!\n" +
-	"\fis_selection\x18\x0e \x01(\bR\visSelectionJ\x04\b\n" +
+	"\fis_selection\x18\x0e \x01(\bR\visSelection\x12\x1f\n" +
+	"\vis_repeated\x18\x0f \x01(\bR\n" +
+	"isRepeatedJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
