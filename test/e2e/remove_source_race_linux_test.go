@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -52,4 +54,48 @@ func TestConcurrentRemovalsOfOneNameKeepEveryVersion(t *testing.T) {
 
 	saved := downloadFiles(t, cluster.ForTest(t), "/run")
 	require.ElementsMatch(t, []string{"first", "fast host", "slow host"}, slices.Collect(maps.Values(saved)))
+}
+
+// Two hosts watch one shared directory. The slower one has found a file that the faster one then removes.
+func TestSourceThatAnotherHostRemovesKeepsItsRemoteName(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	source, untilFile := t.TempDir(), t.TempDir()+"/DONE"
+	require.NoError(t, os.WriteFile(source+"/output", []byte("saved"), 0o644))
+	info, err := os.Stat(source + "/output")
+	require.NoError(t, err)
+	cluster.MustRun("put", source, "/run", "--remove-source")
+
+	// The file is back as the slower host saw it: after that host's first comparison, and until it reads the file.
+	var showFile sync.Once
+	engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
+		services.Uploads = interceptedSaves{services.Uploads, func() {
+			showFile.Do(func() {
+				assert.NoError(t, errors.Join(os.WriteFile(source+"/output", []byte("saved"), 0o644), os.Chtimes(source+"/output", info.ModTime(), info.ModTime())))
+			})
+		}}
+	})
+	removeFile := sync.OnceFunc(func() {
+		assert.NoError(t, errors.Join(os.Remove(source+"/output"), os.WriteFile(untilFile, nil, 0o644)))
+	})
+	_, err = engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/run"}, upload.Options{
+		RemoveSource: true, Watch: &upload.WatchOptions{MinAge: time.Second, UntilFile: untilFile},
+		OnProgress: func(progress upload.Progress) {
+			if progress.TotalFiles > 0 {
+				removeFile()
+			}
+		},
+	})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), "/run"))
+}
+
+type interceptedSaves struct {
+	pbconnect.UploadServiceClient
+	beforeSave func()
+}
+
+func (u interceptedSaves) SaveFiles(ctx context.Context, request *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error) {
+	u.beforeSave()
+	return u.UploadServiceClient.SaveFiles(ctx, request)
 }

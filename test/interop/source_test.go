@@ -46,6 +46,7 @@ func TestSources(t *testing.T) {
 		"edit during the upload":  f.testEditDuringUpload,
 		"watch and removal":       f.testWatchAndRemoval,
 		"writer on another host":  f.testWriterOnAnotherHost,
+		"locked file that grows":  f.testLockedFileThatGrows,
 		"writer of a shared file": f.testWriterOfSharedFile,
 	} {
 		t.Run(name, test)
@@ -215,4 +216,30 @@ func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 	remaining, err := os.ReadDir(backing)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
+	backing, untilFile := makeDirectory(t, 0o777), makeDirectory(t, 0o755)+"/DONE"
+	scratch := mountFileSystem(t, "bindfs", "--multithreaded", "--enable-lock-forwarding", backing)
+	writer, err := os.Create(backing + "/series")
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, errors.Join(writer.Chown(firstUser, firstUser), syscall.Flock(int(writer.Fd()), syscall.LOCK_EX)))
+	content := strings.Repeat("s", 17<<20)
+	_, err = writer.WriteString(content)
+	require.NoError(t, err)
+	watch := f.newUpload(t, scratch, "/locked", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
+	harness.WaitUntil(t, "the removal has begun", func() bool {
+		quarantined, _ := filepath.Glob(backing + "/.depotfs-removing-*/series")
+		return len(quarantined) > 0
+	})
+	harness.WaitUntil(t, "the lock has been found, and the file is back", func() bool {
+		_, err := os.Stat(backing + "/series")
+		return err == nil
+	})
+	_, err = writer.WriteString("step 2")
+	require.NoError(t, errors.Join(err, writer.Close(), os.WriteFile(untilFile, nil, 0o644)))
+	watch.Wait().RequireExitCode(0)
+	require.Equal(t, content+"step 2", f.readRemoteFile(t, "/locked/series"))
+	require.NotContains(t, f.cluster.ForTest(t).MustRun("ls", "/locked").Stdout, "~")
 }

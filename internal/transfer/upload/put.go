@@ -28,6 +28,8 @@ type treeUpload struct {
 	removed Result
 	// deferred is shared by the sessions of a watch.
 	deferred *deferredRemovals
+	// keptContents has, by remote path, the content of each file whose source this upload has left to its writer.
+	keptContents *sync.Map
 	// hasRunEnded means that the file that ends a watch exists, so that no writer is left on any host.
 	hasRunEnded bool
 
@@ -59,9 +61,9 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		}
 	}
 	var earlier Result // what the sessions that failed have removed and sent
-	deferred := &deferredRemovals{}
+	deferred, keptContents := &deferredRemovals{}, &sync.Map{}
 	for isWaiting := false; ; {
-		u := &treeUpload{removed: earlier, deferred: deferred, visited: pathSet{}}
+		u := &treeUpload{removed: earlier, deferred: deferred, keptContents: keptContents, visited: pathSet{}}
 		result, err := e.putOnce(ctx, u, localPaths, destination, options)
 		err = errors.Join(append([]error{err}, u.removalErrs...)...)
 		result.TransferredBytes += earlier.TransferredBytes

@@ -50,11 +50,13 @@ func (u *treeUpload) removeSource(version savedVersion) error {
 	}
 	switch {
 	case err == nil:
+		u.keptContents.Delete(version.source.path)
 		u.reportAction(newAction(ActionRemove, entry, version.source.path))
 		return nil
 	case errors.Is(err, localsource.ErrFollowedLink):
 		return fmt.Errorf("%w %s: %w", errSourceKept, entry.Path, err)
 	case errors.Is(err, localsource.ErrHasWriter), errors.Is(err, localsource.ErrLeased):
+		u.keptContents.Store(version.source.path, version.Content)
 		return fmt.Errorf("%w %s: it is still open for writing", errSourceKept, entry.Path)
 	case errors.Is(err, localsource.ErrChanged), errors.Is(err, errMismatch), localsource.IsAbsent(err), connect.CodeOf(err) == connect.CodeNotFound:
 		return fmt.Errorf("%w %s: it is not the version that was saved", errSourceKept, entry.Path)
@@ -94,16 +96,22 @@ func (o Options) isOnlyCopy(remote exnode.File) bool {
 	return remote.Size > 0 && localsource.IsMarkedForRemoval(remote.SourceFingerprint) && o.IfVersion == nil
 }
 
+// isOnlyCopy also knows which removals have not happened. A locked file would otherwise leave a numbered copy each time that it grows.
+func (u *treeUpload) isOnlyCopy(remote exnode.File) bool {
+	keptContent, _ := u.keptContents.Load(remote.Path)
+	return u.options.isOnlyCopy(remote) && keptContent != remote.Content
+}
+
 // isOnlyCopyOfOtherFile reports whether remote must be preserved even if entry begins with its bytes, as a
 // new log does that repeats the first line. A removal that was undone changes the ctime, so that is not compared.
 func (u *treeUpload) isOnlyCopyOfOtherFile(remote exnode.File, entry *localsource.Entry) bool {
-	return u.options.RemoveSource && u.options.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
+	return u.options.RemoveSource && u.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
 }
 
 // preserveOnlyCopy renames a remote file that source is about to replace, if its source was removed. A
 // log that its writer reopens for each line starts anew after its removal, and would replace its own beginning.
 func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) error {
-	if !u.options.isOnlyCopy(remote) {
+	if !u.isOnlyCopy(remote) {
 		return nil
 	}
 	source.replacedVersion = 0

@@ -244,6 +244,11 @@ func restoreDirectory(directory string, isRecursive bool) error {
 	return errors.Join(errs...)
 }
 
+// isRemovalDirectory reports whether name is that of a directory with files that any process is removing, or has emptied. No walk enters one.
+func isRemovalDirectory(name string) bool {
+	return strings.HasPrefix(name, quarantinePrefix) || name == EmptiedDirectoryName
+}
+
 // isAbandonedQuarantine may mistake a process of another host for a dead one. That process then only keeps its file.
 func isAbandonedQuarantine(name string) bool {
 	var processID int

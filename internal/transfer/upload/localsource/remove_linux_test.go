@@ -94,3 +94,10 @@ func TestEveryStateOfAKilledRemovalIsRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestWalkSkipsTheQuarantineOfAnotherProcess(t *testing.T) {
+	t.Chdir(t.TempDir())
+	createFiles(t, "run/"+quarantinePrefix+"1-other/file")
+	_, err := walkAgain(t, "run")
+	require.NoError(t, err)
+}

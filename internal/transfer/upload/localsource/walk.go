@@ -165,7 +165,7 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	var paths []string
 	for _, name := range names {
-		if child := path.Join(parentPath, name); name != quarantineName && name != EmptiedDirectoryName && (s.mayContainSelected(child) || s.isSelected(child, false)) {
+		if child := path.Join(parentPath, name); !isRemovalDirectory(name) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
 			paths = append(paths, child)
 		}
 	}
