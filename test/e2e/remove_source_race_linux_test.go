@@ -90,6 +90,25 @@ func TestSourceThatAnotherHostRemovesKeepsItsRemoteName(t *testing.T) {
 	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), "/run"))
 }
 
+func TestRunningPlainPutKeepsTheOnlyCopyThatAnotherHostSaves(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	plainLog, removedLog := t.TempDir()+"/log", t.TempDir()+"/log"
+	require.NoError(t, errors.Join(os.WriteFile(plainLog, []byte("plain"), 0o644), os.WriteFile(removedLog, []byte("removed"), 0o644)))
+	engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
+		services.Uploads = interceptedSaves{services.Uploads, sync.OnceFunc(func() {
+			result := cluster.Run("put", removedLog, "/run/log", "--remove-source")
+			assert.Zero(t, result.ExitCode, result.Stderr)
+		})}
+	})
+	_, err := engine.Put(t.Context(), []string{plainLog}, upload.Destination{Path: "/run/log"}, upload.Options{})
+	require.NoError(t, err)
+
+	saved := downloadFiles(t, cluster.ForTest(t), "/run")
+	require.Equal(t, "plain", saved["log"])
+	require.ElementsMatch(t, []string{"plain", "removed"}, slices.Collect(maps.Values(saved)))
+}
+
 type interceptedSaves struct {
 	pbconnect.UploadServiceClient
 	beforeSave func()

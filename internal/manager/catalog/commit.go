@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -33,7 +34,15 @@ func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (target,
 	if err == nil && commit.IfVersion != nil {
 		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfVersion()))
 	}
+	if err == nil && commit.IfOnlyCopyVersion != nil && isOnlyCopy(destination.existing) {
+		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfOnlyCopyVersion()))
+	}
 	return destination, err
+}
+
+// isOnlyCopy reports whether entry is a file with bytes whose source was to be removed.
+func isOnlyCopy(entry *Entry) bool {
+	return entry != nil && entry.Size > 0 && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
 }
 
 func (t *transaction) checkRequiredDirectory(path string) (err error) {

@@ -864,9 +864,11 @@ type FileCommit struct {
 	PrefixLength    int64      `protobuf:"varint,9,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
 	Checksums       *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
 	// If set, a new content has the mode of the regular file that it replaces, if any, instead of that in attributes.
-	KeepsMode     bool `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsMode bool `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
+	// As if_version, but only if path has a file that is not empty and whose source was to be removed.
+	IfOnlyCopyVersion *uint64 `protobuf:"varint,12,opt,name=if_only_copy_version,json=ifOnlyCopyVersion,proto3,oneof" json:"if_only_copy_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
@@ -974,6 +976,13 @@ func (x *FileCommit) GetKeepsMode() bool {
 		return x.KeepsMode
 	}
 	return false
+}
+
+func (x *FileCommit) GetIfOnlyCopyVersion() uint64 {
+	if x != nil && x.IfOnlyCopyVersion != nil {
+		return *x.IfOnlyCopyVersion
+	}
+	return 0
 }
 
 type SaveFilesResponse struct {
@@ -1766,7 +1775,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xdb\x03\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xaa\x04\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1784,8 +1793,10 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\tchecksums\x18\n" +
 	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12\x1d\n" +
 	"\n" +
-	"keeps_mode\x18\v \x01(\bR\tkeepsModeB\r\n" +
-	"\v_if_version\"\xe5\x01\n" +
+	"keeps_mode\x18\v \x01(\bR\tkeepsMode\x124\n" +
+	"\x14if_only_copy_version\x18\f \x01(\x04H\x01R\x11ifOnlyCopyVersion\x88\x01\x01B\r\n" +
+	"\v_if_versionB\x17\n" +
+	"\x15_if_only_copy_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.depotfs.v1.FileResultR\aresults\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +

@@ -11,6 +11,7 @@ import (
 	"path"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
@@ -41,7 +42,7 @@ func (u *treeUpload) readAttributes(entry *localsource.Entry) (attributes exnode
 	case 0:
 		attributes.Type, attributes.SourceFingerprint = exnode.TypeFile, entry.Fingerprint()
 		if u.isRemovable(entry) && !entry.HasWriter() {
-			attributes.SourceFingerprint = localsource.MarkForRemoval(attributes.SourceFingerprint)
+			attributes.SourceFingerprint = fingerprint.MarkForRemoval(attributes.SourceFingerprint)
 		}
 	case fs.ModeDir:
 		attributes.Type = exnode.TypeDirectory
@@ -54,8 +55,8 @@ func (u *treeUpload) readAttributes(entry *localsource.Entry) (attributes exnode
 
 func hasSameAttributes(local, remote exnode.Attributes) bool {
 	return local.Mode == remote.Mode && local.ModTime.Equal(remote.ModTime) && local.LinkTarget == remote.LinkTarget &&
-		(local.Type != exnode.TypeFile || localsource.IsSameFingerprint(local.SourceFingerprint, remote.SourceFingerprint) &&
-			localsource.IsMarkedForRemoval(local.SourceFingerprint) == localsource.IsMarkedForRemoval(remote.SourceFingerprint))
+		(local.Type != exnode.TypeFile || fingerprint.IsSame(local.SourceFingerprint, remote.SourceFingerprint) &&
+			fingerprint.IsMarkedForRemoval(local.SourceFingerprint) == fingerprint.IsMarkedForRemoval(remote.SourceFingerprint))
 }
 
 func (u *treeUpload) getRemotePath(entry *localsource.Entry) string {
@@ -74,7 +75,7 @@ func (u *treeUpload) saveEntry(request saveRequest, onDone func(savedVersion, er
 		resumed.missing = []byteRange{{0, entry.Size()}}
 	}
 	attributes, err := u.readAttributes(entry)
-	source := &sourceFile{path: u.getRemotePath(entry), attributes: attributes}
+	source := &sourceFile{path: u.getRemotePath(entry), attributes: attributes, preservesOnlyCopy: entry.Mode().IsRegular()}
 	if err != nil || attributes.Type == "" {
 		if err == nil {
 			u.sendNotice(fmt.Sprintf("skipped %s: not a regular file, directory or symbolic link", entry.Path))

@@ -155,10 +155,13 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 	return func() (session.Saved, error) {
 		message := o.options.newCommit(source.attributes, source.size)
 		message.IsSameContent = source.isSameContent
-		if source.saved != nil {
+		switch {
+		case source.saved != nil:
 			message.KeepContentId = uint64(source.saved.Content)
-		} else if o.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile {
+		case o.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile:
 			message.IfVersion = new(uint64(source.replacedVersion))
+		case source.preservesOnlyCopy && o.options.IfVersion == nil:
+			message.IfOnlyCopyVersion = new(uint64(source.replacedVersion))
 		}
 		if source.prefix != nil {
 			message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
@@ -40,7 +41,7 @@ func (u *treeUpload) isRemovable(entry *localsource.Entry) bool {
 func (u *treeUpload) removeSource(version savedVersion) error {
 	entry, attributes := version.entry, version.source.attributes
 	err := localsource.ErrChanged
-	if attributes.Type == exnode.TypeSymlink || localsource.IsMarkedForRemoval(attributes.SourceFingerprint) {
+	if attributes.Type == exnode.TypeSymlink || fingerprint.IsMarkedForRemoval(attributes.SourceFingerprint) {
 		err = entry.Remove(func(data io.ReaderAt) error {
 			saved := exnode.File{Attributes: attributes, Content: version.Content, Size: version.source.size}
 			return checkDigests(u.ctx, data, u.reader.Extents(u.ctx, listing.Entry{File: saved}))
@@ -93,7 +94,7 @@ func (u *treeUpload) removeEmptiedFiles() {
 
 // isOnlyCopy reports whether the source of a remote file was to be removed. A version condition says that the caller means to replace it.
 func (o Options) isOnlyCopy(remote exnode.File) bool {
-	return remote.Size > 0 && localsource.IsMarkedForRemoval(remote.SourceFingerprint) && o.IfVersion == nil
+	return remote.Size > 0 && fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && o.IfVersion == nil
 }
 
 // isOnlyCopy also knows which removals have not happened. A locked file would otherwise leave a numbered copy each time that it grows.
@@ -145,5 +146,6 @@ func (o Options) checksReplacedVersion() bool { return o.RemoveSource && o.IfVer
 
 // isReplacementRejected reports whether err means that another writer has saved the path since it was examined.
 func (u *treeUpload) isReplacementRejected(source *sourceFile, err error) bool {
-	return u.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile && connect.CodeOf(err) == connect.CodeAborted && u.session.Err() == nil
+	isConditional := u.options.checksReplacedVersion() || u.options.IfVersion == nil && source.saved == nil
+	return isConditional && source.attributes.Type == exnode.TypeFile && connect.CodeOf(err) == connect.CodeAborted && u.session.Err() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
@@ -57,7 +58,7 @@ func (u *treeUpload) compareEntry(ctx context.Context, local *localsource.Entry,
 	if err != nil || attributes.Type != remote.Type || isFile && (local.Size() != remote.Size || u.isOnlyCopyOfOtherFile(remote.File, local)) {
 		return false, errMismatch
 	}
-	hasSameFingerprint := !isFile || localsource.IsSameFingerprint(attributes.SourceFingerprint, remote.SourceFingerprint)
+	hasSameFingerprint := !isFile || fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint)
 	if isFile && (u.options.Checksum || !hasSameFingerprint || !local.HasReliableTimes() || !local.IsCurrent()) {
 		if err = checkDigests(ctx, local, u.reader.Extents(ctx, remote)); err == nil && local.CheckUnchanged() != nil {
 			err = errMismatch

@@ -119,7 +119,7 @@ func (u *treeUpload) saveSnapshot(request saveRequest, earlier savedVersion, reu
 
 // newSnapshotSource makes the first pass over file, which entry has opened.
 func (u *treeUpload) newSnapshotSource(entry *localsource.Entry, file *os.File, reusesPrefix bool) (*sourceFile, error) {
-	source := &sourceFile{path: u.getRemotePath(entry)}
+	source := &sourceFile{path: u.getRemotePath(entry), preservesOnlyCopy: true}
 	prefix, err := u.compareRemoteFile(source, entry, file)
 	if err != nil {
 		return nil, err

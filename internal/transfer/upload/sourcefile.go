@@ -23,6 +23,8 @@ type sourceFile struct {
 	isSameContent  bool
 	// replacedVersion is that of the entry at path, if one was found there. See [Options.checksReplacedVersion].
 	replacedVersion exnode.Version
+	// preservesOnlyCopy means that the caller renames a remote file whose source was removed, so none may be replaced unexamined.
+	preservesOnlyCopy bool
 	// prefix, if set, is the file at path, which has the first bytes of this one.
 	prefix *savedPrefix
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 func TestWriteToADirtyMappedPageChangesAReliableFingerprint(t *testing.T) {
@@ -29,7 +31,7 @@ func TestWriteToADirtyMappedPageChangesAReliableFingerprint(t *testing.T) {
 			require.NoError(t, unix.Munmap(mapping))
 
 			if after := openRoot(t, file.Name()); after.HasReliableTimes() {
-				require.False(t, IsSameFingerprint(after.Fingerprint(), before.Fingerprint()))
+				require.False(t, fingerprint.IsSame(after.Fingerprint(), before.Fingerprint()))
 			}
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 func openRoot(t *testing.T, path string) *Entry {
@@ -65,7 +67,7 @@ func TestReadDetectsEveryKindOfChange(t *testing.T) {
 			if os.Chtimes(path, time.Time{}, root.ModTime()) == nil {
 				changed, err := os.Stat(path)
 				require.NoError(t, err)
-				require.False(t, IsSameFingerprint(newEntry(root.source, path, "", changed).Fingerprint(), root.Fingerprint()))
+				require.False(t, fingerprint.IsSame(newEntry(root.source, path, "", changed).Fingerprint(), root.Fingerprint()))
 			}
 			_, err = root.ReadAt(buffer, 0)
 			require.ErrorIs(t, err, ErrChanged)
@@ -116,10 +118,10 @@ func TestFingerprintIgnoresOnlyTheDevice(t *testing.T) {
 	for current, expected := range map[fileVersion]bool{
 		{7, 2, 3, 4, 5}: true, {7, 9, 3, 4, 5}: false, {7, 2, 9, 4, 5}: false, {7, 2, 3, 9, 5}: false, {7, 2, 3, 4, 5 + 1<<20}: false,
 	} {
-		require.Equal(t, expected, IsSameFingerprint((&Entry{version: current}).Fingerprint(), saved.Fingerprint()), current)
+		require.Equal(t, expected, fingerprint.IsSame((&Entry{version: current}).Fingerprint(), saved.Fingerprint()), current)
 	}
-	require.False(t, IsSameFingerprint(nil, nil))
-	require.True(t, IsSameFingerprint(saved.Fingerprint(), MarkForRemoval(saved.Fingerprint())))
+	require.False(t, fingerprint.IsSame(nil, nil))
+	require.True(t, fingerprint.IsSame(saved.Fingerprint(), fingerprint.MarkForRemoval(saved.Fingerprint())))
 }
 
 func TestRoundChangeTimeIsTrustedOnlyWhereItIsTheRule(t *testing.T) {

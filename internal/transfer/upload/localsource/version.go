@@ -1,16 +1,12 @@
 package localsource
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io/fs"
 	"syscall"
 	"time"
-)
 
-const (
-	fingerprintVersion = 1
-	removalFlag        = 1
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // fileVersion changes whenever a file's content does, on a filesystem that keeps a real ctime: no
@@ -35,49 +31,14 @@ func (v fileVersion) differsOnlyInChangeTime(other fileVersion) bool {
 	return v == other && !isSameTime
 }
 
-// Fingerprint identifies this version of the file. See [IsSameFingerprint].
+// Fingerprint identifies this version of the file. See [fingerprint.IsSame].
 func (e *Entry) Fingerprint() []byte {
-	fingerprint := append(make([]byte, 0, 48), fingerprintVersion)
-	fingerprint = binary.AppendUvarint(fingerprint, e.version.Device)
-	fingerprint = binary.AppendUvarint(fingerprint, e.version.Inode)
-	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime)
-	fingerprint = binary.AppendVarint(fingerprint, e.version.ChangeTime-e.version.ModificationTime)
-	return binary.AppendVarint(fingerprint, e.version.Size)
-}
-
-// splitFingerprint returns the fields after the device number, and the flags after those. Both are nil if it is malformed.
-func splitFingerprint(fingerprint []byte) (fields, flags []byte) {
-	const fieldCount = 5
-	flags, isValid := bytes.CutPrefix(fingerprint, []byte{fingerprintVersion})
-	for index := range fieldCount {
-		_, length := binary.Uvarint(flags)
-		if !isValid || length <= 0 {
-			return nil, nil
-		}
-		flags = flags[length:]
-		if index == 0 {
-			fields = flags
-		}
-	}
-	return fields[:len(fields)-len(flags)], flags
-}
-
-// IsSameFingerprint reports whether two fingerprints were taken from one version, which implies equal content
-// if [Entry.HasReliableTimes]. It ignores the device number, which differs between the hosts and mounts of one
-// network filesystem.
-func IsSameFingerprint(a, b []byte) bool {
-	aFields, _ := splitFingerprint(a)
-	bFields, _ := splitFingerprint(b)
-	return aFields != nil && bytes.Equal(aFields, bFields)
-}
-
-// MarkForRemoval records in a fingerprint that the source is removed once it is saved.
-func MarkForRemoval(fingerprint []byte) []byte { return append(fingerprint, removalFlag) }
-
-// IsMarkedForRemoval reports whether fingerprint comes from [MarkForRemoval].
-func IsMarkedForRemoval(fingerprint []byte) bool {
-	_, flags := splitFingerprint(fingerprint)
-	return bytes.Equal(flags, []byte{removalFlag})
+	encoded := append(make([]byte, 0, 48), fingerprint.FormatVersion)
+	encoded = binary.AppendUvarint(encoded, e.version.Device)
+	encoded = binary.AppendUvarint(encoded, e.version.Inode)
+	encoded = binary.AppendVarint(encoded, e.version.ChangeTime)
+	encoded = binary.AppendVarint(encoded, e.version.ChangeTime-e.version.ModificationTime)
+	return binary.AppendVarint(encoded, e.version.Size)
 }
 
 // HasReliableTimes reports whether every write to the file after a read changes its status. If not,
