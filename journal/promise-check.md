@@ -378,3 +378,36 @@ No run returned a wrong byte. Every finding began with reading the code, and onl
 Left as they are: the owner of a shared parent can still `chmod` or move it on purpose. A multipart copy of a private object has mode 644,
 like any new multipart object. `trash restore` does not wait when it is refused, as it was once, just after nodes had restarted. Finding 47 was first taken for a wrong
 guess: its scenario passed four times, and failed twice in the fifth run, at a load average above 200.
+
+## Sixth check: shared file systems, streams and unfinished trees
+
+Another model that wrote none of the code read the changes since the fifth check, repeated its nine scenarios, and added seven.
+
+| Scenario | Promises |
+|---|---|
+| Shared | Watches remove sources from bindfs mounts while an unseen writer appends, two sites fail, and the watch is killed. One file is locked and grows. Two watches share one directory |
+| Streams | A killed `put -` is repeated at once or later, within a tight or an ample quota. A suspended one outlasts the loss of three sites in turn |
+| Markers | `cp -r`, `tar`, `s5cmd`, a server-side copy, `export` and `import` exit 0 only with a whole run. A follower gets the last content of a file whose upload is killed, and repeated with other bytes and extent sizes |
+| Small files | Stored MD5s are exact at 13 sizes, on ext4 and tmpfs, after edits and appends. A repeated `put` finds damage at three of four sites |
+| In place | After SIGTERM, SIGINT or SIGHUP during the copy the file is whole, and after SIGKILL it is marked |
+| Stall | Four of five managers pause for longer than L during commits. Then added replicas fill an unequal pool, which loses two sites, and two more after the repair |
+| Purge | A cache drops a purged file and keeps its neighbor exact. 15 commands by the first user leave a shared parent open. Markers show no private name |
+
+On eight virtual machines, with the fixes of 48 to 50, two users kept six sites of 160 to 900 MB full for 330 s with `--remove-source`, `augment`,
+followers and overwrites. The two largest sites lost power for longer than L, a three-way partition left no quorum for longer than L, and then three of five
+managers lost power. None of 4,851 assertions failed, in about 5,500 commands. The 474 lapsed leases were all on the two depots that had no power.
+
+No run returned a wrong byte. The findings came from reading the code, and none needs a fault of the cluster:
+
+| # | Finding | Fix |
+|---|---|---|
+| 48 | A killed stream counts as active for 10 s, so a repeat in that time did not replace it. It kept its quota for a week, its directory stayed unfinished, and under a tight quota the repeat was refused | The repeat flags it, and it is dropped if it stays silent |
+| 49 | A locked file was marked as removed although it stayed, so each save left a permanent copy: eight of a file that grew four times | The upload remembers which sources it has kept. A restarted watch still leaves one copy |
+| 50 | **Wrong name.** Of two watches of one directory, one took a file that the other had just removed for a changed one, and renamed it remotely. Each also uploaded the other's quarantine | A file with the saved mtime must still exist unchanged. No walk enters a quarantine |
+| 51 | **Loss after a day.** A plain `put` that was already running replaced a file that another host had since saved and removed | The catalog rejects that commit, and `put` renames the file first |
+
+Left as it is: on bindfs, one watch in seven left an empty quarantine directory, probably because FUSE had not yet released the unlinked file. The next
+`--remove-source` deletes it.
+
+The changed checks of the fault run are stricter than before. Two tests cover less. That of a site that is writing now reads one extent instead of 32, and the
+space tests give a `put` that must succeed the default timeout instead of 3 s. The stream limit's test has a new model of the queue, with the same thresholds.
