@@ -34,7 +34,7 @@ lookups are free, the two round trips of each file are all that is left.
 With the names loaded, `find` is finished, but `tar` and `os.walk` need another 2.5 to 3.5 s for 10,000 files. The kernel caches nothing for
 an exact mount, so each path component is a FUSE request. That is the likely cause, but it was not profiled. The times
 depend on free cores: alone on an idle machine, one run gave 1.6 s for `get`, 1.8 for `find`, 3.7 for `ls -lR`, 4.4 for `os.walk`, 5.3 for
-`tar` and 6.8 for random reads.
+`tar` and 6.8 for random reads. The guess was right: see [trees of small files](small-files.md#the-mount).
 
 ## Listings and repeated puts
 

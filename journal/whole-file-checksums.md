@@ -29,6 +29,8 @@ average above 100), so only the client's user time says anything; the wall times
 
 Files of up to 200 MiB thus cost 2.0 to 2.5 s of CPU more per GB, spread over the cores. The large file gave up early and cost almost nothing.
 
+Files of up to 256 KiB are now [hashed without a read of their own](small-files.md#md5).
+
 ## Exactness
 
 The MD5 is a read of its own, so it must see the bytes that were sent. Where a file's times show every change, each read checks them. Elsewhere

@@ -8,7 +8,7 @@ import (
 )
 
 // A hold is a sublease for a second cache that cannot be recalled, such as the kernel's. While one lasts, this
-// cache does not acknowledge a move or a removal, so the writer's command has not returned (journal/read-leases.md).
+// cache does not acknowledge a move or a removal, so the writer's command has not returned (journal/small-files.md).
 const (
 	holdDuration = 50 * time.Millisecond
 	// holdMargin allows for the second cache's starting its timer late, and for its coarse clock.
