@@ -57,6 +57,10 @@ overloaded machines with 8 cores. Tests on a fake clock were made to print each 
 | `TestWipedDepotIsUnreachableNotEmpty` | 2 of 20 under load | Test. The running depot wrote its metadata again during `RemoveAll` | It renames the directory |
 | `TestReaderSparesASiteThatIsWriting` | Never failed, but took over 4 minutes on 2 cores | Test. It needed 20 reads of 32 extents without one late request, since a replacement may go to the writing site | 40 reads of one extent |
 | `TestTrashGivesWayOldestFirst` | 1 run under the race detector; 17 of 45 with five clusters on each core | Product, **not fixed**. Bytes that an upload has stored but not committed count as both used and reserved, so a nearly full pool may purge that much more trash than it needs. The first guess, a late report of the freed space, was wrong | The test's upload now fits twice, so it checks the order of purges but no longer meets this: 0 of 50 |
+| `TestPutInterruptedBeforeItsLastExtentResumesAfterTheOthers` | 1 run, with four clusters on each core | Probably the test; not reproduced whole. Its fake passed a stalled store on once it was cancelled, and 2 of 138 such calls returned no error | The fake withholds the data: 0 of 90 |
+
+Running one end-to-end test as five processes on each core found a cause in a minute that 20 runs of the suite had shown once.
+During the search, the 30 s fault run passed 73 of 73 times. At its end, `go test ./...` passed 12 of 12 times on 2 cores without root, in 371 to 435 s.
 
 Two changes are precautions, with no failure behind them. Puts that must succeed in `space_test.go` no longer have a 3 s timeout. And `.ci/run`
 runs at most 4 tests of a package at once on 32 cores, instead of 32.

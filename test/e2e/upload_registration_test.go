@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,11 @@ type stalledDepots struct {
 func (d stalledDepots) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
 	if slices.ContainsFunc(request.Items, func(item depotclient.StoreItem) bool { return item.Length == d.stalledLength }) {
 		<-ctx.Done()
+		// The client may complete a store before it notices the cancellation, so it gets no data.
+		request.Items = slices.Clone(request.Items)
+		for index := range request.Items {
+			request.Items[index].Body = iotest.ErrReader(context.Cause(ctx))
+		}
 	}
 	return d.DepotClient.Store(ctx, request)
 }
