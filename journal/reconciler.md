@@ -67,3 +67,24 @@ the slow depot waits for its syncs. A second copy elsewhere would hide that, but
 - A read error marks a replica unknown, not corrupt, and never the last verified one: it may be transient and strike all together.
 - `verify` checks a failed extent again if it has changed, because a concurrent trim or `rm` frees replicas that the page still names.
 - The audit's shard follows from catalog time, so it needs no stored cursor. A change of leader postpones one shard by a cycle.
+
+## Streams from the link layer
+
+The reconciler's own window took a stream below 12 MiB/s for a full link. With CUBIC at 80 ms and 0.1% loss one carries 6 Mbit/s, so the
+window stayed at six. Each site link now has a `link.Limit`, fed with the sources' progress reports.
+
+`go run ./bench/repair -sites 9 -mbit 100 -size 2500MB -repair-window 40s`, old and new at the same time on one 32-core machine with a load
+average of 160 to 190. Every run is listed; there are fewer than three of each, and none on an idle machine.
+
+| Loss | Own window | `link.Limit` |
+|---|---|---|
+| 0 | 49% | 62% |
+| 0.1% | 41%; not finished after 2 W, so about 33% | 61%; 66% |
+
+The target of 85% is missed, and how much of the rest is the starved emulator was not measured. Headers and acknowledgements take about 8%.
+
+| Option | Result |
+|---|---|
+| A `link.Flow` for each link, with queue probes | Not built. The leader's probes all cross its own site's link, which repair fills, and show no distance to that site |
+| `link.Limit` on goodput alone, with the median round trip to nine depots | Chosen |
+| `link.Health` in place of the penalty tables | Not built. It clears a depot that answers the leader, but a penalty records that two depots cannot reach each other |

@@ -45,10 +45,10 @@ type copyOutcome struct {
 	sourceErr, targetErr error
 }
 
-func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, stallTimeout time.Duration) copyOutcome {
+func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, options depotclient.CallOptions) copyOutcome {
 	request := depotclient.CopyRequest{
 		Source: batch.source, Target: batch.target.Depot, Lease: batch.lease, Tag: encodeCopyTag(batch.lease),
-		CallOptions: depotclient.CallOptions{Background: batch.background, StallTimeout: stallTimeout},
+		CallOptions: options,
 	}
 	for _, item := range batch.items {
 		request.Items = append(request.Items,

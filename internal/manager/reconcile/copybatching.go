@@ -8,6 +8,21 @@ import (
 	"github.com/suvela/depotfs/internal/placement"
 )
 
+// A batch is one TCP stream. Its size is measured in cost: an extent's length, but at least minCopyCost.
+const (
+	minCopyCost  = 4 << 10
+	minBatchCost = 1 << 20
+	maxBatchCost = 4 << 20
+)
+
+func getCopyCost(length int64) int64 { return max(length, minCopyCost) }
+
+// computeBatchLimit returns the cost up to which a batch is filled. Large batches
+// spread their round trips over more bytes, but the last ones must be small to end together.
+func computeBatchLimit(queuedCostPerSite int64, streamLimit int) int64 {
+	return min(max(queuedCostPerSite/int64(2*streamLimit), minBatchCost), maxBatchCost)
+}
+
 // copyNeed is what one copy requires of its batch.
 type copyNeed struct {
 	length int64
@@ -105,7 +120,7 @@ func (r *round) newPlacementRequest(length int64, sites []exnode.Site) placement
 func (r *round) findBatch(source exnode.Depot, need copyNeed) *copyBatch {
 	cost, limit := getCopyCost(need.length), int64(minBatchCost)
 	if need.isBackground() {
-		limit = computeBatchLimit(cost * int64(len(r.queue.tasks)/len(r.onlineSites)))
+		limit = computeBatchLimit(cost*int64(len(r.queue.tasks)/len(r.onlineSites)), r.pacer.getLinkState(getOutboundLink(source.Site)).limit.Get())
 	}
 	for _, batch := range r.copiesBySource[source.ID] {
 		if batch.cost+cost <= limit && batch.background == need.isBackground() && slices.Contains(need.sites, batch.target.Site) &&

@@ -143,13 +143,20 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	// A depot that failed may have been merely slow.
 	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
 	charge := d.charges.addCharge(batch.target.ID, batch.byteCount)
+	outbound, inbound := d.pacer.getLinkState(getOutboundLink(batch.source.Site)), d.pacer.getLinkState(getInboundLink(batch.target.Site))
+	var countedBytes atomic.Int64
+	recordProgress := func(sentBytes int64) {
+		addedBytes := sentBytes - countedBytes.Swap(sentBytes)
+		outbound.sentBytes.Add(addedBytes)
+		inbound.sentBytes.Add(addedBytes)
+	}
 	d.jobs.Go(func() {
-		startedAt := time.Now()
-		transfer := d.transferBatch(ctx, batch, stallTimeout)
-		duration := time.Since(startedAt)
+		transfer := d.transferBatch(ctx, batch, depotclient.CallOptions{Background: batch.background, StallTimeout: stallTimeout, OnProgress: recordProgress})
+		recordProgress(max(transfer.copiedBytes, countedBytes.Load()))
 		d.postEvent(ctx, func() {
-			d.pacer.getLinkState(getOutboundLink(batch.source.Site)).finishStream(batch.cost, batch.byteCount, duration)
-			d.pacer.getLinkState(getInboundLink(batch.target.Site)).finishStream(batch.cost, batch.byteCount, duration)
+			d.pacer.advanceTime(time.Now())
+			outbound.streamCount--
+			inbound.streamCount--
 			d.pool.FinishTransfer(batch.target.ID, 0)
 			if batch.isTrial {
 				for _, item := range batch.items {

@@ -18,6 +18,7 @@ import (
 func simulateRepair(level priority, userTransferCount int) time.Duration {
 	const length = 1 << 20
 	p, over, start := newPacer(), getInboundLink("a"), time.Now()
+	p.roundTrip = 80 * time.Millisecond
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
 		p.update(now, backlogBytes, map[exnode.Site]int{"a": userTransferCount})
@@ -26,9 +27,7 @@ func simulateRepair(level priority, userTransferCount int) time.Duration {
 			state.streamCount++
 			p.startCopy(over, length, work)
 		}
-		for state.streamCount > 0 {
-			state.finishStream(length, length, 0)
-		}
+		state.streamCount = 0
 	}
 	return p.now.Sub(start)
 }
@@ -39,16 +38,22 @@ func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
 	require.Less(t, simulateRepair(priorityLastReplica, 1), 5*time.Second)
 }
 
-func TestWindowAdaptsToTheLink(t *testing.T) {
-	const streamBytesPerSecond = 270e6 / 8
-	for megabits, expectedStreams := range map[float64]float64{50: minStreams, 1000: 14, 10000: 64} {
-		w := window{streamLimit: minStreams}
-		for range 500 {
-			w.streamCount = int(w.streamLimit)
-			bytesPerSecond := min(streamBytesPerSecond, megabits*1e6/8/float64(w.streamCount))
-			w.finishStream(exnode.MaxExtentSize, exnode.MaxExtentSize, time.Duration(exnode.MaxExtentSize/bytesPerSecond*1e9))
+func TestStreamsFillALinkWhoseConnectionsAreSlow(t *testing.T) {
+	const streamBytesPerSecond = 6e6 / 8 // CUBIC at 80 ms and 0.1% loss
+	for _, megabits := range []float64{50, 100, 1000} {
+		p, capacity, sentBytes := newPacer(), megabits*1e6/8, 0.0
+		p.roundTrip = 80 * time.Millisecond
+		state := p.getLinkState(getInboundLink("a"))
+		const duration = time.Minute
+		for range duration / pollInterval {
+			state.streamCount = state.limit.Get()
+			byteCount := min(capacity, streamBytesPerSecond*float64(state.streamCount)) * pollInterval.Seconds()
+			sentBytes += byteCount
+			state.sentBytes.Add(int64(byteCount))
+			p.advanceTime(p.now.Add(pollInterval))
 		}
-		require.InDelta(t, expectedStreams, int(w.streamLimit), 1, "%v Mbit/s", megabits)
+		require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
+		require.Less(t, float64(state.limit.Get()), 4*capacity/streamBytesPerSecond, "%v Mbit/s", megabits)
 	}
 }
 
@@ -57,7 +62,7 @@ func TestOneFreeStreamCarriesAWholeBatch(t *testing.T) {
 	f.SaveFile("/file", 8, 1)
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
 	d := newDispatcher(f.reconciler)
-	d.pacer.getLinkState(getOutboundLink(f.Depots[1].Site)).streamCount = minStreams - 1
+	d.pacer.getLinkState(getOutboundLink(f.Depots[1].Site)).streamCount = baseStreams - 1
 
 	f.runRoundToCompletion(d)
 
