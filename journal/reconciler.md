@@ -81,7 +81,17 @@ average of 160 to 190. Every run is listed; there are fewer than three of each, 
 | 0 | 49% | 62% |
 | 0.1% | 41%; not finished after 2 W, so about 33% | 61%; 66% |
 
-The target of 85% is missed, and how much of the rest is the starved emulator was not measured. Headers and acknowledgements take about 8%.
+That trial panicked a leader. After an interval without goodput, `link.Limit` could raise by a factor of zero, and the batch size divided by the
+result. With that fixed, `-size 2000MB` ran alternately, with depots on tmpfs and a load average of 40 to 145 from work on other cores:
+
+| Cores | Loss | Own window | `link.Limit` |
+|---|---|---|---|
+| 10 | 0 | 57%, 55%, 56% | 67%, 68%, 71% |
+| 10 | 0.1% | 44%, 43%, 43% | 71%, 70%, 60% |
+| 6 | 0 | 58% | 54% |
+| 6 | 0.1% | 41% | 35% |
+
+So it is slower on six cores, which the emulator shares with all nodes; I did not find out why. The target of 85% is missed, and how much of the rest is the starved emulator was not measured. Headers and acknowledgements take about 8%.
 
 | Option | Result |
 |---|---|
