@@ -23,7 +23,7 @@ A trace of every request showed a file in flight for 1.8 s, so the window of 8,1
 The larger window costs memory: the client had 690 MB resident. A goroutine for each file is most of what grows with it, and a queue
 of plain records would be the next step. The managers apply a file in about 50 µs, one at a time, so 100,000 take 5 s whatever the client does.
 
-**Wrong guess:** that the window was the whole cause. A million files took 175 and 205 s on those 8 cores, against 214 s in the first release. That was not profiled.
+**Wrong guess:** that the window was the whole cause. A million files took 205, 175 and 236 s on those 8 cores, against 214 s in the first release. That was not profiled.
 
 ## MD5
 
@@ -60,7 +60,7 @@ so such a stall can mislead only `readlink` or `..` on a directory that was just
 
 ## Beside the first release
 
-Three alternating runs on a 32-core machine that ran nothing else, in seconds. The first release ended none of the tools within 8 s.
+Three alternating runs on a 32-core machine that ran nothing else, in seconds. In the first release, no tool that walks the mount ended within 8 s.
 
 | Work | First release | Now |
 |---|---|---|
@@ -69,7 +69,10 @@ Three alternating runs on a 32-core machine that ran nothing else, in seconds. T
 | `ls -r` | 8.5, 9.6, 6.0 | 1.4, 1.3, 1.3 |
 | `get` | 11.5, 12.5, 8.3 | 4.2, 4.3, 3.0 |
 | `mv`; `rm -r` | 29.4, 20.6, 29.3; 28.5, 19.3, 26.9 | 0.9; 0.5 in each |
-| Of a million files, on 8 cores: `put` of one more; `get --include`; `mv`; `rm -r` | 112; 113; 202; 290, one run | 1.4; 0.4; 0.9; 0.6 |
+| Of a million files, on 8 cores: `put` of one more; `get --include`; `mv`; `rm -r` | 112; 113; 202; 290, one run | 1.4; 0.4; 0.9; 0.6 in two runs, and 1.9; 0.4; 1.2; 0.7 in the third |
+
+At 80 ms, during each of the 18 steps of `bench/catalog -count 50000 directory`, another user's median `stat` was at most 1.1 times idle, and
+`put` at most 1.2 times (three runs). The first release cannot run that benchmark, because it lacks `chmod` and the trash.
 
 ## 50 million allocations
 
