@@ -60,25 +60,33 @@ func TestConcurrentRemovalsOfOneNameKeepEveryVersion(t *testing.T) {
 func TestSourceThatAnotherHostRemovesKeepsItsRemoteName(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	checkRemovalDuringComparison(t, cluster, "/unchanged", "saved")
+	checkRemovalDuringComparison(t, cluster, "/emptied", "")
+}
+
+func checkRemovalDuringComparison(t *testing.T, cluster *harness.Cluster, remotePath, seenContent string) {
 	source, untilFile := t.TempDir(), t.TempDir()+"/DONE"
 	require.NoError(t, os.WriteFile(source+"/output", []byte("saved"), 0o644))
 	info, err := os.Stat(source + "/output")
 	require.NoError(t, err)
-	cluster.MustRun("put", source, "/run", "--remove-source")
+	cluster.MustRun("put", source, remotePath, "--remove-source")
 
 	// The file is back as the slower host saw it: after that host's first comparison, and until it reads the file.
 	var showFile sync.Once
 	engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
 		services.Uploads = interceptedSaves{services.Uploads, func() {
 			showFile.Do(func() {
-				assert.NoError(t, errors.Join(os.WriteFile(source+"/output", []byte("saved"), 0o644), os.Chtimes(source+"/output", info.ModTime(), info.ModTime())))
+				assert.NoError(t, os.WriteFile(source+"/output", []byte(seenContent), 0o644))
+				if seenContent != "" {
+					assert.NoError(t, os.Chtimes(source+"/output", info.ModTime(), info.ModTime()))
+				}
 			})
 		}}
 	})
 	removeFile := sync.OnceFunc(func() {
 		assert.NoError(t, errors.Join(os.Remove(source+"/output"), os.WriteFile(untilFile, nil, 0o644)))
 	})
-	_, err = engine.Put(t.Context(), []string{source}, upload.Destination{Path: "/run"}, upload.Options{
+	_, err = engine.Put(t.Context(), []string{source}, upload.Destination{Path: remotePath}, upload.Options{
 		RemoveSource: true, Watch: &upload.WatchOptions{MinAge: time.Second, UntilFile: untilFile},
 		OnProgress: func(progress upload.Progress) {
 			if progress.TotalFiles > 0 {
@@ -87,7 +95,7 @@ func TestSourceThatAnotherHostRemovesKeepsItsRemoteName(t *testing.T) {
 		},
 	})
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), "/run"))
+	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), remotePath))
 }
 
 func TestRunningPlainPutKeepsTheOnlyCopyThatAnotherHostSaves(t *testing.T) {

@@ -47,11 +47,8 @@ func (u *treeUpload) compareRemoteFile(source *sourceFile, entry *localsource.En
 	}
 	switch {
 	case errors.Is(err, errMismatch):
-		if u.isOnlyCopy(remote.File) && remote.ModTime.Equal(entry.ModTime()) {
-			// This may be the source of remote itself, which could not be read because another host has just removed it.
-			if err := entry.CheckUnchanged(); err != nil {
-				return nil, err
-			}
+		if err := u.checkSuccessor(remote.File, entry); err != nil {
+			return nil, err
 		}
 		return nil, u.preserveOnlyCopy(source, remote.File)
 	case connect.CodeOf(err) == connect.CodeNotFound:

@@ -109,6 +109,23 @@ func (u *treeUpload) isOnlyCopyOfOtherFile(remote exnode.File, entry *localsourc
 	return u.options.RemoveSource && u.isOnlyCopy(remote) && !remote.ModTime.Equal(entry.ModTime())
 }
 
+// checkSuccessor fails if remote is an only copy, and entry may differ from it only because it is the source that another
+// host has just removed. A cached status still shows that source, or the emptied file, so the path must be opened.
+func (u *treeUpload) checkSuccessor(remote exnode.File, entry *localsource.Entry) error {
+	if !u.isOnlyCopy(remote) {
+		return nil
+	}
+	file, err := entry.Open(u.ctx, u.reportWait)
+	if err != nil {
+		return err
+	}
+	file.Close()
+	if remote.ModTime.Equal(entry.ModTime()) {
+		return entry.CheckUnchanged()
+	}
+	return nil
+}
+
 // preserveOnlyCopy renames a remote file that source is about to replace, if its source was removed. A
 // log that its writer reopens for each line starts anew after its removal, and would replace its own beginning.
 func (u *treeUpload) preserveOnlyCopy(source *sourceFile, remote exnode.File) error {

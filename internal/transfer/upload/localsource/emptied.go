@@ -174,7 +174,9 @@ func (t *Tree) RemoveEmptiedFiles(haveWritersEnded bool) (keptCount int, firstEr
 			} else if err == nil {
 				err = os.Remove(file.path)
 			}
-			firstErr = cmp.Or(firstErr, err)
+			if !IsAbsent(err) { // another host may have unlinked it
+				firstErr = cmp.Or(firstErr, err)
+			}
 		}
 		_ = syscall.Rmdir(directory + EmptiedDirectoryName) // it stays if a file does
 	}
