@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // serveStore is one hop of a chain: it stores the body's items and forwards the
@@ -36,6 +37,11 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
 	defer hop.transfer.end()
+	if bodySize >= minMeteredBodySize && transport.InspectRequestPath(request).RoundTrip >= minMeteredRoundTrip {
+		hop.transfer.linkMeter = &s.linkMeter
+		s.linkMeter.record(0, 1)
+		defer s.linkMeter.record(0, -1)
+	}
 	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
 		return err
 	}

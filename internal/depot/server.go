@@ -55,6 +55,7 @@ type Server struct {
 	stopCache func()
 	peers     *depotclient.Client
 	traffic   trafficShaper
+	linkMeter linkMeter
 	// compression decides for responses; peers decides for the requests that the depot sends.
 	compression compression.Policy
 	metrics     metrics
@@ -160,7 +161,8 @@ type Status struct {
 	FreeBytes       int64 // also limited by the free space of the disk
 	AllocationCount int64
 	MaxLease        time.Duration
-	ActiveTransfers int // peak number of user transfers in the last few seconds
+	ActiveTransfers int   // peak number of user transfers in the last few seconds
+	LinkRate        int64 // peak bytes per second of the stores from a distance; zero if unknown
 	Damage          store.Damage
 	Cache           cache.Status
 }
@@ -176,6 +178,7 @@ func (s *Server) GetStatus() Status {
 		AllocationCount: usage.AllocationCount,
 		MaxLease:        s.config.MaxLease,
 		ActiveTransfers: s.traffic.getRecentUserCount(),
+		LinkRate:        s.linkMeter.getPeakRate(),
 		Damage:          usage.Damage,
 		Cache:           s.cache.GetStatus(),
 	}

@@ -19,6 +19,7 @@ type transfer struct {
 	ctx            context.Context
 	shaper         *trafficShaper
 	byteCounter    prometheus.Counter
+	linkMeter      *linkMeter // optional
 	isBackground   bool
 	unpacedBytes   int
 	processedBytes atomic.Int64

@@ -87,7 +87,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 			return directory.Status{
 				Version:       version.Get(),
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
-				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers,
+				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers, LinkRate: status.LinkRate,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
 				Cache: n.advertiseCache(status.Cache),
 			}

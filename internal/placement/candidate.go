@@ -22,6 +22,7 @@ type Candidate struct {
 	FreeBytes       int64
 	MaxLease        time.Duration
 	ActiveTransfers int
+	LinkRate        int64 // a lower bound on the bytes per second that can reach it; zero if unknown
 }
 
 // AcceptsReplicas reports whether a depot may take new replicas: it is
@@ -55,6 +56,7 @@ func ListCandidates(directory []*pb.DepotInfo, minLease time.Duration) []Candida
 			FreeBytes:       info.GetFreeBytes(),
 			MaxLease:        time.Duration(info.GetMaxLeaseNanos()),
 			ActiveTransfers: int(info.GetActiveTransfers()),
+			LinkRate:        info.GetLinkRate(),
 		})
 	}
 	return candidates

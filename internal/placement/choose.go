@@ -86,7 +86,7 @@ func (p *Pool) chooseSite(sites []*sitePool, request *Request, isScarce bool) *s
 			return site
 		}
 	}
-	return chooseBestOfTwo(p.random, sites)
+	return chooseBestOfTwo(p.random, p.drawSites(sites))
 }
 
 func (p *Pool) chooseDepot(site *sitePool, request *Request, needsLongLease bool) Candidate {

@@ -22,6 +22,8 @@ type sitePool struct {
 	usage
 	name   exnode.Site
 	depots []*pooledDepot
+	// linkRate is the sum over its depots, which share the site's traffic. weight, up to 1, follows from it.
+	linkRate, weight float64
 }
 
 type pooledDepot struct {
@@ -73,8 +75,10 @@ func (p *Pool) Update(candidates []Candidate) {
 			freeBytes:     candidate.FreeBytes,
 			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
 		})
+		site.linkRate += float64(max(candidate.LinkRate, 0))
 		leases = append(leases, candidate.MaxLease)
 	}
+	assignWeights(p.sites)
 	if len(leases) > 0 {
 		slices.Sort(leases)
 		p.longLease = leases[len(leases)/2]

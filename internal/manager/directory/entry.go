@@ -15,6 +15,7 @@ type Status struct {
 	AllocationCount int64
 	MaxLease        time.Duration // L
 	ActiveTransfers int
+	LinkRate        int64  // bytes per second; zero if unknown
 	Version         string // of its program; empty if that is too old to report one
 	// DamagedAllocations counts those that the depot recently found damaged, the last of them at LastDamageAt.
 	DamagedAllocations int64

@@ -180,6 +180,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		AllocationCount:    status.AllocationCount,
 		MaxLeaseNanos:      int64(status.MaxLease),
 		ActiveTransfers:    uint32(status.ActiveTransfers),
+		LinkRate:           status.LinkRate,
 		Version:            status.Version,
 		ClusterDigest:      clusterDigest,
 		DamagedAllocations: status.DamagedAllocations,

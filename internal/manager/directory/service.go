@@ -118,6 +118,7 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		AllocationCount: request.GetAllocationCount(),
 		MaxLease:        time.Duration(request.GetMaxLeaseNanos()),
 		ActiveTransfers: int(request.GetActiveTransfers()),
+		LinkRate:        request.GetLinkRate(),
 		Version:         request.GetVersion(),
 		Cache:           request.GetCache(),
 	}

@@ -107,6 +107,7 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			MaxLeaseNanos:   int64(depot.MaxLease),
 			AllocationCount: entry.AllocationCount,
 			ActiveTransfers: uint32(entry.ActiveTransfers),
+			LinkRate:        entry.LinkRate,
 			NodeName:        depot.NodeName,
 			Version:         entry.Version,
 			Problem:         entry.DescribeProblem(view.Settings().MinLease),

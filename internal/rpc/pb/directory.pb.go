@@ -40,6 +40,7 @@ type HeartbeatRequest struct {
 	LastDamageAgeNanos int64        `protobuf:"varint,13,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
 	Version            string       `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"` // of the depot's program
 	Cache              *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
+	LinkRate           int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // the most bytes per second that stores from a distance have lately brought; zero if unknown
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *HeartbeatRequest) GetCache() *CacheStatus {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetLinkRate() int64 {
+	if x != nil {
+		return x.LinkRate
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // unset if cluster_digest is current
@@ -297,7 +305,7 @@ var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\xcb\x04\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\xe8\x04\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -316,7 +324,8 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x13damaged_allocations\x18\f \x01(\x03R\x12damagedAllocations\x121\n" +
 	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x12-\n" +
-	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\"`\n" +
+	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
+	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"w\n" +

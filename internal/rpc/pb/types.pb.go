@@ -326,9 +326,10 @@ type DepotInfo struct {
 	DamagedAllocations     int64        `protobuf:"varint,11,opt,name=damaged_allocations,json=damagedAllocations,proto3" json:"damaged_allocations,omitempty"` // as in HeartbeatRequest
 	LastDamageAgeNanos     int64        `protobuf:"varint,12,opt,name=last_damage_age_nanos,json=lastDamageAgeNanos,proto3" json:"last_damage_age_nanos,omitempty"`
 	NodeName               string       `protobuf:"bytes,20,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	Version                string       `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"` // empty if the depot has not reported one
-	Problem                string       `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"` // why a running depot cannot take uploads; empty if it can
-	Cache                  *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`     // unset if the depot has no site cache
+	Version                string       `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`                    // empty if the depot has not reported one
+	Problem                string       `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"`                    // why a running depot cannot take uploads; empty if it can
+	Cache                  *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`                        // unset if the depot has no site cache
+	LinkRate               int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // as in HeartbeatRequest
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -473,6 +474,13 @@ func (x *DepotInfo) GetCache() *CacheStatus {
 		return x.Cache
 	}
 	return nil
+}
+
+func (x *DepotInfo) GetLinkRate() int64 {
+	if x != nil {
+		return x.LinkRate
+	}
+	return 0
 }
 
 // CacheStatus describes a depot's part of its site's cache. The counters start with the process.
@@ -1264,7 +1272,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8d\x05\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xaa\x05\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1284,7 +1292,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\tnode_name\x18\x14 \x01(\tR\bnodeName\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12\x18\n" +
 	"\aproblem\x18\x16 \x01(\tR\aproblem\x12-\n" +
-	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cacheB\x1c\n" +
+	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
+	"\tlink_rate\x18\x1f \x01(\x03R\blinkRateB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"h\n" +
 	"\vCacheStatus\x12\x1d\n" +
 	"\n" +
