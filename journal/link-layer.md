@@ -90,6 +90,7 @@ Compression was first measured on an overloaded machine, where `put` had 112% (6
 - **That 42 streams at once are harmless.** For one client they are. With 60 clients the first version was three times slower than the
   release (25.0 s): a client that starts on a full link takes the queue for distance, and then replaced every stream as late.
   With 100 writers of 4 MiB it is still slower than the release (22.0, 20.0 s), on a machine whose CPUs are full of handshakes.
+  That did not recur [once the emulator had priority](many-sites.md#wrong-guesses).
   With 12 writers of 64 MiB it is faster: 31.4 against 41.8 s for `put`, and 12.4 against 17.6 s for `get`.
 - **That all slow sites are alike.** With one fast site lost and another busy, placement fell back on any slow site. The slowest got
   400 streams, which stalled, while probes of the fast sites showed no queue and raised the limit to 630.

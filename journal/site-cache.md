@@ -56,3 +56,20 @@ emulator took 8 s, and nothing arrived. Silence on a congested link is no eviden
 attempt now gets four times as long, and the cache is suspended only after a direct read has delivered what it did not. The change was not
 measured at that load. The first guess was that the cache caused the collapse, but eight direct readers without any cache collapsed in the same way
 at a load average of 130.
+
+## On separate machines
+
+With the set-up of [the manual](../docs/performance.md#site-cache), eight readers met the aim at once, but a crowd and a failed cache did not. Cells are
+the time in link times of one copy, and the bytes that the far machines sent, in copies. Headers alone make that 1.07. Each is one run.
+
+| Version | 100 readers of 20 runs | One of two caches killed | Paused |
+|---|---|---|---|
+| As above | 2.65; 3.24 | 1.89; 2.02 | 1.45; 1.50 |
+| A shared block counts once toward the memory limit, and a late or broken request continues through a cache | 1.33; 1.44 | 1.28; 1.31 | 1.42; 1.42 |
+| A reader waits 2 s for the list of caches, not 250 ms | 1.17; 1.27 | 1.27; 1.31 | 1.40; 1.47 |
+
+The first two changes were measured only together. The readers had asked for 1.6 GB, of which 335 MB was distinct, from two caches that refused
+requests beyond 512 MiB each. Every refused, broken or twice late request then went to the source, once for each reader. Attempts are now counted for each cache,
+so the first one at the next cache takes over nobody's fetch. After that, one reader of a machine's 25 still read everything directly, because its list came late.
+
+A paused cache still costs about a third of a copy. The likely cause, which was not measured, is that its kernel goes on filling the sockets' buffers.
