@@ -141,3 +141,17 @@ func TestReplicaBehindAPartitionDoesNotCountAsRepaired(t *testing.T) {
 	h.Faults = []Fault{{Interval: Interval{0, 3}, IsolatedAddresses: []string{"x"}}}
 	require.Equal(t, []string{"extents are back at k within W"}, listFailedChecks(h))
 }
+
+func TestWipedDepotCountsAsSavedOnlyIfTheUploadHadStarted(t *testing.T) {
+	h := newValidHistory()
+	h.Operations[0].Interval, h.Observations[0].Interval = Interval{1, 2}, Interval{3, 4}
+	h.Observations[0].Extents[0].Replicas[0].Answer = Unreachable
+	h.Faults = []Fault{{Interval: Interval{1, 2}, DamagedAddresses: []string{"x"}, StoppedAddresses: []string{"x"}}}
+	require.Equal(t, []string{"saved means k sites with T left"}, listFailedChecks(h))
+
+	h.Faults[0].WipedAddresses = []string{"x"}
+	require.Empty(t, listFailedChecks(h))
+
+	h.Faults[0].Interval = Interval{0, 0}
+	require.Equal(t, []string{"saved means k sites with T left"}, listFailedChecks(h))
+}

@@ -158,6 +158,8 @@ type Fault struct {
 	DamagedAddresses []string
 	// StoppedAddresses lists the depots whose process was killed or paused, and so could not answer the observer.
 	StoppedAddresses []string
+	// WipedAddresses are those of the depots that came back with an empty disk, and so with a new identity.
+	WipedAddresses []string
 	// IsolatedAddresses lists the depots that only the observer and their own site could reach.
 	IsolatedAddresses []string
 }

@@ -56,6 +56,13 @@ func (h *History) wasStopped(address string, during Interval) bool {
 	})
 }
 
+// wasWiped reports whether a fault during the interval emptied the depot's disk. A new depot then has its address, so it never answers again.
+func (h *History) wasWiped(address string, during Interval) bool {
+	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return fault.overlaps(during) && slices.Contains(fault.WipedAddresses, address)
+	})
+}
+
 // wasIsolated reports whether the depot was cut off from all other sites at the given time.
 func (h *History) wasIsolated(address string, at time.Duration) bool {
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
@@ -83,7 +90,7 @@ func (h *History) indexUploadTimes() map[contentKey]time.Duration {
 }
 
 // checkSavedFiles accepts a replica whose depot failed between its confirmation and the observation.
-// A depot that no fault had stopped must answer.
+// A depot that no fault had stopped or wiped must answer.
 func (h *History) checkSavedFiles(result *Result) {
 	uploadTimes := h.indexUploadTimes()
 	for observation, extent := range h.listExtents(AfterPut) {
@@ -92,8 +99,11 @@ func (h *History) checkSavedFiles(result *Result) {
 				return replica.ActualExpiry >= observation.From+h.MinLease
 			}
 			during := Interval{observation.From, max(observation.To, replica.RetriedUntil)}
-			return replica.IsDelisted || replica.Answer == Unreachable && h.wasStopped(replica.Address, during) ||
-				replica.Answer != Unreachable && h.wasDamaged(replica.Address, Interval{uploadTimes[observation.getContentKey()], during.To})
+			sinceUpload := Interval{uploadTimes[observation.getContentKey()], during.To}
+			if replica.Answer == Unreachable {
+				return replica.IsDelisted || h.wasStopped(replica.Address, during) || h.wasWiped(replica.Address, sinceUpload)
+			}
+			return replica.IsDelisted || h.wasDamaged(replica.Address, sinceUpload)
 		})
 		result.require(siteCount >= h.MinReplicas, "%s at %v: %+v", observation.Path, observation.From, extent)
 	}

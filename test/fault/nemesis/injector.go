@@ -88,6 +88,9 @@ func (i Injector) RecordFault(step Step, run func() error) error {
 	case step.Kind == Partition:
 		fault.IsolatedAddresses = addresses
 	}
+	if step.Kind == Wipe {
+		fault.WipedAddresses = fault.StoppedAddresses
+	}
 	err := run()
 	fault.To = i.History.Now()
 	history.Append(i.History, &i.History.Faults, fault)
