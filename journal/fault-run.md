@@ -151,6 +151,10 @@ pools had lost sites and rightly refused uploads and restores. The first correct
 with hundreds of saved trees. Now a kind is excused only by its own refusals for space, or if refusals left fewer trees than one project has. Refusals outside
 a shortage are limited to one in ten, as for files.
 
+**A third wrong check.** Seed 655 failed *saved means k sites with T left* on e77e465. A site was wiped just after a put's replicas were confirmed, and the
+loss of managers delayed the reply by 1.4 s. The check allowed such a failure if the depot then answered "absent", but a wiped depot has a new identity, and the
+old one is unreachable. With that case allowed, the kept history has no violation.
+
 ## Trees
 
 Eight clients race on projects of 12 trees and 15 names. One Porcupine model covers uploads, moves, removals, restores, mode changes,

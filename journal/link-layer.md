@@ -85,6 +85,36 @@ the same. So the delay probably came from the hosts of the tunnels. The limit fe
 
 Compression was first measured on an overloaded machine, where `put` had 112% (66%), 268% (128%) and 146% (54%) of the link for the three data sets.
 
+## Beside the first release
+
+Every run, in seconds. The first release (8690089) moved 512 MiB on the lossy network, 7 GiB on the uncapped one and 2 GiB on the others. The client
+was bcf41be, except in the first lossy round, the lossy runs with faults and the first three with followers, where it was 29a160d. The rounds alternated
+between iperf3, the two releases and the peers, except on slow disks, where the present release ran first.
+
+| Work | Now | 8690089 | Its share of iperf3's rate |
+|---|---|---|---|
+| Lossy `put`; `get` | 66.9, 69.4, 65.1; 64.9, 64.4, 65.1 | 54.6, 60.8, 52.3; 38.4, 35.8, 32.1 | 20%; 31% |
+| Delivery to three followers | 70.2, 70.9, 78.3, 69.7, 71.6 | | |
+| Unequal `put`; `get` | 63.2, 64.6, 66.7, 64.5, 64.4; 62.2, 62.2, 61.8 | 35.5, 45.7, 31.6; 20.2, 20.6, 20.8 | 49%; 84% |
+| Slow disks, `put`; `get` | 32.2, 32.9, 32.7; 32.8, 32.9, 33.1 | 14.4, 13.5, 13.4; 11.6, 12.0, 11.7, not at once | 64%; 74% |
+| Uncapped `put`; `get` | 30.8, 29.7, 26.6; 29.1, 25.4, 24.8 | 32.8, 29.5, 30.0; 26.7, 26.2, 26.6 | 80%; 89% |
+| Lossy with faults, `put`; `get` | 67.7, 67.7, 69.5; 64.5, 64.4, 66.0 | | |
+| Unequal with faults, `put`; `get` | 67.8, 71.1, 69.9; 61.9, 62.9, 63.8 | | |
+| 100 MiB with 1,500-byte packets, medians | 3.13; 2.51 | 4.98; 3.10 | |
+| Delivery of 16 outputs | 32.5, 30.4, 27.5 | 49.9, 47.8, 45.8 | 27% |
+
+A sixth run with followers is left out: the script purged the tree while they read, and all three failed with that reason.
+
+**The roofline of short commands.** Two iperf3 transfers of 48 MiB at once, on new connections, get 220 Mbit/s each of 500, and so need 1.8 s. A `put` adds
+8 round trips with the managers and 3 in its chain, which is 2.7 s, and the last `get` takes 1.6 s more. That caps the 16 outputs at 56% while the two commands
+stay in phase. The same sum for 100 MiB is 2.5 s to put and 2.0 s to get. The rest of each miss is the slowest stream.
+
+**The uncapped path** is limited by the tunnels, which share the client's cores with its hashing and TLS. A run lasts under 30 s there, so the 2 s of
+its start and end are about half of the `put`'s miss.
+
+**On one machine** with 32 idle cores, 4 GiB were delivered with `--follow` in 3.15 (3.30) s, against 3.01 (3.09) s for the first release. A `get` cost
+7.5 against 4.2 CPU s/GB, and the median range read 8.2 against 3.9 ms. The likely cause is the site cache, since the reader's site has depots.
+
 ## Wrong guesses
 
 - **That 42 streams at once are harmless.** For one client they are. With 60 clients the first version was three times slower than the

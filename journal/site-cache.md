@@ -73,3 +73,8 @@ requests beyond 512 MiB each. Every refused, broken or twice late request then w
 so the first one at the next cache takes over nobody's fetch. After that, one reader of a machine's 25 still read everything directly, because its list came late.
 
 A paused cache still costs about a third of a copy. The likely cause, which was not measured, is that its kernel goes on filling the sockets' buffers.
+
+## Beside the first release
+
+On the separate machines of [the present figures](../docs/performance.md#site-cache), 8690089 took these multiples of one copy's link time: 1.16 (1.16) for one reader,
+10.4 (11.0) for eight readers of 48 MiB, and 7.4 (7.5) for 100 readers of runs of 6 MiB. It moved random data at 85% (72%) of iperf3's rate for `put`, and 86% (86%) for `get`.
