@@ -153,7 +153,7 @@ a shortage are limited to one in ten, as for files.
 
 **A third wrong check.** Seed 655 failed *saved means k sites with T left* on e77e465. A site was wiped just after a put's replicas were confirmed, and the
 loss of managers delayed the reply by 1.4 s. The check allowed such a failure if the depot then answered "absent", but a wiped depot has a new identity, and the
-old one is unreachable. With that case allowed, the kept history has no violation.
+old one is unreachable. With that case allowed, the kept history has no violation. An independent review agreed, and narrowed it to wipes that begin after the put.
 
 ## Trees
 

@@ -47,3 +47,5 @@ weights, and 22.0, 20.2, 22.5, 28.5, 21.8, 21.2 and 30.1 s without. Fast sites n
   were starving the emulator. With `bench/wan`'s command at nice 19 and one thread for each process, the same binary took 26 and 23 s. With a round
   trip of 1 ms, a later commit took 21.6, 23.4 and 20.3 s against 26.4, 25.9 and 24.5 s. A quarter of their requests still fail or are replaced.
 - **That a read on a full link needs a longer silence timeout**, of twice the mean time for a block. It was part of A and B, and gained readers nothing.
+
+With `many-writers`, the first release took 33.3 (34.9) s, against 24.5 (25.4) s now.

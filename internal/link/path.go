@@ -24,7 +24,10 @@ const (
 type RoundTrips map[exnode.Site]time.Duration
 
 func (r RoundTrips) getTolerated(site exnode.Site) time.Duration {
-	return r[site] + r[site]/rememberedToleranceDivisor
+	if r[site] == 0 {
+		return 0
+	}
+	return r[site] + max(r[site]/rememberedToleranceDivisor, time.Millisecond) // less would be lost in rounding
 }
 
 // path is the recent round-trip times to one site, oldest first.

@@ -41,7 +41,7 @@ type fileJob struct {
 	missing missingSet
 }
 
-// newFileJob returns a job that the transfer waits for. The caller must call startPlanner.
+// newFileJob returns a job that the transfer waits for. The caller must release the planner's reference, as startPlanner does.
 func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
 	job := &fileJob{
 		transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites,

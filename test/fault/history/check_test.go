@@ -152,6 +152,6 @@ func TestWipedDepotCountsAsSavedOnlyIfTheUploadHadStarted(t *testing.T) {
 	h.Faults[0].WipedAddresses = []string{"x"}
 	require.Empty(t, listFailedChecks(h))
 
-	h.Faults[0].Interval = Interval{0, 0}
+	h.Faults[0].Interval = Interval{-time.Second, 2}
 	require.Equal(t, []string{"saved means k sites with T left"}, listFailedChecks(h))
 }

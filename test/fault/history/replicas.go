@@ -56,10 +56,12 @@ func (h *History) wasStopped(address string, during Interval) bool {
 	})
 }
 
-// wasWiped reports whether a fault during the interval emptied the depot's disk. A new depot then has its address, so it never answers again.
+// wasWiped reports whether a fault that began in the interval emptied the depot's disk. A new depot then has its address,
+// so it never answers again. An earlier wipe does not count, even if the depot was still down: nothing could be confirmed there.
 func (h *History) wasWiped(address string, during Interval) bool {
+	const maxKillTime = 100 * time.Millisecond
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
-		return fault.overlaps(during) && slices.Contains(fault.WipedAddresses, address)
+		return during.overlaps(Interval{fault.From, min(fault.To, fault.From+maxKillTime)}) && slices.Contains(fault.WipedAddresses, address)
 	})
 }
 
