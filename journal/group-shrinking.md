@@ -16,6 +16,10 @@ a change only once it is committed, so a leader can commit later entries with th
 the survey's members have applied the change does not help, since a new leader may not yet know that it is committed. So the leader commits the same
 membership a second time, and half counts only for that one, and only if no surveyed log holds a later one.
 
+**That rule could deadlock.** In fault seed 945, one of four voters was lost, and another restarted just as the leader proposed the lost one's demotion.
+The demotion needed the restarted voter to commit, and that voter waited for the demotion to leave the logs. Half now also counts if the only later
+membership drops a voter outside that half: two of the remaining three intersect each of their majorities. Any change after that one would be in a surveyed log.
+
 **Remaining gap.** In a group of three, a reader can see a change a moment before the third disk has it. It is lost only if both other disks are.
 
 **What cannot be closed.** Two of four voters cannot continue, or both halves of a partition would. Nor can two of three, if one of them has just restarted:

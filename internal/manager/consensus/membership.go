@@ -67,6 +67,17 @@ func decodeMembers(membership *pb.RaftMembership) []Member {
 	return members
 }
 
+// findDroppedVoter returns the name of the voter of previous that next lacks, or "". The two must be consecutive, and so differ in one member.
+func findDroppedVoter(previous, next *pb.RaftMembership) string {
+	for _, member := range previous.GetMembers() {
+		isStillVoter := func(other *pb.RaftMember) bool { return other.GetVoter() && other.GetName() == member.GetName() }
+		if member.GetVoter() && !slices.ContainsFunc(next.GetMembers(), isStillVoter) {
+			return member.GetName()
+		}
+	}
+	return ""
+}
+
 func buildConfState(membership *pb.RaftMembership) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range membership.GetMembers() {

@@ -53,11 +53,17 @@ type recoveryFloor struct {
 //   - A majority of voters that have a floor themselves, which intersects every
 //     majority of this membership and of the ones just before and after it.
 //   - Half of the voters, which intersects only this membership's majorities. So the
-//     membership must be confirmed, and be the last one in each of their logs.
+//     membership must be confirmed, and be the last one in each of their logs. A log may
+//     also end with the demotion of a voter outside that half, which then intersects the
+//     majorities without that voter too. Such a demotion may need the caller in order to commit.
 //   - All voters, which is the only evidence available after the whole group has restarted.
 func computeFloor(membership *pb.RaftMembership, statuses map[string]*pb.RaftPeerStatus) *recoveryFloor {
 	var floor recoveryFloor
 	var voterCount, reportingCount, trustedCount, settledCount int
+	isBeingDemoted := map[string]bool{}
+	for _, status := range statuses {
+		isBeingDemoted[status.GetPendingDemotion()] = true
+	}
 	for _, member := range decodeMembers(membership) {
 		status, isReporting := statuses[member.Name]
 		// Applied entries are committed, even if every voter has lost them. A standby's
@@ -75,7 +81,7 @@ func computeFloor(membership *pb.RaftMembership, statuses map[string]*pb.RaftPee
 		if status.GetHasFloor() {
 			trustedCount++
 		}
-		if membership.GetIsConfirmed() && status.GetLoggedMembershipIndex() == membership.GetIndex() {
+		if membership.GetIsConfirmed() && status.GetLoggedMembershipIndex() == membership.GetIndex() && !isBeingDemoted[member.Name] {
 			settledCount++
 		}
 	}

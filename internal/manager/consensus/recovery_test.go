@@ -42,6 +42,11 @@ func TestComputeFloor(t *testing.T) {
 	require.Equal(t, &recoveryFloor{4, older}, computeFloor(membership, twoSettled), "two of four voters")
 	require.Nil(t, computeFloor(membership, statuses{"self": empty, "a": settled, "b": changing}), "a later membership may be committed")
 	require.Nil(t, computeFloor(membership, statuses{"self": empty, "a": settled, "standby": settled}))
+	newDemoting := func(name string) *pb.RaftPeerStatus {
+		return &pb.RaftPeerStatus{HasFloor: true, Term: 4, Last: newer, LoggedMembershipIndex: 7, PendingDemotion: name}
+	}
+	require.Equal(t, &recoveryFloor{4, newer}, computeFloor(membership, statuses{"self": empty, "a": settled, "b": newDemoting("c")}))
+	require.Nil(t, computeFloor(membership, statuses{"self": empty, "a": settled, "b": newDemoting("a")}), "self and c may be a majority without a")
 	membership.IsConfirmed = false
 	require.Nil(t, computeFloor(membership, twoSettled), "a leader may have counted the previous membership")
 }

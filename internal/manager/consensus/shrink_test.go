@@ -45,6 +45,23 @@ func TestGroupSurvivesOneLossAndOneRestartInEachWindow(t *testing.T) {
 	})
 }
 
+// The demotion needs the restarted voter to commit, so that voter must get its floor before then.
+func TestVoterRestartsWhileALostOneIsBeingDemoted(t *testing.T) {
+	forEachLostDisk(t, 4, 2, func(_ *testing.T, group *testGroup, disk testDisk) {
+		members := group.members
+		members[0].commitCommand("acknowledged")
+		time.Sleep(time.Second)
+		members[3].cutPower()
+		time.Sleep(replacementTicks*tickInterval - time.Second)
+		members[2].cutPower()
+		time.Sleep(2 * time.Second)
+		members[2].disk = disk
+		members[2].startProcess()
+		members[2].requireCommands("acknowledged")
+		group.waitForVoters(members[:3]...)
+	})
+}
+
 // The demoted members and the old disk all remember five voters, of which they would be a majority.
 func TestDemotedVotersDoNotFormQuorumWithLostDisk(t *testing.T) {
 	forEachLostDisk(t, 5, 2, func(_ *testing.T, group *testGroup, disk testDisk) {

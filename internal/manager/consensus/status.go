@@ -184,7 +184,11 @@ func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 		status.Last = maxPosition(status.GetLast(), l.floor.position)
 	}
 	if !l.isRecovering() {
-		status.LoggedMembershipIndex = l.node.log.GetMembershipIndex()
+		previous, last := l.node.log.GetLastMemberships()
+		status.LoggedMembershipIndex = last.GetIndex()
+		if name := findDroppedVoter(previous, last); name != "" && last.GetIndex() > l.applied.GetIndex() {
+			status.LoggedMembershipIndex, status.PendingDemotion = previous.GetIndex(), name
+		}
 	}
 	if l.leadership.leaderID == l.selfID {
 		status.DurableIndexes = l.node.durableIndexes.load()

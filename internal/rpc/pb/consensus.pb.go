@@ -447,12 +447,14 @@ type RaftPeerStatus struct {
 	// synced at i + 1 sites.
 	DurableIndexes []uint64 `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
 	LiveSiteCount  uint32   `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
-	// The index of the last membership in the sender's log, committed or not.
-	// Zero until that log has reached the sender's floor.
+	// The index of the last membership in the sender's log, committed or not, apart
+	// from that of pending_demotion. Zero until that log has reached the sender's floor.
 	LoggedMembershipIndex uint64    `protobuf:"varint,7,opt,name=logged_membership_index,json=loggedMembershipIndex,proto3" json:"logged_membership_index,omitempty"`
 	DiskState             DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The voter that the last membership in the sender's log drops, if the sender has not applied it.
+	PendingDemotion string `protobuf:"bytes,9,opt,name=pending_demotion,json=pendingDemotion,proto3" json:"pending_demotion,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftPeerStatus) Reset() {
@@ -539,6 +541,13 @@ func (x *RaftPeerStatus) GetDiskState() DiskState {
 		return x.DiskState
 	}
 	return DiskState_DISK_STATE_UNSPECIFIED
+}
+
+func (x *RaftPeerStatus) GetPendingDemotion() string {
+	if x != nil {
+		return x.PendingDemotion
+	}
+	return ""
 }
 
 // RaftMemberRequest asks the leader to add, update or remove a member.
@@ -795,7 +804,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xe2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8d\x03\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x122\n" +
@@ -805,7 +814,8 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\x126\n" +
 	"\x17logged_membership_index\x18\a \x01(\x04R\x15loggedMembershipIndex\x124\n" +
 	"\n" +
-	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\"[\n" +
+	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\x12)\n" +
+	"\x10pending_demotion\x18\t \x01(\tR\x0fpendingDemotion\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x8b\x03\n" +

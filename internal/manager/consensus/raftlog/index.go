@@ -47,11 +47,15 @@ func (x *entryIndex) getCheckpointIndex() uint64 { return x.checkpoint.GetPositi
 
 func (x *entryIndex) getLastIndex() uint64 { return x.getCheckpointIndex() + uint64(len(x.summaries)) }
 
-func (x *entryIndex) getMembershipIndex() uint64 {
-	if len(x.summaries) == 0 {
-		return x.checkpoint.GetMembership().GetIndex()
+// findMembership returns the last membership up to and including index, which must not precede the checkpoint.
+func (x *entryIndex) findMembership(index uint64) *pb.RaftMembership {
+	checkpointIndex := x.getCheckpointIndex()
+	if index > checkpointIndex {
+		if changeIndex := x.summaries[index-checkpointIndex-1].membershipIndex; changeIndex > checkpointIndex {
+			return x.summaries[changeIndex-checkpointIndex-1].membership
+		}
 	}
-	return x.summaries[len(x.summaries)-1].membershipIndex
+	return x.checkpoint.GetMembership()
 }
 
 // checkAppendIndex refuses an entry that would leave a gap or replace a compacted entry.
@@ -68,7 +72,7 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 		return err
 	}
 	x.summaries = x.summaries[:entry.GetIndex()-x.getCheckpointIndex()-1]
-	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes, membershipIndex: x.getMembershipIndex()}
+	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes, membershipIndex: x.findMembership(x.getLastIndex()).GetIndex()}
 	if count := len(x.summaries); count > 0 {
 		summary.endOffset += x.summaries[count-1].endOffset
 	}
@@ -100,13 +104,7 @@ func (x *entryIndex) getCheckpoint(index uint64) (*pb.RaftCheckpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint at index %d: %w", index, err)
 	}
-	checkpoint := &pb.RaftCheckpoint{Position: &pb.RaftPosition{Term: term, Index: index}, Membership: x.checkpoint.GetMembership()}
-	for _, summary := range x.summaries[:index-x.getCheckpointIndex()] {
-		if summary.membership != nil {
-			checkpoint.Membership = summary.membership
-		}
-	}
-	return checkpoint, nil
+	return &pb.RaftCheckpoint{Position: &pb.RaftPosition{Term: term, Index: index}, Membership: x.findMembership(index)}, nil
 }
 
 func (x *entryIndex) advanceCheckpoint(checkpoint *pb.RaftCheckpoint) {

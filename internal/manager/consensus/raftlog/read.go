@@ -41,11 +41,15 @@ func (l *Log) LastPosition() *pb.RaftPosition {
 	return &pb.RaftPosition{Term: term, Index: index}
 }
 
-// GetMembershipIndex returns the index of the last configuration change, committed or not.
-func (l *Log) GetMembershipIndex() uint64 {
+// GetLastMemberships returns the last membership, committed or not, and the one before it. previous is nil if last is the checkpoint's.
+func (l *Log) GetLastMemberships() (previous, last *pb.RaftMembership) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.index.getMembershipIndex()
+	last = l.index.findMembership(l.index.getLastIndex())
+	if last.GetIndex() > l.index.getCheckpointIndex() {
+		previous = l.index.findMembership(last.GetIndex() - 1)
+	}
+	return previous, last
 }
 
 // Term implements raft.Storage.
