@@ -155,6 +155,9 @@ a shortage are limited to one in ten, as for files.
 loss of managers delayed the reply by 1.4 s. The check allowed such a failure if the depot then answered "absent", but a wiped depot has a new identity, and the
 old one is unreachable. With that case allowed, the kept history has no violation. An independent review agreed, and narrowed it to wipes that begin after the put.
 
+**The last batches.** Seeds 501 to 530 passed on 29a160d. Of 31 new seeds on e77e465, only 655 failed. Of 30 on 1b618dd, only 945 did, on
+[a deadlock of the group](group-shrinking.md). With that fixed (044046f), 34 new seeds passed, and so did 15, 211, 655 and 945.
+
 ## Trees
 
 Eight clients race on projects of 12 trees and 15 names. One Porcupine model covers uploads, moves, removals, restores, mode changes,

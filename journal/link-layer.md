@@ -105,6 +105,8 @@ between iperf3, the two releases and the peers, except on slow disks, where the 
 
 A sixth run with followers is left out: the script purged the tree while they read, and all three failed with that reason.
 
+With [placement by link rate](many-sites.md) (1b618dd), the unequal `put` took 63.0 and 63.1 s, and 68.0 s with the faults; its `get` took 62.0 s.
+
 **The roofline of short commands.** Two iperf3 transfers of 48 MiB at once, on new connections, get 220 Mbit/s each of 500, and so need 1.8 s. A `put` adds
 8 round trips with the managers and 3 in its chain, which is 2.7 s, and the last `get` takes 1.6 s more. That caps the 16 outputs at 56% while the two commands
 stay in phase. The same sum for 100 MiB is 2.5 s to put and 2.0 s to get. The rest of each miss is the slowest stream.

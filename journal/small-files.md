@@ -77,6 +77,7 @@ At 80 ms, during each of the 18 steps of `bench/catalog -count 50000 directory`,
 ## 50 million allocations
 
 On 32 cores the load took 540 s, against 372 s in the first release, and a manager peaked at 2,083 MiB, against 1,241. Neither was profiled.
+A second run, on a busier machine, took 669 s and peaked at 2,982 MiB, well above the soft limit of 1.75 GiB. It ran to its end, and no lease lapsed.
 
 On 8 cores that also ran builds, an earlier run failed at 30% of the load: there was no leader for 60 s. By then the leader had handed over 90 times
 for "stalled storage", and one follower held 160 MB of unapplied log. The likely cause is that nothing bounds a follower's backlog, while a
