@@ -7,8 +7,8 @@ import (
 
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 func (a *app) newCatCommand() *cobra.Command {

@@ -31,7 +31,7 @@ type layer struct {
 var layers = []layer{
 	{"base", []string{"exnode", "base", "rpc"}, nil},
 	{"policy", []string{"link", "placement", "manager/admission"}, []string{"base"}},
-	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/compression", "depot/depoterr"}, []string{"base", "policy"}},
+	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/compression", "depot/depoterr", "fetch"}, []string{"base", "policy"}},
 	{"depot", []string{"depot"}, []string{"base", "policy", "depot protocol"}},
 	{"consensus", []string{"manager/consensus"}, []string{"base"}},
 	{"catalog", []string{"manager/catalog"}, []string{"base", "policy", "consensus"}},
@@ -41,7 +41,7 @@ var layers = []layer{
 	{"front end", []string{"frontend", "cli/terminal"}, []string{"base", "client"}},
 	{
 		"program", []string{"cmd", "cli", "node", "testutil"},
-		[]string{"base", "policy", "depot", "consensus", "catalog", "manager", "transfer", "client", "front end"},
+		[]string{"base", "policy", "depot protocol", "depot", "consensus", "catalog", "manager", "transfer", "client", "front end"},
 	},
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/fetch"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 // newSiteCache returns nil for a reader that has no managers to ask, or no site.

@@ -9,9 +9,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 

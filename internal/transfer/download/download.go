@@ -12,9 +12,9 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 // Config configures an Engine.

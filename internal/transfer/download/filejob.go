@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 // fileJob writes extents of one content to one local file.

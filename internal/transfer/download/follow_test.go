@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
 )
 
 // startFollow returns a function that waits for the download. These tests sleep on the fake clock.

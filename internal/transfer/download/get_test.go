@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 func TestGetReproducesATree(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/fetch"
 )
 
 const (

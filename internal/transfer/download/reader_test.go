@@ -16,8 +16,8 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 var getLargeData = sync.OnceValue(func() []byte { return fetchtest.GenerateData(1, 20<<20) })

@@ -8,7 +8,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/fetch"
 )
 
 // segment is a range of a file that is fetched into memory in the background.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 

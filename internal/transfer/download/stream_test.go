@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 type writeRecorder struct {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/pattern"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
 )
 
 // plannerCount is how many files are compared with the destination, or split into pieces, at once.

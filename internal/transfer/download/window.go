@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/units"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch"
+	"github.com/suvela/depotfs/internal/fetch"
 )
 
 // The measurements behind these values are in journal/s3-gateway.md.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 func TestMappedWriteCrossesChunksAndWindows(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 var fileAttributes = exnode.Attributes{Type: exnode.TypeFile, Mode: 0o644, ModTime: time.Unix(1e9, 0)}

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/link"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
 )
 
 const testTimeout = 30 * time.Second

@@ -13,7 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/transfer/download/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
 type cacheLoaderFunc func(context.Context, depotclient.CachedLoad, []depotclient.LoadItem, depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
