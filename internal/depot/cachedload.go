@@ -32,6 +32,7 @@ func (s *Server) newCache() *cache.Cache {
 // startCache requires the store's lock on the directory.
 func (s *Server) startCache() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
+	s.startFetchers(ctx)
 	var writer sync.WaitGroup
 	writer.Go(func() { s.cache.Run(ctx) })
 	return func() {

@@ -24,6 +24,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -56,6 +57,8 @@ type Server struct {
 	peers     *depotclient.Client
 	traffic   trafficShaper
 	linkMeter linkMeter
+	// The engines that read from other depots, for users and for repair.
+	fetcher, backgroundFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.
 	compression compression.Policy
 	metrics     metrics

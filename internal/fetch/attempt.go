@@ -53,9 +53,14 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 		extent := request.task.Extent
 		start, end := request.task.getRemainingRange()
 		firstBlock, endBlock := int(start/exnode.BlockSize), exnode.CountBlocks(end)
+		request.hashes = a.job.hashes.get(extent)
 		items[index] = depotclient.LoadItem{
 			Key: request.replica.ReadKey, Length: extent.Length, Digest: extent.Digest,
-			FirstBlock: firstBlock, BlockCount: endBlock - firstBlock, Hashes: a.job.hashes.get(extent),
+			FirstBlock: firstBlock, BlockCount: endBlock - firstBlock, Hashes: request.hashes,
+			OnHashes: func(hashes exnode.BlockHashes) {
+				request.hashes = hashes
+				a.job.hashes.add(extent, hashes)
+			},
 		}
 		a.expectedBytes += min(int64(endBlock)*exnode.BlockSize, extent.Length) - int64(firstBlock)*exnode.BlockSize
 		a.replacedCount = max(a.replacedCount, request.task.replacedCount)
@@ -73,7 +78,22 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	}()
 }
 
+// receiveBlock runs OnBlock without the job's mutex.
 func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error {
+	request := a.requests[itemIndex]
+	if !a.recordBlock(request.task, offset, block) || request.task.OnBlock == nil {
+		return nil
+	}
+	if request.hashes == nil { // the only block of an extent arrives without a list
+		request.hashes = request.hashes.AppendBlocks(block)
+	}
+	if err := request.task.OnBlock(offset, block, request.hashes); err != nil {
+		a.job.failRange(request.task.origin, err)
+	}
+	return nil
+}
+
+func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew bool) {
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
 	if a.receivedBytes == 0 {
@@ -81,11 +101,11 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	}
 	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
 	a.stream.Advance(0, a.receivedBytes)
-	if a.requests[itemIndex].task.acceptBlock(offset, block) {
+	if isNew = target.acceptBlock(offset, block); isNew {
 		a.job.idleTime = 0
 		a.job.operation.recordBytes()
 	}
-	return nil
+	return isNew
 }
 
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
@@ -124,17 +144,22 @@ func (a *attempt) applyResults(ctx context.Context) {
 	case ctx.Err() != nil:
 	case a.err == nil:
 		health.RecordSuccess(a.depot.ID, a.stream.IsPrompt())
-	case errors.Is(a.err, depotclient.ErrUnreachable) || a.isSilent:
+	case errors.Is(a.err, depotclient.ErrUnreachable):
 		health.RecordFailure(a.depot, link.FailureUnreachable)
+	case a.isSilent: // the depot may only have been waiting for its own source
+		health.RequireProbe(a.depot)
+		health.RecordLate(a.depot.ID)
 	case a.isLate, a.wasLate && a.isCancelled:
 		health.RecordLate(a.depot.ID)
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]
-		a.job.hashes.add(task.Extent, result.Hashes)
 		request.err, request.filledAtFailure = result.Err, task.filled
 		if a.isCancelled {
 			task.replacedCount++
+		}
+		if result.Err != nil && !errors.Is(result.Err, errReplaced) && ctx.Err() == nil {
+			task.origin.recordFailure(a.depot.ID, result.Err)
 		}
 		if catalog := a.job.config.Catalog; catalog != nil && (isDataLoss(result.Err) || errors.Is(result.Err, depotclient.ErrIO)) {
 			catalog.ReportReplica(task.Content, task.Extent.Offset, request.replica.ReadKey.AllocationID())

@@ -9,7 +9,6 @@ package fetch
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,21 +56,42 @@ type Config struct {
 	Network *link.Network
 }
 
-// Range is a part of one extent to read, at most MaxRequestBytes long.
+// Range is a part of one extent to read, either into Buffer or to OnBlock.
 type Range struct {
 	Content exnode.ContentID
 	Extent  exnode.Extent
-	// Offset is the position in the file of the first byte of Buffer.
+	// Offset is the position in the file of the range's first byte.
 	Offset int64
+	// Buffer is at most MaxRequestBytes long.
 	Buffer []byte
+	// OnBlock, if Buffer is nil, receives each block of the Length bytes at Offset, which must be whole blocks.
+	OnBlock BlockFunc
+	Length  int64
 	// AvoidedSites are used only if no replica at another site is usable.
 	AvoidedSites []exnode.Site
+	// Timeout, if positive, replaces Config.Timeout.
+	Timeout time.Duration
 
-	// Err is set by Fetch. If it is nil, Buffer holds verified bytes. Otherwise
-	// it matches ErrMissing, ErrSuperseded or the error of the context.
+	// Err is set by Fetch. If it is nil, all bytes were delivered and verified. Otherwise
+	// it matches ErrMissing, ErrSuperseded, or the error of OnBlock or of the context.
 	Err error
+	// Failures has the last error of each source that failed, even if others completed the range.
+	Failures map[exnode.DepotID]error
 	// WasRefreshed is set by Fetch if it had to re-read the extent's replicas.
 	WasRefreshed bool
+}
+
+// BlockFunc receives the verified block at offset in an extent, and the extent's hash list. It is called
+// once for each block, in any order and concurrently. block is valid only during the call.
+type BlockFunc func(offset int64, block []byte, hashes exnode.BlockHashes) error
+
+func (r *Range) getLength() int64 { return max(r.Length, int64(len(r.Buffer))) }
+
+func (r *Range) recordFailure(source exnode.DepotID, err error) {
+	if r.Failures == nil {
+		r.Failures = map[exnode.DepotID]error{}
+	}
+	r.Failures[source] = err
 }
 
 // Fetcher reads ranges. It is safe for concurrent use.
@@ -83,8 +103,7 @@ type Fetcher struct {
 	timeouts timeoutTable
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64
-	// startMutex keeps jobs that wake together from all passing the rate and stream limits before one of them is counted.
-	startMutex sync.Mutex
+	queue          jobQueue
 }
 
 // New returns a Fetcher. It needs no closing.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,6 +22,9 @@ type job struct {
 	operation        *operation
 	finishedAttempts chan *attempt
 	finishedLookups  chan []lookup
+	// streamFreed tells the first job in the queue that it may have room.
+	streamFreed chan struct{}
+	number      uint64
 
 	// mutex is held by the event loop except while it waits, and by attempts while they deliver a block.
 	mutex    sync.Mutex
@@ -37,9 +41,12 @@ type job struct {
 
 func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
+	j.streamFreed, j.number = make(chan struct{}, 1), fetcher.queue.jobCount.Add(1)
 	for _, requested := range ranges {
-		j.tasks = append(j.tasks, &task{Range: *requested, origin: requested})
-		j.unstartedBytes.Add(int64(len(requested.Buffer)))
+		added := &task{Range: *requested, origin: requested}
+		added.Length, added.Timeout = requested.getLength(), cmp.Or(requested.Timeout, fetcher.config.Timeout)
+		j.tasks = append(j.tasks, added)
+		j.unstartedBytes.Add(added.Length)
 	}
 	return j
 }
@@ -54,6 +61,8 @@ func (j *job) run(ctx context.Context) {
 		_, limitRaised := j.flow.WatchLimit()
 		select {
 		case <-limitRaised:
+			isRunning = j.handleEvent(ctx, func() {})
+		case <-j.streamFreed:
 			isRunning = j.handleEvent(ctx, func() {})
 		case <-ticker.C:
 			isRunning = j.handleEvent(ctx, func() { j.idleTime += reviewInterval })
@@ -79,9 +88,7 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 		attempt.checkProgress()
 	}
 	choices, exhausted := j.listChoices(now)
-	if len(choices) > 0 {
-		j.startAttempts(ctx, choices, now)
-	}
+	j.startAttempts(ctx, choices, now)
 	if len(exhausted) > 0 {
 		j.handleExhausted(ctx, exhausted, now)
 	}
@@ -89,10 +96,14 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 }
 
 func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time) {
-	j.startMutex.Lock()
-	defer j.startMutex.Unlock()
+	j.queue.mutex.Lock()
+	defer j.queue.mutex.Unlock()
 	for len(choices) > 0 && j.hasRoomForAttempt() {
 		choices = j.startAttempt(ctx, choices, now)
+	}
+	j.queue.setWaiting(j, len(choices) > 0)
+	if j.hasIdleStream() {
+		j.queue.wakeFirstOtherThan(j)
 	}
 }
 
@@ -110,10 +121,22 @@ func (j *job) removeFinishedTasks(err error) {
 	})
 }
 
+// failRange ends all tasks of a range. It takes the job's mutex.
+func (j *job) failRange(failed *Range, err error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	failed.Err = cmp.Or(failed.Err, err)
+	for _, t := range j.tasks {
+		if t.origin == failed {
+			t.Err = err
+		}
+	}
+}
+
 func (j *job) markStarted(t *task) {
 	if !t.isStarted {
 		t.isStarted = true
-		j.unstartedBytes.Add(-int64(len(t.Buffer)))
+		j.unstartedBytes.Add(-t.Length)
 	}
 }
 
@@ -146,12 +169,14 @@ func (j *job) listUntriedReplicas(task *task, now time.Time) []exnode.Replica {
 	})
 }
 
+func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }
+
 func (j *job) chooseUnit() int64 {
 	return min(j.flow.ChooseUnit(j.unstartedBytes.Load()), MaxRequestBytes)
 }
 
 // hasRoomForAttempt lets each job have one unit in flight, so a short read never waits behind others.
-// Beyond that, jobs use the streams that are idle.
+// Idle streams go to the oldest job that can use them.
 func (j *job) hasRoomForAttempt() bool {
 	if j.flow.IsPaced() {
 		return false
@@ -162,14 +187,14 @@ func (j *job) hasRoomForAttempt() bool {
 			count, byteCount = count+1, byteCount+attempt.expectedBytes
 		}
 	}
-	return count == 0 || j.flow.CountStreams() < j.flow.GetLimit() || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
+	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }
 
 // startAttempt picks a depot for the first choice, adds other choices that the
 // same depot can serve until the request has one unit, and returns the rest.
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
-	started := &attempt{job: j, depot: j.chooseCheapest(choices[0].best, min(roomBytes, int64(len(choices[0].task.Buffer)))).Depot}
+	started := &attempt{job: j, depot: j.chooseCheapest(choices[0].best, min(roomBytes, choices[0].task.Length)).Depot}
 	started.route = j.chooseRoute(choices[0].task, started.depot, now)
 	for position, next := range choices {
 		index := slices.IndexFunc(next.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
@@ -183,7 +208,7 @@ func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time)
 		}
 		request := &replicaRequest{task: next.task, attempt: started, replica: next.best[index]}
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
-		roomBytes -= int64(len(next.task.Buffer))
+		roomBytes -= next.task.Length
 		j.markStarted(next.task)
 		if !slices.Contains(next.task.retriedDepots, started.depot) {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	minTimeoutRetention = 20 * time.Second
 )
 
+var errSilent = fmt.Errorf("%w: %w", depotclient.ErrUnreachable, depotclient.ErrStalled)
+
 // lookup re-reads one task's extent from the catalog, since repair or trim may have moved its replicas.
 type lookup struct {
 	task *task
@@ -36,11 +40,14 @@ type lookup struct {
 
 // handleExhausted retries tasks with backoff, and fails them after the timeout.
 func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time) {
-	if j.idleTime >= j.config.Timeout {
-		j.operation.hasTimedOut.Store(true)
-		for _, task := range tasks {
-			j.failTask(task, now)
+	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+		if j.idleTime >= t.Timeout {
+			j.operation.hasTimedOut.Store(true)
+			j.failTask(t, now)
 		}
+		return t.Err != nil
+	})
+	if len(tasks) == 0 {
 		return
 	}
 	if j.idleTime >= minReportedWait {
@@ -89,6 +96,9 @@ func (j *job) failTask(task *task, now time.Time) {
 	for _, request := range task.requests {
 		if !request.hasFailedPermanently() {
 			j.timeouts.times.Store(request.replica.Depot.ID, now)
+		}
+		if request.err == nil {
+			task.origin.recordFailure(request.replica.Depot.ID, errSilent)
 		}
 	}
 }

@@ -18,9 +18,9 @@ type task struct {
 	// isStarted means that a request has been sent for it, after which it is not divided.
 	isStarted     bool
 	replacedCount int
-	// filled is the length of the prefix of Buffer that has arrived. Every
+	// filled is the length of the prefix that has arrived. Every
 	// attempt starts there, so a failover repeats at most one block.
-	filled int
+	filled int64
 	// requests has one element for each replica that is being read or has failed.
 	requests []*replicaRequest
 	// retriedDepots have failed by themselves, not by a cancellation, and have been made untried again.
@@ -36,23 +36,28 @@ type replicaRequest struct {
 	task    *task
 	attempt *attempt
 	replica exnode.Replica
+	// hashes belong to the attempt's goroutine.
+	hashes exnode.BlockHashes
 	// err is nil while the attempt runs, and filledAtFailure is task.filled when it was set.
 	err             error
-	filledAtFailure int
+	filledAtFailure int64
 }
 
-func (t *task) isFinished() bool { return t.filled == len(t.Buffer) || t.Err != nil }
+func (t *task) isFinished() bool { return t.filled == t.Length || t.Err != nil }
 
 // splitOff shortens an unstarted task to at most length bytes, at a block boundary, and returns a task for the rest.
 // It returns nil if that would leave either empty.
 func (t *task) splitOff(length int64) *task {
 	start, _ := t.getRemainingRange()
 	length = (start+length)/exnode.BlockSize*exnode.BlockSize - start
-	if t.isStarted || length <= 0 || length >= int64(len(t.Buffer)) {
+	if t.isStarted || length <= 0 || length >= t.Length {
 		return nil
 	}
 	rest := &task{Range: t.Range, origin: t.origin}
-	rest.Offset, rest.Buffer, t.Buffer = t.Offset+length, t.Buffer[length:], t.Buffer[:length]
+	rest.Offset, rest.Length, t.Length = t.Offset+length, t.Length-length, length
+	if t.Buffer != nil {
+		rest.Buffer, t.Buffer = t.Buffer[length:], t.Buffer[:length]
+	}
 	return rest
 }
 
@@ -64,16 +69,20 @@ func (t *task) reportResult() {
 // getRemainingRange returns the bounds, within the extent, of the bytes that have not arrived.
 func (t *task) getRemainingRange() (start, end int64) {
 	start = t.Offset - t.Extent.Offset
-	return start + int64(t.filled), start + int64(len(t.Buffer))
+	return start + t.filled, start + t.Length
 }
 
-// acceptBlock copies the new bytes of a block at offset in the extent, and reports whether there were any.
+// acceptBlock takes the new bytes of a block at offset in the extent, and reports whether there were any.
 func (t *task) acceptBlock(offset int64, block []byte) bool {
 	start, _ := t.getRemainingRange()
 	if t.isFinished() || start < offset || start >= offset+int64(len(block)) {
 		return false
 	}
-	t.filled += copy(t.Buffer[t.filled:], block[start-offset:])
+	if t.Buffer == nil {
+		t.filled += int64(len(block))
+	} else {
+		t.filled += int64(copy(t.Buffer[t.filled:], block[start-offset:]))
+	}
 	return true
 }
 
