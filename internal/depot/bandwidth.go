@@ -41,9 +41,6 @@ func (l bandwidthLimit) waitForBytes(ctx context.Context, byteCount int, onWait 
 
 // recordReceived is recordBytes for bytes that came from the network.
 func (t *transfer) recordReceived(byteCount int) error {
-	if t.linkMeter != nil {
-		t.linkMeter.record(byteCount, 0)
-	}
 	if err := t.recordBytes(byteCount); err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package depot
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"strconv"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
@@ -15,6 +17,7 @@ import (
 const binaryContentType = "application/octet-stream"
 
 // serveLoad streams byte ranges. It does not verify them: the reader does, against a digest that it trusts.
+// It waits for the blocks of an allocation that is being filled.
 func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) error {
 	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxBatchItems*wire.LoadItemSize)
 	exchange := newExchange(writer, request)
@@ -27,11 +30,20 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		return newInvalidArgumentError(err)
 	}
 	load := loadResponse{
-		reader:   s.store.NewReader(),
-		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
-		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
+		reader:     s.store.NewReader(),
+		controller: exchange.controller,
+		transfer:   s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
+		output:     chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
+	load.reader.Wait = func(changed <-chan struct{}) error {
+		select {
+		case <-changed:
+			return nil
+		case <-request.Context().Done():
+			return request.Context().Err()
+		}
+	}
 	writer.Header().Set("Content-Type", binaryContentType)
 	for _, item := range items {
 		if load.writeItem(item) != nil {
@@ -44,9 +56,10 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 }
 
 type loadResponse struct {
-	reader   *store.Reader
-	output   chunk.Writer
-	transfer *transfer
+	reader     *store.Reader
+	output     chunk.Writer
+	controller *http.ResponseController
+	transfer   *transfer
 }
 
 func (l loadResponse) close() {
@@ -69,7 +82,20 @@ func (l loadResponse) writeItem(item wire.LoadItem) error {
 			return err
 		}
 	}
-	return l.writeSection(content.GetData(item.Offset, item.Length))
+	for offset, end := item.Offset, item.Offset+item.Length; offset < end; {
+		length := content.CountPresentBytes(offset, end)
+		if length == 0 && offset > item.Offset { // the next read waits, so the caller gets what has been read
+			if err := cmp.Or(l.output.Flush(), l.controller.Flush()); err != nil {
+				return err
+			}
+		}
+		length = cmp.Or(length, min(end-offset, exnode.BlockSize))
+		if err := l.writeSection(content.GetData(offset, length)); err != nil {
+			return err
+		}
+		offset += length
+	}
+	return nil
 }
 
 func (l loadResponse) writeSection(section *io.SectionReader) error {

@@ -25,7 +25,7 @@ func (s *Server) registerMetrics() {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	s.metrics = metrics{
-		receivedBytes:      newCounter("received_bytes_total", "Bytes received in store requests."),
+		receivedBytes:      newCounter("received_bytes_total", "Bytes received for stores and fills."),
 		readBytes:          newCounter("read_bytes_total", "Bytes read for loads, copies and verification."),
 		refreshedLeases:    newCounter("refreshed_leases_total", "Leases refreshed."),
 		corruptAllocations: newCounter("corrupt_allocations_total", "Verifications and copies that found a local allocation corrupt."),

@@ -17,7 +17,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // serveStore is one hop of a chain: it stores the body's items and forwards the
@@ -37,11 +36,6 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
 	defer hop.transfer.end()
-	if bodySize >= minMeteredBodySize && transport.InspectRequestPath(request).RoundTrip >= minMeteredRoundTrip {
-		hop.transfer.linkMeter = &s.linkMeter
-		s.linkMeter.record(0, 1)
-		defer s.linkMeter.record(0, -1)
-	}
 	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
 		return err
 	}
@@ -144,18 +138,24 @@ func (h *storeHop) fillBatch(batch *store.Batch, body itemSource) error {
 }
 
 func (h *storeHop) commitBatch(batch *store.Batch) {
-	results, deadline := batch.Commit(h.options.Lease)
-	if len(results) == 0 {
-		return
+	if outcomes, deadline := h.server.commitBatch(batch, h.options.Lease); len(outcomes) > 0 {
+		h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Outcomes: outcomes, LeaseNanos: encodeLease(deadline, h.receivedAt)})
 	}
+}
+
+// commitBatch is [store.Batch.Commit] with encoded results.
+func (s *Server) commitBatch(batch *store.Batch, lease time.Duration) ([]pb.ItemOutcome, time.Time) {
+	s.load.addWaits(1)
+	defer s.load.addWaits(-1)
+	results, deadline := batch.Commit(lease)
 	outcomes := make([]pb.ItemOutcome, len(results))
 	for index, err := range results {
 		outcomes[index] = wire.EncodeOutcome(err)
 	}
 	if index := slices.Index(outcomes, pb.ItemOutcome_ITEM_OUTCOME_IO_ERROR); index >= 0 {
-		h.server.config.Logger.Error("cannot store allocation", "error", results[index])
+		s.config.Logger.Error("cannot store allocation", "error", results[index])
 	}
-	h.sendEvent(&pb.StoreEvent{Hop: uint32(h.options.Hop), Outcomes: outcomes, LeaseNanos: encodeLease(deadline, h.receivedAt)})
+	return outcomes, deadline
 }
 
 // itemSource reads items from the body of a store request.

@@ -25,6 +25,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -56,7 +57,7 @@ type Server struct {
 	stopCache func()
 	peers     *depotclient.Client
 	traffic   trafficShaper
-	linkMeter linkMeter
+	load      loadTracker
 	// The engines that read from other depots, for users and for repair.
 	fetcher, backgroundFetcher *fetch.Fetcher
 	// compression decides for responses; peers decides for the requests that the depot sends.
@@ -86,6 +87,7 @@ func Open(config Config) (*Server, error) {
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()
 	s.traffic.inbound, s.traffic.outbound = newBandwidthLimit(config.MaxRate), newBandwidthLimit(config.MaxRate)
+	s.load.meter = placement.NewLoadMeter()
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil
@@ -98,6 +100,7 @@ func (s *Server) registerRoutes() {
 	handleForMembers(pbconnect.NewDepotServiceHandler(controlService{s}, transport.NewHandlerOptions(wire.MaxMessageSize)))
 	handleForMembers("POST "+wire.StorePath, newHandler(s.serveStore))
 	handleForMembers("OPTIONS "+wire.StorePath, http.HandlerFunc(advertiseCoding))
+	handleForMembers("POST "+wire.WritePath, newHandler(s.serveWrite))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
 	handleForMembers("POST "+wire.CachedLoadPath, newHandler(s.serveCachedLoad))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
@@ -165,7 +168,7 @@ type Status struct {
 	AllocationCount int64
 	MaxLease        time.Duration
 	ActiveTransfers int   // peak number of user transfers in the last few seconds
-	LinkRate        int64 // peak bytes per second of the stores from a distance; zero if unknown
+	LinkRate        int64 // peak bytes per second of the fills from other sites; zero if unknown
 	Damage          store.Damage
 	Cache           cache.Status
 }
@@ -181,7 +184,7 @@ func (s *Server) GetStatus() Status {
 		AllocationCount: usage.AllocationCount,
 		MaxLease:        s.config.MaxLease,
 		ActiveTransfers: s.traffic.getRecentUserCount(),
-		LinkRate:        s.linkMeter.getPeakRate(),
+		LinkRate:        s.load.getLoad().GetLinkRate(),
 		Damage:          usage.Damage,
 		Cache:           s.cache.GetStatus(),
 	}

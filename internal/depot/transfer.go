@@ -2,6 +2,7 @@ package depot
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +20,8 @@ type transfer struct {
 	ctx            context.Context
 	shaper         *trafficShaper
 	byteCounter    prometheus.Counter
-	linkMeter      *linkMeter // optional
 	isBackground   bool
+	paceMutex      sync.Mutex // guards unpacedBytes
 	unpacedBytes   int
 	processedBytes atomic.Int64
 	activity       atomic.Int32
@@ -53,6 +54,8 @@ func (t *transfer) recordBytes(byteCount int) error {
 		t.shaper.recordUserBytes(byteCount)
 		return t.ctx.Err()
 	}
+	t.paceMutex.Lock()
+	defer t.paceMutex.Unlock()
 	defer t.activity.Store(t.activity.Load())
 	for t.unpacedBytes += byteCount; t.unpacedBytes >= chunk.Size; t.unpacedBytes -= chunk.Size {
 		for start := time.Now(); !t.shaper.admitBackgroundChunk() && time.Since(start) < maxYieldTime; {

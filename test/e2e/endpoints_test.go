@@ -75,6 +75,7 @@ func listEndpoints(t *testing.T) []endpoint {
 		{http.MethodPost, "/raft/v1/snapshot", "", accessRule{identity.RoleManager, managersOnly}},
 		{http.MethodGet, "/healthz", "", accessRule{identity.RoleDepot, anyCaller}},
 		{http.MethodGet, "/metrics", "", accessRule{identity.RoleDepot, identity.AllRoles}},
+		{http.MethodPost, "/v1/write", "", accessRule{identity.RoleDepot, identity.AllRoles}},
 		{http.MethodPost, "/v1/store", "", accessRule{identity.RoleDepot, identity.AllRoles}},
 		{http.MethodPut, "/v1/allocation", "", accessRule{identity.RoleDepot, identity.AllRoles}},
 		{http.MethodPost, "/v1/load", "", accessRule{identity.RoleDepot, anyCaller}},

@@ -1,6 +1,7 @@
 package depotclient
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -15,6 +16,16 @@ const (
 	// minSampleSize arrives at a forwarding depot within TCP's initial window, so waiting for it costs no round trip.
 	minSampleSize = 4 << 10
 )
+
+// lastChunk ends a body with the chunked transfer coding.
+const lastChunk = "0\r\n\r\n"
+
+func formatBodyHeaders(bodySize int64, isEncoded bool) string {
+	if isEncoded {
+		return fmt.Sprintf("Transfer-Encoding: chunked\r\nContent-Encoding: %s\r\n%s: %d", compression.Coding, wire.DecodedLengthHeader, bodySize)
+	}
+	return fmt.Sprintf("Content-Length: %d", bodySize)
+}
 
 // writeFirstBytes starts the request once it has enough of the body to choose the coding.
 func (s *Stream) writeFirstBytes(data []byte) error {
@@ -40,7 +51,7 @@ func (s *Stream) negotiateCoding() (isAccepted bool, err error) {
 	} else if s.request.BodySize < minNegotiatedSize {
 		return false, nil
 	}
-	if err := s.writeHead(http.MethodOptions, wire.StorePath, "Content-Length: 0"); err != nil {
+	if err := s.conn.writeHead(http.MethodOptions, wire.StorePath, s.request.Depot.ID, formatBodyHeaders(0, false)); err != nil {
 		return false, err
 	}
 	response, err := s.readHead()
@@ -67,7 +78,7 @@ type chunkedBody struct{ stream *Stream }
 func (b chunkedBody) Write(data []byte) (int, error) {
 	count, err := httputil.NewChunkedWriter(b.stream.conn).Write(data)
 	if err == nil && b.stream.unsentBytes.Load() == 0 {
-		_, err = io.WriteString(b.stream.conn, "0\r\n\r\n")
+		_, err = io.WriteString(b.stream.conn, lastChunk)
 	}
 	return count, err
 }

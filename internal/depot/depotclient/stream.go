@@ -92,28 +92,29 @@ func (s *Stream) startRequest(prefersEncoding bool) (err error) {
 		}
 	}
 	go func() { s.finishResponse(s.readResponse()) }()
-	target, bodyHeaders := wire.StorePath+"?"+s.request.Options.EncodeQuery(), fmt.Sprintf("Content-Length: %d", s.request.BodySize)
 	s.body = transport.NewBulkWriter(s.conn.Conn)
 	if isEncoded {
-		bodyHeaders = fmt.Sprintf("Transfer-Encoding: chunked\r\nContent-Encoding: %s\r\n%s: %d", compression.Coding, wire.DecodedLengthHeader, s.request.BodySize)
 		s.frames = transport.NewBulkRequestWriter(chunkedBody{s}, s.conn.Conn)
 		s.body = s.client.compression.NewWriter(s.frames, s.inspectPath)
 	}
-	return s.writeHead(http.MethodPost, target, bodyHeaders)
+	return s.conn.writeHead(http.MethodPost, wire.StorePath+"?"+s.request.Options.EncodeQuery(), s.request.Depot.ID, formatBodyHeaders(s.request.BodySize, isEncoded))
 }
 
-func (s *Stream) writeHead(method, target, bodyHeaders string) error {
-	_, err := fmt.Fprintf(s.conn, "%s %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n%s\r\n\r\n",
-		method, target, identity.RoleDepot.ServerName(), wire.DepotIDHeader, s.request.Depot.ID, bodyHeaders)
+func (c *connection) writeHead(method, target string, id exnode.DepotID, headers string) error {
+	_, err := fmt.Fprintf(c, "%s %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n%s\r\n\r\n", method, target, identity.RoleDepot.ServerName(), wire.DepotIDHeader, id, headers)
 	return err
+}
+
+func (c *connection) readHead() (*http.Response, error) {
+	if err := <-c.readable; err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(c.reader, nil)
 }
 
 // readHead also records whether the depot accepts encoded bodies.
 func (s *Stream) readHead() (*http.Response, error) {
-	if err := <-s.conn.readable; err != nil {
-		return nil, err
-	}
-	response, err := http.ReadResponse(s.conn.reader, nil)
+	response, err := s.conn.readHead()
 	if err == nil {
 		s.client.acceptsCoding.Store(s.conn.address, compression.IsAccepted(response.Header))
 	}

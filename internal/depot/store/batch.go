@@ -46,6 +46,7 @@ type Batch struct {
 type batchItem struct {
 	entry
 	file          *fileWriter // nil for a small item
+	fill          *Fill       // nil unless the item is filled by blocks
 	reservedBytes int64
 	hasClaim      bool
 	isListed      bool
@@ -116,6 +117,7 @@ func (b *Batch) openDestination(item *batchItem) io.Writer {
 // Commit makes the items durable and visible. It returns one result per item,
 // and a deadline that every successful item reaches.
 func (b *Batch) Commit(lease time.Duration) (results []error, deadline time.Time) {
+	b.sealFills()
 	if b.segments != nil {
 		defer b.segments.close()
 	}
@@ -206,6 +208,9 @@ func (s *Store) releaseItems(items []*batchItem) {
 	defer s.mutex.Unlock()
 	for _, item := range items {
 		s.releaseReservationLocked(item)
+		if s.fills[item.id] == item.fill {
+			delete(s.fills, item.id)
+		}
 	}
 }
 

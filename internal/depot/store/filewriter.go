@@ -29,20 +29,26 @@ func newFileWriter(fileSystem disk.FileSystem, path string, offset int64, reserv
 	return &fileWriter{fileSystem: fileSystem, path: path, file: file, reserve: reserve, offset: offset, err: err}
 }
 
-func (w *fileWriter) Write(data []byte) (count int, err error) {
+func (w *fileWriter) writeAt(data []byte, offset int64) error {
+	return w.reserve.runWrite(int64(len(data)), func() error {
+		_, err := w.file.WriteAt(data, offset)
+		return err
+	})
+}
+
+func (w *fileWriter) Write(data []byte) (int, error) {
+	if w.err == nil {
+		w.err = w.writeAt(data, w.offset)
+	}
 	if w.err != nil {
 		return 0, w.err
 	}
-	w.err = w.reserve.runWrite(int64(len(data)), func() error {
-		count, err = w.file.WriteAt(data, w.offset)
-		return err
-	})
 	unitStart := w.offset - w.offset%writebackSize
-	w.offset += int64(count)
+	w.offset += int64(len(data))
 	if w.offset >= unitStart+writebackSize {
 		w.file.StartWriteback(unitStart, writebackSize)
 	}
-	return count, w.err
+	return len(data), nil
 }
 
 func (w *fileWriter) sync() error {

@@ -88,8 +88,11 @@ func (w *crashWorkload) startStore() {
 }
 
 func (w *crashWorkload) storeBatch(count, length int, lease time.Duration) []exnode.AllocationID {
-	allocations := w.generateAllocations(count, length)
-	results, deadline := w.buildBatch(allocations...).Commit(lease)
+	return w.commitAllocations(w.generateAllocations(count, length), w.buildBatch, lease)
+}
+
+func (w *crashWorkload) commitAllocations(allocations []testAllocation, buildBatch func(...testAllocation) *Batch, lease time.Duration) []exnode.AllocationID {
+	results, deadline := buildBatch(allocations...).Commit(lease)
 	var stored []exnode.AllocationID
 	w.updatePromises(func(p *promises) {
 		for index, allocation := range allocations {
@@ -137,6 +140,7 @@ func (w *crashWorkload) run() {
 	w.Close()
 	w.startStore()
 
+	w.commitAllocations(append(w.generateAllocations(1, largeLength), w.generateAllocations(1, 100)...), w.buildFilledBatch, 30*time.Minute)
 	shortLived := w.storeBatch(1, 100, time.Second)
 	time.Sleep(2 * retryInterval)
 	if isExpired, _ := w.FindExpired(shortLived); slices.Contains(isExpired, true) {
@@ -195,7 +199,7 @@ func TestPowerLossAfterAnyCallKeepsEveryAcknowledgement(t *testing.T) {
 			return err
 		})
 		w.run()
-		require.Len(t, w.promises.deadlines, 5)
+		require.Len(t, w.promises.deadlines, 7)
 		require.Len(t, w.promises.expired, 1)
 		_, err := w.fileSystem.Stat(w.directory.getSegmentPath(1))
 		require.ErrorIs(t, err, fs.ErrNotExist, "the first segment must have been compacted")

@@ -16,6 +16,10 @@ import (
 // Reader opens allocations one after another, and keeps a segment open between
 // those that share it. It is not safe for concurrent use.
 type Reader struct {
+	// Wait, if set, lets the Reader open an allocation that is being filled. A read of bytes that
+	// have not arrived calls it, and it must block until changed is closed or return an error.
+	Wait func(changed <-chan struct{}) error
+
 	store   *Store
 	file    disk.File
 	segment uint32   // the number of file, or zero if it is not a segment
@@ -24,7 +28,8 @@ type Reader struct {
 
 // Content is an open allocation. It stays readable, even if the allocation is
 // freed, until its Reader opens another or is closed. Reads are not verified.
-// A read fails with depoterr.ErrCorrupt only if the file is truncated.
+// A read fails with depoterr.ErrCorrupt only if the file is truncated, and with
+// depoterr.ErrIncomplete if a fill ends without the requested bytes.
 type Content struct {
 	Length int64
 	Digest exnode.Digest
@@ -54,8 +59,11 @@ func (r *Reader) Open(id exnode.AllocationID) (Content, error) {
 
 func (r *Reader) openCurrent(id exnode.AllocationID) (Content, error) {
 	for {
+		fill := r.store.FindFill(id) // first, because a fill is listed before it is removed
 		found, err := r.store.getStoredEntry(id)
-		if err != nil {
+		if err != nil && fill != nil && r.Wait != nil {
+			return r.openFill(fill)
+		} else if err != nil {
 			return Content{}, err
 		}
 		content, err := r.openEntry(&found)
@@ -127,9 +135,15 @@ type dataFile struct {
 	entry
 	store *Store
 	file  disk.File
+	// fill and wait are set if the allocation was being filled when it was opened.
+	fill *Fill
+	wait func(changed <-chan struct{}) error
 }
 
 func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.fill != nil {
+		return f.readFill(buffer, offset)
+	}
 	count, err := f.file.ReadAt(buffer, int64(f.offset)+offset)
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: its file ends before byte %d", depoterr.ErrCorrupt, offset+int64(len(buffer)))

@@ -8,7 +8,8 @@
 //  2. A result that reports an allocation or a lease waits for the journal to be synced.
 //  3. A file is deleted only after the record that stops listing it is synced.
 //
-// So a crash leaves at worst unlisted files, which the next Open deletes.
+// So a crash leaves at worst unlisted files, which the next Open deletes. That
+// includes the file of a [Fill], which has no record until it is sealed.
 package store
 
 import (
@@ -83,6 +84,7 @@ type Store struct {
 	usedBytes      int64                        // by listed allocations
 	reservedBytes  int64                        // by stores in progress
 	claimed        map[exnode.AllocationID]bool // listed allocations whose space a store in progress uses
+	fills          map[exnode.AllocationID]*Fill
 	freed          *simplelru.LRU[exnode.AllocationID, struct{}]
 	fencedTags     *simplelru.LRU[uint64, struct{}]
 	lastFileNumber uint32
@@ -117,7 +119,7 @@ func openWithClock(config Config, readMachineTime func() machineTime) (*Store, e
 		expiries:          expiryLog{fileSystem: config.FileSystem, path: directory.getPath(expiryLogName)},
 		reserve:           diskReserve{directory: directory, fraction: 1, cache: config.Cache},
 		compactionReserve: diskReserve{directory: directory, fraction: compactionReserveFraction, cache: config.Cache},
-		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool),
+		index:             newIndex(), segments: newSegmentTable(), claimed: make(map[exnode.AllocationID]bool), fills: make(map[exnode.AllocationID]*Fill),
 		wakeMaintenance: make(chan struct{}, 1), wakeCompaction: make(chan struct{}, 1), wakeFileScan: make(chan struct{}, 1),
 	}
 	s.freed, _ = simplelru.NewLRU[exnode.AllocationID, struct{}](freedIDCount, nil) // fails only for a size below 1

@@ -3,8 +3,11 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 // The data endpoints.
 const (
 	StorePath = "/v1/store"
+	WritePath = "/v1/write"
 	LoadPath  = "/v1/load"
 )
 
@@ -30,6 +34,8 @@ const DecodedLengthHeader = "Depotfs-Decoded-Length"
 const (
 	// MaxBatchItems is the most items that one request may carry.
 	MaxBatchItems = 1 << 16
+	// MaxFillBytes bounds the items of one Fill together, and so its memory and its open files.
+	MaxFillBytes = exnode.MaxExtentSize
 	// MaxMessageSize bounds a protobuf message. It allows for MaxBatchItems items.
 	MaxMessageSize = 8 << 20
 	// MaxChainLength is the most depots that one store request may pass through.
@@ -104,6 +110,15 @@ func parseRecords[T any](data []byte, recordSize int, parse func([]byte) (T, err
 func ValidateLength(length int64) error {
 	if length < 1 || length > exnode.MaxExtentSize {
 		return fmt.Errorf("allocation length is %d, expected 1 to %d", length, exnode.MaxExtentSize)
+	}
+	return nil
+}
+
+// ValidateAddress checks that the address of a depot is HOST:PORT and nothing more.
+func ValidateAddress(address string) error {
+	parsed, urlErr := url.Parse("https://" + address)
+	if _, _, err := net.SplitHostPort(address); cmp.Or(err, urlErr) != nil || parsed.Host != address {
+		return fmt.Errorf("address is %q, expected HOST:PORT", address)
 	}
 	return nil
 }

@@ -979,6 +979,253 @@ func (x *CopyResponse) GetNext() []*CopyResponse {
 	return nil
 }
 
+type FillRequest struct {
+	state            protoimpl.MessageState     `protogen:"open.v1"`
+	Items            []*FillRequest_Item        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	SourceDepots     []*FillRequest_SourceDepot `protobuf:"bytes,2,rep,name=source_depots,json=sourceDepots,proto3" json:"source_depots,omitempty"`
+	LeaseNanos       int64                      `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Tag              uint64                     `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"` // of the new allocations; see InventoryService.FenceTags
+	Background       bool                       `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
+	IdleTimeoutNanos int64                      `protobuf:"varint,6,opt,name=idle_timeout_nanos,json=idleTimeoutNanos,proto3" json:"idle_timeout_nanos,omitempty"` // the call ends if no block arrives for this long; at most, and by default, 2 minutes
+	// If set, the depot refuses the call if it is saturated, or if DepotLoad.queued_bytes exceeds this.
+	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
+	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FillRequest) Reset() {
+	*x = FillRequest{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillRequest) ProtoMessage() {}
+
+func (x *FillRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillRequest.ProtoReflect.Descriptor instead.
+func (*FillRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FillRequest) GetItems() []*FillRequest_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *FillRequest) GetSourceDepots() []*FillRequest_SourceDepot {
+	if x != nil {
+		return x.SourceDepots
+	}
+	return nil
+}
+
+func (x *FillRequest) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
+func (x *FillRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *FillRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+func (x *FillRequest) GetIdleTimeoutNanos() int64 {
+	if x != nil {
+		return x.IdleTimeoutNanos
+	}
+	return 0
+}
+
+func (x *FillRequest) GetMaxQueuedBytes() int64 {
+	if x != nil && x.MaxQueuedBytes != nil {
+		return *x.MaxQueuedBytes
+	}
+	return 0
+}
+
+func (x *FillRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+// The first message is sent at once. The last has the results, or refused; the others have progress.
+type FillResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *DepotProgress         `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Results       []*FillResponse_Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	LeaseNanos    int64                  `protobuf:"varint,3,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Load          *DepotLoad             `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	Refused       bool                   `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillResponse) Reset() {
+	*x = FillResponse{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillResponse) ProtoMessage() {}
+
+func (x *FillResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillResponse.ProtoReflect.Descriptor instead.
+func (*FillResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FillResponse) GetProgress() *DepotProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *FillResponse) GetResults() []*FillResponse_Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *FillResponse) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
+func (x *FillResponse) GetLoad() *DepotLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *FillResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+// DepotLoad tells writers whether a depot, and the link of its site, have room.
+type DepotLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	QueuedBytes   int64                  `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"` // that fills in progress have yet to receive from other sites, except in the background
+	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`          // the recent peak of such bytes per second; zero if unknown
+	Saturated     bool                   `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`                        // the depot's own disk or rate limit is the bottleneck
+	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`       // a client at the depot's site is uploading through it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotLoad) Reset() {
+	*x = DepotLoad{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotLoad) ProtoMessage() {}
+
+func (x *DepotLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotLoad.ProtoReflect.Descriptor instead.
+func (*DepotLoad) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DepotLoad) GetQueuedBytes() int64 {
+	if x != nil {
+		return x.QueuedBytes
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetLinkRate() int64 {
+	if x != nil {
+		return x.LinkRate
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
+	}
+	return false
+}
+
+func (x *DepotLoad) GetHasWriter() bool {
+	if x != nil {
+		return x.HasWriter
+	}
+	return false
+}
+
 type GetDepotStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -987,7 +1234,7 @@ type GetDepotStatusRequest struct {
 
 func (x *GetDepotStatusRequest) Reset() {
 	*x = GetDepotStatusRequest{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1246,7 @@ func (x *GetDepotStatusRequest) String() string {
 func (*GetDepotStatusRequest) ProtoMessage() {}
 
 func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[15]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1259,7 @@ func (x *GetDepotStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{18}
 }
 
 type GetDepotStatusResponse struct {
@@ -1024,13 +1271,14 @@ type GetDepotStatusResponse struct {
 	AllocationCount int64                  `protobuf:"varint,5,opt,name=allocation_count,json=allocationCount,proto3" json:"allocation_count,omitempty"`
 	MaxLeaseNanos   int64                  `protobuf:"varint,6,opt,name=max_lease_nanos,json=maxLeaseNanos,proto3" json:"max_lease_nanos,omitempty"`
 	ActiveTransfers uint32                 `protobuf:"varint,7,opt,name=active_transfers,json=activeTransfers,proto3" json:"active_transfers,omitempty"`
+	Load            *DepotLoad             `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"` // unset by a depot that has no Fill
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetDepotStatusResponse) Reset() {
 	*x = GetDepotStatusResponse{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1290,7 @@ func (x *GetDepotStatusResponse) String() string {
 func (*GetDepotStatusResponse) ProtoMessage() {}
 
 func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[16]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1303,7 @@ func (x *GetDepotStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepotStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetDepotStatusResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetDepotStatusResponse) GetId() []byte {
@@ -1107,6 +1355,13 @@ func (x *GetDepotStatusResponse) GetActiveTransfers() uint32 {
 	return 0
 }
 
+func (x *GetDepotStatusResponse) GetLoad() *DepotLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 // StoreEvent is one frame of the response to POST /v1/store. It has progress,
 // or outcomes and a lease, or a failure.
 type StoreEvent struct {
@@ -1122,7 +1377,7 @@ type StoreEvent struct {
 
 func (x *StoreEvent) Reset() {
 	*x = StoreEvent{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1389,7 @@ func (x *StoreEvent) String() string {
 func (*StoreEvent) ProtoMessage() {}
 
 func (x *StoreEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[17]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1402,7 @@ func (x *StoreEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEvent.ProtoReflect.Descriptor instead.
 func (*StoreEvent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreEvent) GetHop() uint32 {
@@ -1195,7 +1450,7 @@ type AllocateRequest_Item struct {
 
 func (x *AllocateRequest_Item) Reset() {
 	*x = AllocateRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1462,7 @@ func (x *AllocateRequest_Item) String() string {
 func (*AllocateRequest_Item) ProtoMessage() {}
 
 func (x *AllocateRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[18]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1502,7 @@ type RefreshResponse_Exception struct {
 
 func (x *RefreshResponse_Exception) Reset() {
 	*x = RefreshResponse_Exception{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1514,7 @@ func (x *RefreshResponse_Exception) String() string {
 func (*RefreshResponse_Exception) ProtoMessage() {}
 
 func (x *RefreshResponse_Exception) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[19]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1557,7 @@ type CopyRequest_Item struct {
 
 func (x *CopyRequest_Item) Reset() {
 	*x = CopyRequest_Item{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1569,7 @@ func (x *CopyRequest_Item) String() string {
 func (*CopyRequest_Item) ProtoMessage() {}
 
 func (x *CopyRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[20]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1630,7 @@ type CopyRequest_Target struct {
 
 func (x *CopyRequest_Target) Reset() {
 	*x = CopyRequest_Target{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1642,7 @@ func (x *CopyRequest_Target) String() string {
 func (*CopyRequest_Target) ProtoMessage() {}
 
 func (x *CopyRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[21]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1683,7 @@ type CopyResponse_Result struct {
 
 func (x *CopyResponse_Result) Reset() {
 	*x = CopyResponse_Result{}
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1695,7 @@ func (x *CopyResponse_Result) String() string {
 func (*CopyResponse_Result) ProtoMessage() {}
 
 func (x *CopyResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_depot_proto_msgTypes[22]
+	mi := &file_depotfs_v1_depot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,6 +1730,249 @@ func (x *CopyResponse_Result) GetLeaseNanos() int64 {
 		return x.LeaseNanos
 	}
 	return 0
+}
+
+type FillRequest_SourceDepot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillRequest_SourceDepot) Reset() {
+	*x = FillRequest_SourceDepot{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillRequest_SourceDepot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillRequest_SourceDepot) ProtoMessage() {}
+
+func (x *FillRequest_SourceDepot) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillRequest_SourceDepot.ProtoReflect.Descriptor instead.
+func (*FillRequest_SourceDepot) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *FillRequest_SourceDepot) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FillRequest_SourceDepot) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *FillRequest_SourceDepot) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type FillRequest_Source struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DepotIndex    uint32                 `protobuf:"varint,1,opt,name=depot_index,json=depotIndex,proto3" json:"depot_index,omitempty"` // in source_depots
+	ReadKey       []byte                 `protobuf:"bytes,2,opt,name=read_key,json=readKey,proto3" json:"read_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillRequest_Source) Reset() {
+	*x = FillRequest_Source{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillRequest_Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillRequest_Source) ProtoMessage() {}
+
+func (x *FillRequest_Source) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillRequest_Source.ProtoReflect.Descriptor instead.
+func (*FillRequest_Source) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 1}
+}
+
+func (x *FillRequest_Source) GetDepotIndex() uint32 {
+	if x != nil {
+		return x.DepotIndex
+	}
+	return 0
+}
+
+func (x *FillRequest_Source) GetReadKey() []byte {
+	if x != nil {
+		return x.ReadKey
+	}
+	return nil
+}
+
+// An item has either sources, from which the depot pulls its blocks, or
+// block_hashes, in which case the caller sends the blocks to POST /v1/write.
+type FillRequest_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriteKey      []byte                 `protobuf:"bytes,1,opt,name=write_key,json=writeKey,proto3" json:"write_key,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Sources       []*FillRequest_Source  `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	BlockHashes   []byte                 `protobuf:"bytes,5,opt,name=block_hashes,json=blockHashes,proto3" json:"block_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillRequest_Item) Reset() {
+	*x = FillRequest_Item{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillRequest_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillRequest_Item) ProtoMessage() {}
+
+func (x *FillRequest_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillRequest_Item.ProtoReflect.Descriptor instead.
+func (*FillRequest_Item) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{15, 2}
+}
+
+func (x *FillRequest_Item) GetWriteKey() []byte {
+	if x != nil {
+		return x.WriteKey
+	}
+	return nil
+}
+
+func (x *FillRequest_Item) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *FillRequest_Item) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *FillRequest_Item) GetSources() []*FillRequest_Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *FillRequest_Item) GetBlockHashes() []byte {
+	if x != nil {
+		return x.BlockHashes
+	}
+	return nil
+}
+
+type FillResponse_Result struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome ItemOutcome            `protobuf:"varint,1,opt,name=outcome,proto3,enum=depotfs.v1.ItemOutcome" json:"outcome,omitempty"` // INCOMPLETE if a block did not arrive
+	// Empty if no source failed. Otherwise one for each source: OK if it did not fail, and UNSPECIFIED if it was unreachable.
+	Sources       []ItemOutcome `protobuf:"varint,2,rep,packed,name=sources,proto3,enum=depotfs.v1.ItemOutcome" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillResponse_Result) Reset() {
+	*x = FillResponse_Result{}
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillResponse_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillResponse_Result) ProtoMessage() {}
+
+func (x *FillResponse_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_depot_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillResponse_Result.ProtoReflect.Descriptor instead.
+func (*FillResponse_Result) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_depot_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *FillResponse_Result) GetOutcome() ItemOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return ItemOutcome_ITEM_OUTCOME_UNSPECIFIED
+}
+
+func (x *FillResponse_Result) GetSources() []ItemOutcome {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 var File_depotfs_v1_depot_proto protoreflect.FileDescriptor
@@ -1566,8 +2064,51 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\x17\n" +
-	"\x15GetDepotStatusRequest\"\x8b\x02\n" +
+	"leaseNanos\"\xac\x05\n" +
+	"\vFillRequest\x122\n" +
+	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
+	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
+	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
+	"leaseNanos\x12\x10\n" +
+	"\x03tag\x18\x04 \x01(\x04R\x03tag\x12\x1e\n" +
+	"\n" +
+	"background\x18\x05 \x01(\bR\n" +
+	"background\x12,\n" +
+	"\x12idle_timeout_nanos\x18\x06 \x01(\x03R\x10idleTimeoutNanos\x12-\n" +
+	"\x10max_queued_bytes\x18\a \x01(\x03H\x00R\x0emaxQueuedBytes\x88\x01\x01\x12\x14\n" +
+	"\x05local\x18\b \x01(\bR\x05local\x1aK\n" +
+	"\vSourceDepot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x1aD\n" +
+	"\x06Source\x12\x1f\n" +
+	"\vdepot_index\x18\x01 \x01(\rR\n" +
+	"depotIndex\x12\x19\n" +
+	"\bread_key\x18\x02 \x01(\fR\areadKey\x1a\xb0\x01\n" +
+	"\x04Item\x12\x1b\n" +
+	"\twrite_key\x18\x01 \x01(\fR\bwriteKey\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x128\n" +
+	"\asources\x18\x04 \x03(\v2\x1e.depotfs.v1.FillRequest.SourceR\asources\x12!\n" +
+	"\fblock_hashes\x18\x05 \x01(\fR\vblockHashesB\x13\n" +
+	"\x11_max_queued_bytes\"\xd6\x02\n" +
+	"\fFillResponse\x125\n" +
+	"\bprogress\x18\x01 \x01(\v2\x19.depotfs.v1.DepotProgressR\bprogress\x129\n" +
+	"\aresults\x18\x02 \x03(\v2\x1f.depotfs.v1.FillResponse.ResultR\aresults\x12\x1f\n" +
+	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
+	"leaseNanos\x12)\n" +
+	"\x04load\x18\x04 \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\x12\x18\n" +
+	"\arefused\x18\x05 \x01(\bR\arefused\x1an\n" +
+	"\x06Result\x121\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\aoutcome\x121\n" +
+	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\x88\x01\n" +
+	"\tDepotLoad\x12!\n" +
+	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12\x1b\n" +
+	"\tlink_rate\x18\x02 \x01(\x03R\blinkRate\x12\x1c\n" +
+	"\tsaturated\x18\x03 \x01(\bR\tsaturated\x12\x1d\n" +
+	"\n" +
+	"has_writer\x18\x04 \x01(\bR\thasWriter\"\x17\n" +
+	"\x15GetDepotStatusRequest\"\xb6\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1577,7 +2118,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12)\n" +
 	"\x10allocation_count\x18\x05 \x01(\x03R\x0fallocationCount\x12&\n" +
 	"\x0fmax_lease_nanos\x18\x06 \x01(\x03R\rmaxLeaseNanos\x12)\n" +
-	"\x10active_transfers\x18\a \x01(\rR\x0factiveTransfers\"\xdf\x01\n" +
+	"\x10active_transfers\x18\a \x01(\rR\x0factiveTransfers\x12)\n" +
+	"\x04load\x18\b \x01(\v2\x15.depotfs.v1.DepotLoadR\x04load\"\xdf\x01\n" +
 	"\n" +
 	"StoreEvent\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x125\n" +
@@ -1600,14 +2142,15 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x18DEPOT_ACTIVITY_RECEIVING\x10\x01\x12\x17\n" +
 	"\x13DEPOT_ACTIVITY_DISK\x10\x02\x12\x1d\n" +
 	"\x19DEPOT_ACTIVITY_FORWARDING\x10\x03\x12\x1c\n" +
-	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x042\xeb\x03\n" +
+	"\x18DEPOT_ACTIVITY_THROTTLED\x10\x042\xa8\x04\n" +
 	"\fDepotService\x12E\n" +
 	"\bAllocate\x12\x1b.depotfs.v1.AllocateRequest\x1a\x1c.depotfs.v1.AllocateResponse\x12B\n" +
 	"\aRefresh\x12\x1a.depotfs.v1.RefreshRequest\x1a\x1b.depotfs.v1.RefreshResponse\x12<\n" +
 	"\x05Probe\x12\x18.depotfs.v1.ProbeRequest\x1a\x19.depotfs.v1.ProbeResponse\x12A\n" +
 	"\x06Verify\x12\x19.depotfs.v1.VerifyRequest\x1a\x1a.depotfs.v1.VerifyResponse0\x01\x129\n" +
 	"\x04Free\x12\x17.depotfs.v1.FreeRequest\x1a\x18.depotfs.v1.FreeResponse\x12;\n" +
-	"\x04Copy\x12\x17.depotfs.v1.CopyRequest\x1a\x18.depotfs.v1.CopyResponse0\x01\x12W\n" +
+	"\x04Copy\x12\x17.depotfs.v1.CopyRequest\x1a\x18.depotfs.v1.CopyResponse0\x01\x12;\n" +
+	"\x04Fill\x12\x17.depotfs.v1.FillRequest\x1a\x18.depotfs.v1.FillResponse0\x01\x12W\n" +
 	"\x0eGetDepotStatus\x12!.depotfs.v1.GetDepotStatusRequest\x1a\".depotfs.v1.GetDepotStatusResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -1623,7 +2166,7 @@ func file_depotfs_v1_depot_proto_rawDescGZIP() []byte {
 }
 
 var file_depotfs_v1_depot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_depotfs_v1_depot_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_depotfs_v1_depot_proto_goTypes = []any{
 	(ItemOutcome)(0),                  // 0: depotfs.v1.ItemOutcome
 	(DepotActivity)(0),                // 1: depotfs.v1.DepotActivity
@@ -1642,55 +2185,73 @@ var file_depotfs_v1_depot_proto_goTypes = []any{
 	(*FreeResponse)(nil),              // 14: depotfs.v1.FreeResponse
 	(*CopyRequest)(nil),               // 15: depotfs.v1.CopyRequest
 	(*CopyResponse)(nil),              // 16: depotfs.v1.CopyResponse
-	(*GetDepotStatusRequest)(nil),     // 17: depotfs.v1.GetDepotStatusRequest
-	(*GetDepotStatusResponse)(nil),    // 18: depotfs.v1.GetDepotStatusResponse
-	(*StoreEvent)(nil),                // 19: depotfs.v1.StoreEvent
-	(*AllocateRequest_Item)(nil),      // 20: depotfs.v1.AllocateRequest.Item
-	(*RefreshResponse_Exception)(nil), // 21: depotfs.v1.RefreshResponse.Exception
-	(*CopyRequest_Item)(nil),          // 22: depotfs.v1.CopyRequest.Item
-	(*CopyRequest_Target)(nil),        // 23: depotfs.v1.CopyRequest.Target
-	(*CopyResponse_Result)(nil),       // 24: depotfs.v1.CopyResponse.Result
+	(*FillRequest)(nil),               // 17: depotfs.v1.FillRequest
+	(*FillResponse)(nil),              // 18: depotfs.v1.FillResponse
+	(*DepotLoad)(nil),                 // 19: depotfs.v1.DepotLoad
+	(*GetDepotStatusRequest)(nil),     // 20: depotfs.v1.GetDepotStatusRequest
+	(*GetDepotStatusResponse)(nil),    // 21: depotfs.v1.GetDepotStatusResponse
+	(*StoreEvent)(nil),                // 22: depotfs.v1.StoreEvent
+	(*AllocateRequest_Item)(nil),      // 23: depotfs.v1.AllocateRequest.Item
+	(*RefreshResponse_Exception)(nil), // 24: depotfs.v1.RefreshResponse.Exception
+	(*CopyRequest_Item)(nil),          // 25: depotfs.v1.CopyRequest.Item
+	(*CopyRequest_Target)(nil),        // 26: depotfs.v1.CopyRequest.Target
+	(*CopyResponse_Result)(nil),       // 27: depotfs.v1.CopyResponse.Result
+	(*FillRequest_SourceDepot)(nil),   // 28: depotfs.v1.FillRequest.SourceDepot
+	(*FillRequest_Source)(nil),        // 29: depotfs.v1.FillRequest.Source
+	(*FillRequest_Item)(nil),          // 30: depotfs.v1.FillRequest.Item
+	(*FillResponse_Result)(nil),       // 31: depotfs.v1.FillResponse.Result
 }
 var file_depotfs_v1_depot_proto_depIdxs = []int32{
 	1,  // 0: depotfs.v1.DepotProgress.activity:type_name -> depotfs.v1.DepotActivity
 	0,  // 1: depotfs.v1.AllocationInfo.outcome:type_name -> depotfs.v1.ItemOutcome
-	20, // 2: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
+	23, // 2: depotfs.v1.AllocateRequest.items:type_name -> depotfs.v1.AllocateRequest.Item
 	4,  // 3: depotfs.v1.AllocateResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	21, // 4: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
+	24, // 4: depotfs.v1.RefreshResponse.exceptions:type_name -> depotfs.v1.RefreshResponse.Exception
 	4,  // 5: depotfs.v1.ProbeResponse.allocations:type_name -> depotfs.v1.AllocationInfo
 	2,  // 6: depotfs.v1.VerifyResponse.progress:type_name -> depotfs.v1.DepotProgress
 	4,  // 7: depotfs.v1.VerifyResponse.allocations:type_name -> depotfs.v1.AllocationInfo
-	22, // 8: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
-	23, // 9: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
+	25, // 8: depotfs.v1.CopyRequest.items:type_name -> depotfs.v1.CopyRequest.Item
+	26, // 9: depotfs.v1.CopyRequest.next:type_name -> depotfs.v1.CopyRequest.Target
 	2,  // 10: depotfs.v1.CopyResponse.progress:type_name -> depotfs.v1.DepotProgress
-	24, // 11: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
+	27, // 11: depotfs.v1.CopyResponse.results:type_name -> depotfs.v1.CopyResponse.Result
 	3,  // 12: depotfs.v1.CopyResponse.target_failure:type_name -> depotfs.v1.DepotFailure
 	16, // 13: depotfs.v1.CopyResponse.next:type_name -> depotfs.v1.CopyResponse
-	2,  // 14: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
-	0,  // 15: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
-	3,  // 16: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
-	0,  // 17: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
-	0,  // 18: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
-	0,  // 19: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
-	5,  // 20: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
-	7,  // 21: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
-	9,  // 22: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
-	11, // 23: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
-	13, // 24: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
-	15, // 25: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
-	17, // 26: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
-	6,  // 27: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
-	8,  // 28: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
-	10, // 29: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
-	12, // 30: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
-	14, // 31: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
-	16, // 32: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
-	18, // 33: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 14: depotfs.v1.FillRequest.items:type_name -> depotfs.v1.FillRequest.Item
+	28, // 15: depotfs.v1.FillRequest.source_depots:type_name -> depotfs.v1.FillRequest.SourceDepot
+	2,  // 16: depotfs.v1.FillResponse.progress:type_name -> depotfs.v1.DepotProgress
+	31, // 17: depotfs.v1.FillResponse.results:type_name -> depotfs.v1.FillResponse.Result
+	19, // 18: depotfs.v1.FillResponse.load:type_name -> depotfs.v1.DepotLoad
+	19, // 19: depotfs.v1.GetDepotStatusResponse.load:type_name -> depotfs.v1.DepotLoad
+	2,  // 20: depotfs.v1.StoreEvent.progress:type_name -> depotfs.v1.DepotProgress
+	0,  // 21: depotfs.v1.StoreEvent.outcomes:type_name -> depotfs.v1.ItemOutcome
+	3,  // 22: depotfs.v1.StoreEvent.failure:type_name -> depotfs.v1.DepotFailure
+	0,  // 23: depotfs.v1.RefreshResponse.Exception.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 24: depotfs.v1.CopyResponse.Result.source:type_name -> depotfs.v1.ItemOutcome
+	0,  // 25: depotfs.v1.CopyResponse.Result.target:type_name -> depotfs.v1.ItemOutcome
+	29, // 26: depotfs.v1.FillRequest.Item.sources:type_name -> depotfs.v1.FillRequest.Source
+	0,  // 27: depotfs.v1.FillResponse.Result.outcome:type_name -> depotfs.v1.ItemOutcome
+	0,  // 28: depotfs.v1.FillResponse.Result.sources:type_name -> depotfs.v1.ItemOutcome
+	5,  // 29: depotfs.v1.DepotService.Allocate:input_type -> depotfs.v1.AllocateRequest
+	7,  // 30: depotfs.v1.DepotService.Refresh:input_type -> depotfs.v1.RefreshRequest
+	9,  // 31: depotfs.v1.DepotService.Probe:input_type -> depotfs.v1.ProbeRequest
+	11, // 32: depotfs.v1.DepotService.Verify:input_type -> depotfs.v1.VerifyRequest
+	13, // 33: depotfs.v1.DepotService.Free:input_type -> depotfs.v1.FreeRequest
+	15, // 34: depotfs.v1.DepotService.Copy:input_type -> depotfs.v1.CopyRequest
+	17, // 35: depotfs.v1.DepotService.Fill:input_type -> depotfs.v1.FillRequest
+	20, // 36: depotfs.v1.DepotService.GetDepotStatus:input_type -> depotfs.v1.GetDepotStatusRequest
+	6,  // 37: depotfs.v1.DepotService.Allocate:output_type -> depotfs.v1.AllocateResponse
+	8,  // 38: depotfs.v1.DepotService.Refresh:output_type -> depotfs.v1.RefreshResponse
+	10, // 39: depotfs.v1.DepotService.Probe:output_type -> depotfs.v1.ProbeResponse
+	12, // 40: depotfs.v1.DepotService.Verify:output_type -> depotfs.v1.VerifyResponse
+	14, // 41: depotfs.v1.DepotService.Free:output_type -> depotfs.v1.FreeResponse
+	16, // 42: depotfs.v1.DepotService.Copy:output_type -> depotfs.v1.CopyResponse
+	18, // 43: depotfs.v1.DepotService.Fill:output_type -> depotfs.v1.FillResponse
+	21, // 44: depotfs.v1.DepotService.GetDepotStatus:output_type -> depotfs.v1.GetDepotStatusResponse
+	37, // [37:45] is the sub-list for method output_type
+	29, // [29:37] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_depot_proto_init() }
@@ -1698,13 +2259,14 @@ func file_depotfs_v1_depot_proto_init() {
 	if File_depotfs_v1_depot_proto != nil {
 		return
 	}
+	file_depotfs_v1_depot_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_depot_proto_rawDesc), len(file_depotfs_v1_depot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,8 @@ const (
 	DepotServiceFreeProcedure = "/depotfs.v1.DepotService/Free"
 	// DepotServiceCopyProcedure is the fully-qualified name of the DepotService's Copy RPC.
 	DepotServiceCopyProcedure = "/depotfs.v1.DepotService/Copy"
+	// DepotServiceFillProcedure is the fully-qualified name of the DepotService's Fill RPC.
+	DepotServiceFillProcedure = "/depotfs.v1.DepotService/Fill"
 	// DepotServiceGetDepotStatusProcedure is the fully-qualified name of the DepotService's
 	// GetDepotStatus RPC.
 	DepotServiceGetDepotStatusProcedure = "/depotfs.v1.DepotService/GetDepotStatus"
@@ -65,6 +67,9 @@ type DepotServiceClient interface {
 	Free(context.Context, *pb.FreeRequest) (*pb.FreeResponse, error)
 	// Copy stores allocations on another depot of the same cluster.
 	Copy(context.Context, *pb.CopyRequest) (*connect.ServerStreamForClient[pb.CopyResponse], error)
+	// Fill creates allocations whose blocks arrive in any order, and seals those that
+	// become complete. The others are dropped when the call ends.
+	Fill(context.Context, *pb.FillRequest) (*connect.ServerStreamForClient[pb.FillResponse], error)
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
 }
 
@@ -115,6 +120,12 @@ func NewDepotServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(depotServiceMethods.ByName("Copy")),
 			connect.WithClientOptions(opts...),
 		),
+		fill: connect.NewClient[pb.FillRequest, pb.FillResponse](
+			httpClient,
+			baseURL+DepotServiceFillProcedure,
+			connect.WithSchema(depotServiceMethods.ByName("Fill")),
+			connect.WithClientOptions(opts...),
+		),
 		getDepotStatus: connect.NewClient[pb.GetDepotStatusRequest, pb.GetDepotStatusResponse](
 			httpClient,
 			baseURL+DepotServiceGetDepotStatusProcedure,
@@ -132,6 +143,7 @@ type depotServiceClient struct {
 	verify         *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
 	free           *connect.Client[pb.FreeRequest, pb.FreeResponse]
 	copy           *connect.Client[pb.CopyRequest, pb.CopyResponse]
+	fill           *connect.Client[pb.FillRequest, pb.FillResponse]
 	getDepotStatus *connect.Client[pb.GetDepotStatusRequest, pb.GetDepotStatusResponse]
 }
 
@@ -181,6 +193,11 @@ func (c *depotServiceClient) Copy(ctx context.Context, req *pb.CopyRequest) (*co
 	return c.copy.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// Fill calls depotfs.v1.DepotService.Fill.
+func (c *depotServiceClient) Fill(ctx context.Context, req *pb.FillRequest) (*connect.ServerStreamForClient[pb.FillResponse], error) {
+	return c.fill.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // GetDepotStatus calls depotfs.v1.DepotService.GetDepotStatus.
 func (c *depotServiceClient) GetDepotStatus(ctx context.Context, req *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {
 	response, err := c.getDepotStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -205,6 +222,9 @@ type DepotServiceHandler interface {
 	Free(context.Context, *pb.FreeRequest) (*pb.FreeResponse, error)
 	// Copy stores allocations on another depot of the same cluster.
 	Copy(context.Context, *pb.CopyRequest, *connect.ServerStream[pb.CopyResponse]) error
+	// Fill creates allocations whose blocks arrive in any order, and seals those that
+	// become complete. The others are dropped when the call ends.
+	Fill(context.Context, *pb.FillRequest, *connect.ServerStream[pb.FillResponse]) error
 	GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error)
 }
 
@@ -251,6 +271,12 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(depotServiceMethods.ByName("Copy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	depotServiceFillHandler := connect.NewServerStreamHandlerSimple(
+		DepotServiceFillProcedure,
+		svc.Fill,
+		connect.WithSchema(depotServiceMethods.ByName("Fill")),
+		connect.WithHandlerOptions(opts...),
+	)
 	depotServiceGetDepotStatusHandler := connect.NewUnaryHandlerSimple(
 		DepotServiceGetDepotStatusProcedure,
 		svc.GetDepotStatus,
@@ -271,6 +297,8 @@ func NewDepotServiceHandler(svc DepotServiceHandler, opts ...connect.HandlerOpti
 			depotServiceFreeHandler.ServeHTTP(w, r)
 		case DepotServiceCopyProcedure:
 			depotServiceCopyHandler.ServeHTTP(w, r)
+		case DepotServiceFillProcedure:
+			depotServiceFillHandler.ServeHTTP(w, r)
 		case DepotServiceGetDepotStatusProcedure:
 			depotServiceGetDepotStatusHandler.ServeHTTP(w, r)
 		default:
@@ -304,6 +332,10 @@ func (UnimplementedDepotServiceHandler) Free(context.Context, *pb.FreeRequest) (
 
 func (UnimplementedDepotServiceHandler) Copy(context.Context, *pb.CopyRequest, *connect.ServerStream[pb.CopyResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.Copy is not implemented"))
+}
+
+func (UnimplementedDepotServiceHandler) Fill(context.Context, *pb.FillRequest, *connect.ServerStream[pb.FillResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DepotService.Fill is not implemented"))
 }
 
 func (UnimplementedDepotServiceHandler) GetDepotStatus(context.Context, *pb.GetDepotStatusRequest) (*pb.GetDepotStatusResponse, error) {

@@ -1,0 +1,120 @@
+package depotclient
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+)
+
+// ErrBusy is the error of a Fill that the depot refused because of FillRequest.MaxQueuedBytes. It had no effect.
+var ErrBusy = errors.New("depot is busy")
+
+// FillRequest has Target create allocations whose blocks arrive in any order.
+type FillRequest struct {
+	Target exnode.Depot
+	Items  []FillItem // within [wire.MaxFillBytes]
+	Lease  time.Duration
+	Tag    uint64 // as in StoreRequest
+	// IdleTimeout is how long Target waits for the next block before it seals the complete items
+	// and drops the others. Zero means the longest time, 2 minutes.
+	IdleTimeout time.Duration
+	// MaxQueuedBytes, if set, makes the call fail with ErrBusy if Target is saturated or has a longer queue.
+	MaxQueuedBytes *int64
+	// IsLocal means that the blocks come from Target's own site.
+	IsLocal bool
+	// OnLoad, if set, receives the load in each of Target's messages.
+	OnLoad func(*pb.DepotLoad)
+	// From the first call of OnProgress on, the allocations accept writes and loads.
+	CallOptions
+}
+
+// FillItem is one allocation to fill. Target stores only blocks that match Digest.
+type FillItem struct {
+	Key    exnode.WriteKey
+	Length int64
+	Digest exnode.Digest
+	// Sources are the allocations from which Target pulls. They may still be being filled.
+	Sources []exnode.Replica
+	// Hashes replaces Sources if the caller sends the blocks.
+	Hashes exnode.BlockHashes
+}
+
+// FillResult is the result of one item.
+type FillResult struct {
+	// Err is nil if Target has synced a verified copy that lasts until Deadline. It is
+	// ErrIncomplete if a block did not arrive, and otherwise a failure of Target.
+	Err      error
+	Deadline time.Time
+	// SourceErrs is empty if no source failed. Otherwise it has, for each source, nil, an
+	// item's error, or ErrUnreachable as seen from Target.
+	SourceErrs []error
+}
+
+// Fill returns once every item is sealed or has failed. The call's error concerns Target.
+func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, error) {
+	getProgress := func(response *pb.FillResponse) *pb.DepotProgress {
+		if request.OnLoad != nil {
+			request.OnLoad(response.GetLoad())
+		}
+		return response.GetProgress()
+	}
+	sentAt := time.Now()
+	procedure := newProcedure[pb.FillRequest, pb.FillResponse](c, request.Target, pbconnect.DepotServiceFillProcedure)
+	response, err := callWithProgress(ctx, procedure, request.encode(), getProgress, request.CallOptions)
+	if err != nil {
+		return nil, classifyCallError(ctx, request.Target, err)
+	} else if response.GetRefused() {
+		return nil, ErrBusy
+	}
+	if err := checkResultCount(request.Target, len(response.GetResults()), len(request.Items)); err != nil {
+		return nil, err
+	}
+	results := make([]FillResult, len(request.Items))
+	for index, result := range response.GetResults() {
+		results[index] = FillResult{
+			Err: wire.DecodeOutcome(result.GetOutcome()), Deadline: sentAt.Add(time.Duration(response.GetLeaseNanos())),
+			SourceErrs: decodeSourceOutcomes(request.Items[index].Sources, result.GetSources()),
+		}
+	}
+	return results, nil
+}
+
+func (r FillRequest) encode() *pb.FillRequest {
+	message := &pb.FillRequest{
+		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background,
+		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal,
+	}
+	depotIndexes := map[exnode.Depot]uint32{}
+	for _, item := range r.Items {
+		encoded := &pb.FillRequest_Item{WriteKey: item.Key[:], Length: item.Length, Digest: item.Digest[:], BlockHashes: item.Hashes}
+		for _, source := range item.Sources {
+			depot := source.Depot
+			if _, isListed := depotIndexes[depot]; !isListed {
+				depotIndexes[depot] = uint32(len(message.SourceDepots))
+				message.SourceDepots = append(message.SourceDepots, &pb.FillRequest_SourceDepot{Id: depot.ID[:], Site: string(depot.Site), Address: depot.Address})
+			}
+			encoded.Sources = append(encoded.Sources, &pb.FillRequest_Source{DepotIndex: depotIndexes[depot], ReadKey: source.ReadKey[:]})
+		}
+		message.Items = append(message.Items, encoded)
+	}
+	return message
+}
+
+func decodeSourceOutcomes(sources []exnode.Replica, outcomes []pb.ItemOutcome) (errs []error) {
+	if len(outcomes) != len(sources) {
+		return nil
+	}
+	for index, outcome := range outcomes {
+		if outcome == pb.ItemOutcome_ITEM_OUTCOME_UNSPECIFIED {
+			errs = append(errs, newUnreachableError(sources[index].Depot, errors.New("the receiving depot got no answer")))
+		} else {
+			errs = append(errs, wire.DecodeOutcome(outcome))
+		}
+	}
+	return errs
+}

@@ -1,0 +1,97 @@
+package depotclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/chunk"
+	"github.com/suvela/depotfs/internal/depot/compression"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
+)
+
+// WriteRequest sends whole blocks of an allocation for which a Fill with FillItem.Hashes is in progress.
+type WriteRequest struct {
+	Target         exnode.Depot
+	Key            exnode.WriteKey
+	Offset, Length int64
+	// Body supplies Length bytes. It is read on the goroutine that calls Write.
+	Body io.Reader
+}
+
+// Write returns nil once the depot has verified the blocks, which only the Fill makes durable.
+// Its error is that of a call or that of an item. It has no timeout: the Fill reports the progress.
+func (c *Client) Write(ctx context.Context, request WriteRequest) error {
+	conn, err := c.stores.acquire(ctx, request.Target.Address)
+	if err != nil {
+		return classifyCallError(ctx, request.Target, err)
+	}
+	detach := context.AfterFunc(ctx, conn.abort)
+	var outcome pb.ItemOutcome
+	if err = c.sendRange(conn, request); err == nil {
+		outcome, err = readOutcome(conn)
+	}
+	if detach() && err == nil {
+		c.stores.release(conn)
+	} else {
+		conn.abort()
+	}
+	if failure, isCallerError := errors.AsType[callerError](err); isCallerError {
+		return failure.error
+	} else if err != nil {
+		return classifyCallError(ctx, request.Target, err)
+	}
+	return wire.DecodeOutcome(outcome)
+}
+
+func (c *Client) sendRange(conn *connection, request WriteRequest) error {
+	input := chunk.NewReader(request.Body)
+	defer input.Release()
+	sample, err := input.Peek(int(min(request.Length, exnode.BlockSize)))
+	if err != nil {
+		return callerError{wire.RejectEOF(err)}
+	}
+	inspectPath := func() transport.Path { return c.dialer.InspectPath(conn.Conn) }
+	isEncoded := compression.MayEncode(inspectPath(), request.Length) && c.compression.ShouldEncode(sample)
+	body := transport.NewBulkWriter(conn.Conn)
+	if isEncoded {
+		body = c.compression.NewWriter(transport.NewBulkRequestWriter(httputil.NewChunkedWriter(conn), conn.Conn), inspectPath)
+	}
+	headers := "Authorization: Bearer " + exnode.FormatHex(request.Key) + "\r\n" + formatBodyHeaders(request.Length, isEncoded)
+	err = conn.writeHead(http.MethodPost, fmt.Sprintf("%s?offset=%d", wire.WritePath, request.Offset), request.Target.ID, headers)
+	for remaining := request.Length; remaining > 0 && err == nil; {
+		data, readErr := input.ReadBlocks(remaining)
+		if readErr != nil {
+			return callerError{wire.RejectEOF(readErr)}
+		}
+		_, err = body.Write(data)
+		remaining -= int64(len(data))
+	}
+	if isEncoded && err == nil {
+		_, err = io.WriteString(conn, lastChunk)
+	}
+	return err
+}
+
+func readOutcome(conn *connection) (pb.ItemOutcome, error) {
+	response, err := conn.readHead() //nolint:bodyclose // Close would block to drain the body; the caller disposes of the connection.
+	if err != nil {
+		return 0, err
+	}
+	if err := checkStatus(response); err != nil {
+		return 0, err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, 2))
+	if err != nil {
+		return 0, err
+	} else if len(body) != 1 {
+		return 0, errors.New("response to a write is not one byte long")
+	}
+	return pb.ItemOutcome(body[0]), nil
+}

@@ -1,0 +1,205 @@
+package depot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/store"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// loadTracker is a [placement.LoadMeter] for concurrent use.
+type loadTracker struct {
+	mutex sync.Mutex
+	meter *placement.LoadMeter
+}
+
+func (t *loadTracker) getLoad() *pb.DepotLoad {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.meter.GetLoad(time.Now())
+}
+
+func (t *loadTracker) addWaits(waitCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.meter.AddWaits(time.Now(), waitCount)
+}
+
+// fillCall is the state of one Fill. Its unsealed allocations end with it.
+type fillCall struct {
+	server    *Server
+	request   *pb.FillRequest
+	items     []depotclient.FillItem
+	byteCount int64
+	batch     *store.Batch
+	transfer  *transfer
+	ranges    []fetch.Range // by item; zero unless it is pulled
+	// missingBytes is guarded by the mutex of the server's loadTracker.
+	missingBytes int64
+	isComplete   chan struct{} // closed once missingBytes is zero
+}
+
+var errNoBlock = errors.New("no block arrived within the idle timeout")
+
+// Fill pulls only from depots of the same cluster, which the TLS handshake ensures.
+func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, stream *connect.ServerStream[pb.FillResponse]) error {
+	receivedAt := time.Now()
+	items, byteCount, err := parseFillItems(request)
+	if err != nil {
+		return err
+	}
+	call := &fillCall{server: s.Server, request: request, items: items, byteCount: byteCount, missingBytes: byteCount, isComplete: make(chan struct{})}
+	if !call.enterQueue() {
+		return stream.Send(&pb.FillResponse{Refused: true, Load: s.load.getLoad()})
+	}
+	idleTimeout := min(cmp.Or(time.Duration(request.IdleTimeoutNanos), peerIdleTimeout), peerIdleTimeout)
+	ctx, reportBlock, stopTimeout := wait.WithStallTimeout(ctx, idleTimeout, errNoBlock)
+	defer stopTimeout()
+	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
+	defer call.transfer.end()
+	sendProgress := func(progress *pb.DepotProgress) {
+		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.load.getLoad()}) // a failure also ends ctx
+	}
+	pulled, hasFill := call.addFills(reportBlock)
+	if hasFill {
+		sendProgress(&pb.DepotProgress{})
+	}
+	stopReports := call.transfer.reportProgress(func(progress *pb.DepotProgress) {
+		progress.ProcessedBytes = call.countReceivedBytes()
+		sendProgress(progress)
+	})
+	if hasFill {
+		call.receiveBlocks(ctx, pulled)
+	}
+	response := call.sealItems(receivedAt)
+	stopReports()
+	return stream.Send(response)
+}
+
+// enterQueue reports whether the depot admits the call, and if so adds it to the load.
+func (c *fillCall) enterQueue() bool {
+	load := &c.server.load
+	load.mutex.Lock()
+	defer load.mutex.Unlock()
+	if !load.meter.Admits(time.Now(), c.request.MaxQueuedBytes) {
+		return false
+	}
+	c.updateLoadLocked(c.byteCount, 0, 1)
+	return true
+}
+
+// removeMissingBytes takes byteCount bytes out of the queue, of which receivedBytes have arrived.
+func (c *fillCall) removeMissingBytes(byteCount, receivedBytes int64) {
+	c.server.load.mutex.Lock()
+	defer c.server.load.mutex.Unlock()
+	c.updateLoadLocked(-byteCount, receivedBytes, 0)
+	if c.missingBytes -= byteCount; c.missingBytes == 0 {
+		close(c.isComplete)
+	}
+}
+
+// leaveQueue requires that no further block can arrive.
+func (c *fillCall) leaveQueue() {
+	c.server.load.mutex.Lock()
+	defer c.server.load.mutex.Unlock()
+	c.updateLoadLocked(-c.missingBytes, 0, -1)
+}
+
+func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCount int) {
+	meter := c.server.load.meter
+	if c.request.Local {
+		meter.RecordLocalFill(time.Now())
+		return
+	}
+	meter.RecordTransfer(time.Now(), c.byteCount, receivedBytes, transferCount)
+	if !c.request.Background {
+		meter.AddQueuedBytes(queuedBytes)
+	}
+}
+
+func (c *fillCall) countReceivedBytes() int64 {
+	c.server.load.mutex.Lock()
+	defer c.server.load.mutex.Unlock()
+	return c.byteCount - c.missingBytes
+}
+
+// addFills creates the allocations. It returns the ranges to pull, and whether any item got space.
+func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill bool) {
+	onBlock := func(byteCount int) {
+		reportBlock()
+		c.removeMissingBytes(int64(byteCount), int64(byteCount))
+	}
+	c.ranges = make([]fetch.Range, len(c.items))
+	for index, item := range c.items {
+		fill, err := c.batch.AddFill(item.Key.AllocationID(), item.Length, item.Digest, item.Hashes, onBlock)
+		if err != nil {
+			c.removeMissingBytes(item.Length, 0)
+			continue
+		}
+		if hasFill = true; len(item.Sources) > 0 {
+			c.ranges[index] = fetch.Range{
+				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
+				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
+					return c.server.storeBlocks(c.transfer, len(block), func() error { return fill.WriteVerified(offset, block, hashes) })
+				},
+			}
+			pulled = append(pulled, &c.ranges[index])
+		}
+	}
+	return pulled, hasFill
+}
+
+// storeBlocks paces byteCount bytes of a fill that have arrived, and calls write.
+func (s *Server) storeBlocks(transfer *transfer, byteCount int, write func() error) error {
+	if err := transfer.recordBytes(byteCount); err != nil {
+		return err
+	}
+	s.load.addWaits(1)
+	defer s.load.addWaits(-1)
+	if err := s.traffic.inbound.waitForBytes(transfer.ctx, byteCount, func() {}); err != nil {
+		return err
+	}
+	return write()
+}
+
+// receiveBlocks returns once every item is complete or has failed, or ctx ends.
+func (c *fillCall) receiveBlocks(ctx context.Context, pulled []*fetch.Range) {
+	c.transfer.setActivity(depotclient.ActivityReceiving)
+	c.server.getFetcher(c.request.Background).Fetch(ctx, pulled)
+	if len(pulled) == 0 {
+		select {
+		case <-c.isComplete:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) getFetcher(isBackground bool) *fetch.Fetcher {
+	if isBackground {
+		return s.backgroundFetcher
+	}
+	return s.fetcher
+}
+
+// sealItems commits the batch, and returns the last message.
+func (c *fillCall) sealItems(receivedAt time.Time) *pb.FillResponse {
+	c.transfer.setActivity(depotclient.ActivityDisk)
+	outcomes, deadline := c.server.commitBatch(c.batch, time.Duration(c.request.LeaseNanos))
+	c.leaveQueue()
+	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.load.getLoad()}
+	for index, outcome := range outcomes {
+		response.Results = append(response.Results, &pb.FillResponse_Result{Outcome: outcome, Sources: encodeSourceOutcomes(c.items[index].Sources, c.ranges[index].Failures)})
+	}
+	return response
+}
