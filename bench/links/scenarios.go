@@ -43,6 +43,7 @@ var scenarios = []scenario{
 	{name: "real-data", description: "100 Mbit/s; copies of the directory -data, which may compress", network: "-mbit 100", run: measureRealData},
 	{name: "site-cache", description: "100 Mbit/s; eight readers of one run at a site with depots, and a later one", network: "-mbit 100", run: measureSiteCache},
 	{name: "lossy-cache", description: "the same with 0.1% loss", network: "-mbit 100 -loss 0.001", run: measureSiteCache},
+	{name: "slow-cache", description: "400 Mbit/s; the depots at the reader's site have a fifth of that", network: "-mbit 400 -rtt 159ms -site 6:80:1ms -site 8:400:1ms", run: measureSlowCache},
 	{name: "many-writers", description: "100 Mbit/s; 100 writers of 4 MiB at four sites", network: "-mbit 100", hasManyClients: true, run: measureManyWriters},
 	{name: "many-sites", description: "40 sites of 1 to 100 Mbit/s and 10 to 200 ms; 20 writers, and 80 readers of a few busy runs", network: formatManySiteNetwork(), depotsPerSite: 1, siteCount: manySiteCount, hasManyClients: true, run: measureManySites},
 	{name: "lossy-faults", description: "lossy, with a tenth of the depots silent and a site lost on the way", network: lossyNetwork, depotsPerSite: 5, run: measureFaults},

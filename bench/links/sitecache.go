@@ -3,25 +3,54 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
-// measureSiteCache reads at a storage site whose depots were stopped during the put, and so hold no replica.
-func measureSiteCache(t *trial) error {
-	const cacheSiteIndex, concurrentReaderCount = storageSiteCount - 1, 8
-	caches := t.SelectNodes(func(node localcluster.Node) bool {
+const cacheSiteIndex = storageSiteCount - 1
+
+// putRunElsewhere stops the depots at cacheSiteIndex, so that they hold no replica of the run.
+func (t *trial) putRunElsewhere(maxSize int64) (source tree, caches []localcluster.Node, err error) {
+	caches = t.SelectNodes(func(node localcluster.Node) bool {
 		return node.Role == identity.RoleDepot && node.Site == localcluster.FormatSiteName(cacheSiteIndex)
 	})
-	source, err := t.generateRun("run", maxRunSize/concurrentReaderCount)
+	source, err = t.generateRun("run", maxSize)
 	if err = errors.Join(err, t.Stop(caches...)); err == nil {
 		_, _, err = t.putTree(source)
 	}
+	return source, caches, err
+}
+
+// measureSlowCache reads twice from one address: as a site without depots, and as the site of the slow ones.
+func measureSlowCache(t *trial) error {
+	source, caches, err := t.putRunElsewhere(maxRunSize)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(t.Start(t.ctx, caches...), t.WaitUntilReady(t.ctx), t.measureGet("get without depots", source)); err != nil {
+		return err
+	}
+	var config map[string]any
+	configPath := t.ClientConfigPath(localcluster.FormatSiteName(firstReaderIndex))
+	content, err := os.ReadFile(configPath)
+	if err := errors.Join(err, json.Unmarshal(content, &config)); err != nil {
+		return err
+	}
+	config["site"] = localcluster.FormatSiteName(cacheSiteIndex)
+	return errors.Join(jsonfile.Write(configPath, config), t.measureGet("get beside slow depots", source))
+}
+
+func measureSiteCache(t *trial) error {
+	const concurrentReaderCount = 8
+	source, caches, err := t.putRunElsewhere(maxRunSize / concurrentReaderCount)
 	if err != nil {
 		return err
 	}

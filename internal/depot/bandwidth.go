@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 )
@@ -59,14 +58,4 @@ func (t *transfer) recordSent(byteCount int) error {
 func (t *transfer) waitForBandwidth(limit bandwidthLimit, byteCount int) error {
 	defer t.activity.Store(t.activity.Load())
 	return limit.waitForBytes(t.ctx, byteCount, func() { t.setActivity(depotclient.ActivityThrottled) })
-}
-
-// loadForCache is [depotclient.Client.Load] within the inbound limit.
-func (s *Server) loadForCache(ctx context.Context, source exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-	return s.peers.Load(ctx, source, items, func(itemIndex int, offset int64, data []byte) error {
-		if err := s.traffic.inbound.waitForBytes(ctx, len(data), func() {}); err != nil {
-			return err
-		}
-		return deliver(itemIndex, offset, data)
-	})
 }

@@ -8,24 +8,28 @@ import (
 	"path/filepath"
 	"sync"
 
-	"connectrpc.com/connect"
-
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/cache"
 	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/rpc/transport"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 // CacheDirectoryName is the site cache's subdirectory of Config.Directory.
 const CacheDirectoryName = "cache"
+
+// maxAnnounceSize bounds the memory that the tracker keeps for one cache.
+const maxAnnounceSize = 1 << 10
 
 // newCache does not use s.store, which may be opened afterwards.
 func (s *Server) newCache() *cache.Cache {
 	return cache.New(cache.Config{
 		Directory: filepath.Join(s.config.Directory, CacheDirectoryName), FileSystem: cmp.Or(s.config.FileSystem, disk.OS),
 		Lease: s.config.MaxLease, GetFreeBytes: func() int64 { return s.store.GetUsage().FreeBytes },
-		Load: s.loadForCache, Probe: s.peers.Probe, Logger: s.config.Logger,
+		Fetch: s.fetchForCache, Probe: s.peers.Probe, Logger: s.config.Logger,
 	})
 }
 
@@ -41,31 +45,62 @@ func (s *Server) startCache() (stop func()) {
 	}
 }
 
-// serveCachedLoad streams byte ranges of allocations on another depot. The TLS handshake
-// ensures that the source is a depot of the same cluster.
+// fetchForCache applies the inbound limit.
+func (s *Server) fetchForCache(ctx context.Context, ranges []*fetch.Range) {
+	for _, requested := range ranges {
+		addBlock := requested.OnBlock
+		requested.OnBlock = func(offset int64, block []byte, hashes exnode.BlockHashes) error {
+			return cmp.Or(s.traffic.inbound.waitForBytes(ctx, len(block), func() {}), addBlock(offset, block, hashes))
+		}
+	}
+	s.fetcher.Fetch(ctx, ranges)
+}
+
+// serveCachedLoad streams byte ranges of allocations on other depots. The TLS handshake
+// ensures that each source is a depot of the same cluster.
 func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Request) error {
-	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxCachedLoadItems*wire.CachedLoadItemSize)
-	exchange := newExchange(writer, request)
-	body, readErr := io.ReadAll(exchange)
-	items, itemsErr := wire.ParseCachedLoadItems(body)
-	options, optionsErr := wire.ParseCachedLoadOptions(request.URL.Query())
-	if err := cmp.Or(readErr, itemsErr, optionsErr); err != nil {
+	request.Body = http.MaxBytesReader(writer, request.Body, wire.MaxMessageSize)
+	exchange, isV1 := newExchange(writer, request), request.URL.Path == wire.CachedLoadV1Path
+	var load wire.CachedLoad
+	body, err := io.ReadAll(exchange)
+	if err == nil && isV1 {
+		load, err = wire.ParseCachedLoadV1(request.URL.Query(), body)
+	} else if err == nil {
+		load, err = wire.ParseCachedLoad(body)
+	}
+	if err != nil {
 		return newInvalidArgumentError(err)
 	}
-	load, err := s.cache.BeginRequest(request.Context(), options, items)
-	if err != nil {
-		return connect.NewError(connect.CodeResourceExhausted, err)
+	var peerItems []wire.LoadItem // only these cross a wide-area link, and may be compressed
+	for _, item := range load.Items {
+		if len(item.Replicas) == 0 {
+			peerItems = append(peerItems, item.LoadItem)
+		}
 	}
-	defer load.Close()
 	writer.Header().Set("Content-Type", binaryContentType)
-	writer.Header().Set(wire.CacheResultHeader, string(load.Result))
 	response := cachedLoadResponse{
-		output: chunk.NewWriter(transport.NewBulkResponseWriter(exchange, request)), controller: exchange.controller,
+		output: chunk.NewWriter(s.newLoadBody(exchange, request, peerItems)), controller: exchange.controller,
 		transfer: s.traffic.beginTransfer(request.Context(), false, s.metrics.readBytes),
 	}
 	defer response.close()
-	_ = load.WriteResponse(response) // a response that ends early sends the reader to the source
+	_ = s.cache.Serve(request.Context(), load, isV1, response) // a response that ends early sends the reader to another source
 	return nil
+}
+
+// trackerService implements [pbconnect.TrackerServiceHandler].
+type trackerService struct{ tracker *cache.Tracker }
+
+func (t trackerService) Announce(_ context.Context, request *pb.AnnounceRequest) (*pb.AnnounceResponse, error) {
+	key, keyErr := exnode.ParseBytes[exnode.ReadKey](request.GetReadKey())
+	announced, depotErr := pbconv.DecodeDepot(request.GetCache())
+	if err := cmp.Or(keyErr, depotErr, wire.ValidateAddress(announced.Address)); err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	response := &pb.AnnounceResponse{}
+	for _, peer := range t.tracker.Announce(key.AllocationID(), announced) {
+		response.Peers = append(response.Peers, wire.EncodeDepot(peer))
+	}
+	return response, nil
 }
 
 type cachedLoadResponse struct {

@@ -22,7 +22,7 @@ func (s *Server) startFetchers(ctx context.Context) {
 			Site: site, MaxStreams: max(1, transport.GetDescriptorShare()/4),
 			MeasureRoundTrip: s.config.Dialer.MeasureRoundTrip, ProbeDepot: s.peers.Ping, MaxProbeBackoff: sourceTimeout,
 		})
-		return fetch.New(fetch.Config{Loader: load, Site: site, Timeout: sourceTimeout, Network: network})
+		return fetch.New(fetch.Config{Loader: load, CacheLoader: s.peers, Announce: s.peers.Announce, Site: site, Timeout: sourceTimeout, Network: network})
 	}
 	s.fetcher, s.backgroundFetcher = newFetcher(s.peers.Load), newFetcher(s.peers.LoadInBackground)
 }

@@ -103,6 +103,9 @@ func (s *Server) registerRoutes() {
 	handleForMembers("POST "+wire.WritePath, newHandler(s.serveWrite))
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
 	handleForMembers("POST "+wire.CachedLoadPath, newHandler(s.serveCachedLoad))
+	handleForMembers("POST "+wire.CachedLoadV1Path, newHandler(s.serveCachedLoad))
+	trackerPath, tracker := pbconnect.NewTrackerServiceHandler(trackerService{cache.NewTracker()}, transport.NewHandlerOptions(maxAnnounceSize))
+	s.mux.Handle(trackerPath, transport.RequireRole(tracker, identity.RoleDepot))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
 	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))
 	// A read key alone is enough to read.

@@ -3,44 +3,37 @@ package fetch
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
-	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 )
 
-// errReplaced ends a late attempt whose remaining bytes come from other replicas.
-var errReplaced = errors.New("another replica was faster")
+// errReplaced ends a late attempt whose remaining bytes come from other sources.
+var errReplaced = errors.New("another source was faster")
 
-// Loader is the part of [depotclient.Client] that a Fetcher uses.
-type Loader interface {
-	Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
-}
-
-type loadFunc func(context.Context, exnode.Depot, []depotclient.LoadItem, depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
+// maxLateness exceeds what any replacement requires.
+const maxLateness = 1 << 32
 
 // attempt is one request to one depot. A late one runs on until its replacements have begun to
 // deliver, and those continue from its last verified block. The job's mutex guards it.
 type attempt struct {
 	job      *job
-	depot    exnode.Depot
-	route    route
-	requests []*replicaRequest
+	source   source // of its first request
+	requests []*sourceRequest
 	stream   *link.Stream
 	cancel   context.CancelCauseFunc
 
-	lastBlockAt                  time.Time
+	lastBlockAt, lastKeepaliveAt time.Time
 	expectedBytes, receivedBytes int64
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
 	isLate, isSilent, isCancelled bool
 	// wasLate stays set when a block ends the lateness, since the replacements that it caused may still cancel the attempt.
 	wasLate bool
-	// cacheResult is empty until a cache has answered.
-	cacheResult wire.CacheResult
 
 	// Set when the attempt is sent to job.finishedAttempts.
 	results []depotclient.LoadResult
@@ -55,25 +48,33 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 		firstBlock, endBlock := int(start/exnode.BlockSize), exnode.CountBlocks(end)
 		request.hashes = a.job.hashes.get(extent)
 		items[index] = depotclient.LoadItem{
-			Key: request.replica.ReadKey, Length: extent.Length, Digest: extent.Digest,
+			Key: request.source.ReadKey, Length: extent.Length, Digest: extent.Digest,
 			FirstBlock: firstBlock, BlockCount: endBlock - firstBlock, Hashes: request.hashes,
 			OnHashes: func(hashes exnode.BlockHashes) {
 				request.hashes = hashes
 				a.job.hashes.add(extent, hashes)
 			},
 		}
+		if a.source.kind == kindSiteCache {
+			items[index].Sources = request.task.getCacheSources()
+		}
 		a.expectedBytes += min(int64(endBlock)*exnode.BlockSize, extent.Length) - int64(firstBlock)*exnode.BlockSize
 		a.replacedCount = max(a.replacedCount, request.task.replacedCount)
 	}
-	a.stream, a.lastBlockAt = a.job.flow.StartStream([]exnode.Depot{a.depot}, a.expectedBytes), now
+	if replicas := a.requests[0].task.Extent.Replicas; a.source.kind == kindSiteCache {
+		a.stream = a.job.flow.StartRelayedStream(a.source.Depot, replicas[rand.IntN(len(replicas))].Depot, a.expectedBytes)
+	} else {
+		a.stream = a.job.flow.StartStream([]exnode.Depot{a.source.Depot}, a.expectedBytes)
+	}
+	a.lastBlockAt = now
 	a.job.flow.Charge(a.expectedBytes)
 	ctx, a.cancel = context.WithCancelCause(ctx)
-	load := loadFunc(a.job.config.Loader.Load)
-	if a.route.isCached() {
-		load = a.prepareCachedLoad(items)
-	}
 	go func() {
-		a.results, a.err = load(ctx, a.depot, items, a.receiveBlock)
+		if a.source.kind == kindReplica {
+			a.results, a.err = a.job.config.Loader.Load(ctx, a.source.Depot, items, a.receiveBlock)
+		} else {
+			a.results, a.err = a.loadFromCache(ctx, items)
+		}
 		a.job.finishedAttempts <- a
 	}()
 }
@@ -97,12 +98,12 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
 	if a.receivedBytes == 0 {
-		a.job.timeouts.times.Delete(a.depot.ID)
+		a.job.timeouts.times.Delete(a.source.Depot.ID)
 	}
 	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
 	a.stream.Advance(0, a.receivedBytes)
 	if isNew = target.acceptBlock(offset, block); isNew {
-		a.job.idleTime = 0
+		a.job.idleTime, a.job.hasReachedCatalog = 0, false
 		a.job.operation.recordBytes()
 	}
 	return isNew
@@ -111,8 +112,8 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
 func (a *attempt) checkProgress() {
 	delay := a.stream.AssessDelay(true)
-	if a.route.isCached() {
-		delay = a.assessCachedDelay(delay)
+	if a.source.kind == kindSiteCache {
+		delay = a.assessSiteCacheDelay()
 	}
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))
@@ -124,8 +125,8 @@ func (a *attempt) checkProgress() {
 	}
 }
 
-func (a *attempt) isNeededFor(request *replicaRequest) bool {
-	isSuccessor := func(other *replicaRequest) bool {
+func (a *attempt) isNeededFor(request *sourceRequest) bool {
+	isSuccessor := func(other *sourceRequest) bool {
 		return other.err == nil && !other.attempt.isCancelled && !other.attempt.isSilent && other.attempt.receivedBytes > 0
 	}
 	later := request.task.requests[slices.Index(request.task.requests, request)+1:]
@@ -135,22 +136,18 @@ func (a *attempt) isNeededFor(request *replicaRequest) bool {
 // applyResults applies the results of an attempt that has ended.
 func (a *attempt) applyResults(ctx context.Context) {
 	a.cancel(nil)
-	if a.route.isCached() {
-		a.applyCachedResults(ctx)
-		return
-	}
 	a.stream.Finish(a.err == nil && a.receivedBytes == a.expectedBytes)
 	switch health := a.job.health; {
 	case ctx.Err() != nil:
 	case a.err == nil:
-		health.RecordSuccess(a.depot.ID, a.stream.IsPrompt())
+		health.RecordSuccess(a.source.Depot.ID, a.stream.IsPrompt())
 	case errors.Is(a.err, depotclient.ErrUnreachable):
-		health.RecordFailure(a.depot, link.FailureUnreachable)
+		health.RecordFailure(a.source.Depot, link.FailureUnreachable)
 	case a.isSilent: // the depot may only have been waiting for its own source
-		health.RequireProbe(a.depot)
-		health.RecordLate(a.depot.ID)
+		health.RequireProbe(a.source.Depot)
+		health.RecordLate(a.source.Depot.ID)
 	case a.isLate, a.wasLate && a.isCancelled:
-		health.RecordLate(a.depot.ID)
+		health.RecordLate(a.source.Depot.ID)
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]
@@ -158,11 +155,21 @@ func (a *attempt) applyResults(ctx context.Context) {
 		if a.isCancelled {
 			task.replacedCount++
 		}
-		if result.Err != nil && !errors.Is(result.Err, errReplaced) && ctx.Err() == nil {
-			task.origin.recordFailure(a.depot.ID, result.Err)
+		switch {
+		case result.Err == nil, errors.Is(result.Err, errReplaced), ctx.Err() != nil && !IsReplicaFault(result.Err):
+		case a.source.kind != kindReplica:
+			a.applyCacheFailure(task, result.Err)
+		default:
+			task.origin.recordFailure(a.source.Depot.ID, result.Err)
+			if IsReplicaFault(result.Err) {
+				a.job.reportReplica(task, request.source.ReadKey.AllocationID())
+			}
 		}
-		if catalog := a.job.config.Catalog; catalog != nil && (isDataLoss(result.Err) || errors.Is(result.Err, depotclient.ErrIO)) {
-			catalog.ReportReplica(task.Content, task.Extent.Offset, request.replica.ReadKey.AllocationID())
-		}
+	}
+}
+
+func (j *job) reportReplica(t *task, id exnode.AllocationID) {
+	if j.config.Catalog != nil {
+		j.config.Catalog.ReportReplica(t.Content, t.Extent.Offset, id)
 	}
 }

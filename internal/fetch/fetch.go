@@ -1,9 +1,9 @@
-// Package fetch reads verified byte ranges of extents into memory, from
-// whichever replicas answer best. Every download path goes through it.
+// Package fetch reads verified byte ranges of extents from whichever sources answer best. Downloads, cache
+// fills, replication and repair all go through it, in clients and in depots.
 //
 // One call to [Fetcher.Fetch] is a job. A job divides its ranges among as many requests as package
-// link allows, continues a late or failed request at another replica, and re-reads the exNode when
-// none is left.
+// link allows, chooses the source of each when it starts, continues a late or failed request at another
+// source, and re-reads the exNode when none is left.
 package fetch
 
 import (
@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/link"
 )
 
@@ -31,7 +33,19 @@ var (
 	ErrMissing = errors.New("no readable replica")
 	// ErrSuperseded means that the catalog no longer lists an extent.
 	ErrSuperseded error = connect.NewError(connect.CodeAborted, errors.New("the file was replaced or removed while it was being read"))
+	// ErrCutOff means that neither a depot nor a manager has answered for the whole timeout.
+	ErrCutOff error = connect.NewError(connect.CodeUnavailable, errors.New("no depot and no manager has answered within the timeout"))
 )
+
+// Loader is the part of [depotclient.Client] that reads replicas.
+type Loader interface {
+	Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
+}
+
+// CacheLoader is the part of [depotclient.Client] that reads caches.
+type CacheLoader interface {
+	LoadThroughCache(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
+}
 
 // Catalog is what a Fetcher needs from the managers.
 type Catalog interface {
@@ -45,6 +59,10 @@ type Catalog interface {
 // Config configures a Fetcher.
 type Config struct {
 	Loader Loader
+	// CacheLoader is required by Cache and by Announce.
+	CacheLoader CacheLoader
+	// Announce is required by Range.AnnouncedCache.
+	Announce AnnounceFunc
 	// Catalog is nil when reading from a portable exNode.
 	Catalog Catalog
 	// Cache, if set, is tried first for the replicas at other sites.
@@ -69,11 +87,14 @@ type Range struct {
 	Length  int64
 	// AvoidedSites are used only if no replica at another site is usable.
 	AvoidedSites []exnode.Site
+	// AnnouncedCache, if set, is the cache that these bytes fill. It becomes a source for the caches
+	// that load the extent later, and those that began earlier become sources for this range.
+	AnnouncedCache exnode.Depot
 	// Timeout, if positive, replaces Config.Timeout.
 	Timeout time.Duration
 
 	// Err is set by Fetch. If it is nil, all bytes were delivered and verified. Otherwise
-	// it matches ErrMissing, ErrSuperseded, or the error of OnBlock or of the context.
+	// it matches ErrMissing, ErrSuperseded, ErrCutOff, or the error of OnBlock or of the context.
 	Err error
 	// Failures has the last error of each source that failed, even if others completed the range.
 	Failures map[exnode.DepotID]error
@@ -104,11 +125,15 @@ type Fetcher struct {
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64
 	queue          jobQueue
+	// announcements is keyed by the tracker's read key. isAlone means that the last one found no peer.
+	announcements *lru.Cache[exnode.ReadKey, *announcement]
+	isAlone       atomic.Bool
 }
 
 // New returns a Fetcher. It needs no closing.
 func New(config Config) *Fetcher {
-	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache()}
+	announcements, _ := lru.New[exnode.ReadKey, *announcement](recentExtentCount) // fails only for a size below 1
+	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(), announcements: announcements}
 }
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one

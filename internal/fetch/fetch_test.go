@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/link"
 )
@@ -351,5 +353,46 @@ func TestOperationThatTimedOutDoesNotWaitAgainForOtherDepots(t *testing.T) {
 			require.Equal(t, index == 3, requested.Err == nil)
 		}
 		require.Less(t, time.Since(startedAt), testTimeout+2*maxSilenceAfterTimeout)
+	})
+}
+
+func TestReaderThatIsCutOffWaitsForTheTimeoutOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.readExtents = func(ctx context.Context) ([]exnode.Extent, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		f.useCache(f.Depots[1:], f.newWorkingCache(fetchtest.Behavior{IsPaused: true}))
+		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[1:]...)
+		ctx, startedAt := StartOperation(t.Context()), time.Now()
+		for index := range 100 {
+			requested := &Range{Extent: f.extent, Buffer: make([]byte, minWaitingBytes)}
+			f.fetcher.Fetch(ctx, []*Range{requested})
+			require.ErrorIs(t, requested.Err, []error{ErrMissing, ErrCutOff}[min(index, 1)])
+		}
+		require.Less(t, time.Since(startedAt), testTimeout+2*maxSilenceAfterTimeout)
+	})
+}
+
+func TestEachBlockIsDeliveredOnceAndABadOneNamesItsSource(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		data := fetchtest.GenerateData(2, 3*MaxRequestBytes+7)
+		extent, received := f.StoreExtent(0, data, f.Depots[:3]...), make([]byte, len(data))
+		f.CorruptBlock(extent.Replicas[0], 70)
+		time.AfterFunc(150*time.Millisecond, func() { f.SetBehavior(fetchtest.Behavior{BlockTime: time.Second}, f.Depots[0]) })
+		var byteCount atomic.Int64
+		requested := &Range{Extent: extent, Length: extent.Length, OnBlock: func(offset int64, block []byte, _ exnode.BlockHashes) error {
+			byteCount.Add(int64(copy(received[offset:], block)))
+			return nil
+		}}
+		f.fetcher.Fetch(t.Context(), []*Range{requested})
+		require.NoError(t, requested.Err)
+		require.Equal(t, extent.Length, byteCount.Load())
+		require.Equal(t, extent.Digest, exnode.ComputeDigest(received))
+		require.Equal(t, map[exnode.DepotID]error{f.Depots[0].ID: depotclient.ErrCorrupt}, requested.Failures)
+
+		requested.OnBlock = func(int64, []byte, exnode.BlockHashes) error { return depotclient.ErrNoSpace }
+		f.fetcher.Fetch(t.Context(), []*Range{requested})
+		require.ErrorIs(t, requested.Err, depotclient.ErrNoSpace)
 	})
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// hashCacheSize lists take at most 16 MiB, and cover up to 32 GiB of data.
-	hashCacheSize = 512
+	// recentExtentCount lists take at most 16 MiB, and cover up to 32 GiB of data.
+	recentExtentCount = 512
 	// minCachedExtentLength keeps out lists that fit in one packet.
 	minCachedExtentLength = 2 << 20
 )
@@ -25,7 +25,7 @@ type hashCacheKey struct {
 }
 
 func newHashCache() *hashCache {
-	lists, _ := lru.New[hashCacheKey, exnode.BlockHashes](hashCacheSize) // fails only for a size below 1
+	lists, _ := lru.New[hashCacheKey, exnode.BlockHashes](recentExtentCount) // fails only for a size below 1
 	return &hashCache{lists: lists}
 }
 

@@ -37,11 +37,15 @@ type job struct {
 	retryCount  int
 	nextRetryAt time.Time
 	isLookingUp bool
+	// hasReachedCatalog means that a lookup has been answered since the last new byte.
+	hasReachedCatalog   bool
+	startedAfterTimeout bool
 }
 
 func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 	j := &job{Fetcher: fetcher, operation: operation, finishedAttempts: make(chan *attempt), finishedLookups: make(chan []lookup, 1)}
 	j.streamFreed, j.number = make(chan struct{}, 1), fetcher.queue.jobCount.Add(1)
+	j.startedAfterTimeout = operation.hasTimedOut.Load()
 	for _, requested := range ranges {
 		added := &task{Range: *requested, origin: requested}
 		added.Length, added.Timeout = requested.getLength(), cmp.Or(requested.Timeout, fetcher.config.Timeout)
@@ -54,6 +58,7 @@ func newJob(fetcher *Fetcher, operation *operation, ranges []*Range) *job {
 func (j *job) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	j.announceTasks(ctx)
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	// The end of ctx needs no case: it ends every attempt, and the next tick notices it otherwise.
@@ -82,8 +87,8 @@ func (j *job) handleEvent(ctx context.Context, applyEvent func()) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	applyEvent()
-	j.removeFinishedTasks(ctx.Err())
 	now := time.Now()
+	j.removeFinishedTasks(cmp.Or(ctx.Err(), j.operation.checkCutOff(now)))
 	for _, attempt := range j.attempts {
 		attempt.checkProgress()
 	}
@@ -140,22 +145,21 @@ func (j *job) markStarted(t *task) {
 	}
 }
 
-// choice is a task that needs an attempt, and the best-ranked of its untried replicas.
+// choice is a task that needs an attempt, and the best-ranked of its untried sources.
 type choice struct {
 	task *task
-	best []exnode.Replica
+	best []source
 }
 
-// listChoices also returns the exhausted tasks: those whose every replica has failed or stalled.
+// listChoices also returns the exhausted tasks: those whose every source has failed or stalled.
 func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
-	slowSites := sync.OnceValue(j.flow.ListSlowSites)
+	slowSites := sync.OnceValue(j.listSlowSites)
 	for _, task := range j.tasks {
 		if task.hasRunningAttempt(func(a *attempt) bool { return !a.isLate }) {
 			continue
 		}
-		if replicas := j.listUntriedReplicas(task, now); len(replicas) > 0 {
-			best := j.listBestRanked(task.omitLateSources(replicas), task.AvoidedSites, slowSites())
-			choices = append(choices, choice{task, task.preferFailedSource(best)})
+		if sources := j.listUntriedSources(task, now); len(sources) > 0 {
+			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites, slowSites())})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
@@ -163,10 +167,11 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 	return choices, exhausted
 }
 
-func (j *job) listUntriedReplicas(task *task, now time.Time) []exnode.Replica {
-	return slices.DeleteFunc(slices.Clone(task.Extent.Replicas), func(replica exnode.Replica) bool {
-		return task.findRequest(replica) != nil || j.hasTimedOutSince(replica.Depot, j.operation.startedAt, now)
-	})
+func (f *Fetcher) listSlowSites() []exnode.Site {
+	if f.flow.IsLocalSiteSlow() {
+		return append(f.flow.ListSlowSites(), f.config.Site)
+	}
+	return f.flow.ListSlowSites()
 }
 
 func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }
@@ -194,23 +199,21 @@ func (j *job) hasRoomForAttempt() bool {
 // same depot can serve until the request has one unit, and returns the rest.
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
-	started := &attempt{job: j, depot: j.chooseCheapest(choices[0].best, min(roomBytes, choices[0].task.Length)).Depot}
-	started.route = j.chooseRoute(choices[0].task, started.depot, now)
-	for position, next := range choices {
-		index := slices.IndexFunc(next.best, func(replica exnode.Replica) bool { return replica.Depot == started.depot })
-		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges ||
-			position > 0 && j.chooseRoute(next.task, started.depot, now) != started.route {
+	started := &attempt{job: j, source: j.chooseCheapest(choices[0].best, min(roomBytes, choices[0].task.Length))}
+	for _, next := range choices {
+		index := slices.IndexFunc(next.best, started.source.sharesRequestWith)
+		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges {
 			rest = append(rest, next)
 			continue
 		}
 		if remainder := next.task.splitOff(roomBytes); remainder != nil {
 			j.tasks, rest, roomBytes = slices.Insert(j.tasks, slices.Index(j.tasks, next.task)+1, remainder), append(rest, choice{remainder, next.best}), 0
 		}
-		request := &replicaRequest{task: next.task, attempt: started, replica: next.best[index]}
+		request := &sourceRequest{task: next.task, attempt: started, source: next.best[index]}
 		next.task.requests, started.requests = append(next.task.requests, request), append(started.requests, request)
 		roomBytes -= next.task.Length
 		j.markStarted(next.task)
-		if !slices.Contains(next.task.retriedDepots, started.depot) {
+		if !next.task.skipsSiteCache && !slices.Contains(next.task.retriedDepots, started.source.Depot) {
 			j.idleTime = 0 // the last replica to be tried gets the whole timeout too
 		}
 	}

@@ -14,6 +14,15 @@ type operation struct {
 	hasTimedOut atomic.Bool
 	// isWaiting means that a job has run out of replicas, and no byte has arrived since.
 	isWaiting atomic.Bool
+	// Until cutOffUntil, if it is set, every job fails at once.
+	cutOffUntil atomic.Pointer[time.Time]
+}
+
+func (o *operation) checkCutOff(now time.Time) error {
+	if until := o.cutOffUntil.Load(); until != nil && now.Before(*until) {
+		return ErrCutOff
+	}
+	return nil
 }
 
 // recordBytes ends a wait.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,8 +39,13 @@ type lookup struct {
 	err              error
 }
 
-// handleExhausted retries tasks with backoff, and fails them after the timeout.
+// handleExhausted retries tasks with backoff, and fails them after the timeout. If a later job then reaches
+// nobody either, the reader is cut off, and the rest of the operation fails without waiting again.
 func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time) {
+	if j.operation.hasTimedOut.Load() && j.startedAfterTimeout && !j.hasReachedCatalog && j.idleTime >= min(j.config.Timeout, maxSilenceAfterTimeout) {
+		j.operation.cutOffUntil.Store(new(now.Add(j.config.Timeout)))
+		return
+	}
 	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
 		if j.idleTime >= t.Timeout {
 			j.operation.hasTimedOut.Store(true)
@@ -76,13 +82,22 @@ func (j *job) handleExhausted(ctx context.Context, tasks []*task, now time.Time)
 
 // isUnrecoverable reports whether no listed replica is worth trying or waiting for.
 func (j *job) isUnrecoverable(task *task, now time.Time) bool {
-	isWorthWaitingFor := func(request *replicaRequest) bool {
-		if request.hasFailedPermanently() || j.hasTimedOutSince(request.replica.Depot, time.Time{}, now) {
+	isWorthWaitingFor := func(request *sourceRequest) bool {
+		if request.source.kind != kindReplica || request.hasFailedPermanently() || j.hasTimedOutSince(request.source.Depot, time.Time{}, now) {
 			return false
 		}
 		return !j.operation.hasTimedOut.Load() || request.err == nil && now.Sub(request.attempt.lastBlockAt) < maxSilenceAfterTimeout
 	}
 	return len(j.listUntriedReplicas(task, now)) == 0 && !slices.ContainsFunc(task.requests, isWorthWaitingFor)
+}
+
+// timeoutTable has the time at which a job last gave up on each depot that has not answered since.
+type timeoutTable struct{ times sync.Map }
+
+func (t *timeoutTable) getLastTimeout(id exnode.DepotID) time.Time {
+	value, _ := t.times.Load(id)
+	timedOutAt, _ := value.(time.Time)
+	return timedOutAt
 }
 
 // hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
@@ -94,11 +109,14 @@ func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
 func (j *job) failTask(task *task, now time.Time) {
 	task.Err = task.newMissingError()
 	for _, request := range task.requests {
+		if request.source.kind != kindReplica {
+			continue
+		}
 		if !request.hasFailedPermanently() {
-			j.timeouts.times.Store(request.replica.Depot.ID, now)
+			j.timeouts.times.Store(request.source.Depot.ID, now)
 		}
 		if request.err == nil {
-			task.origin.recordFailure(request.replica.Depot.ID, errSilent)
+			task.origin.recordFailure(request.source.Depot.ID, errSilent)
 		}
 	}
 }
@@ -143,6 +161,7 @@ func lookUpContent(ctx context.Context, catalog Catalog, content exnode.ContentI
 func (j *job) applyLookups(lookups []lookup, now time.Time) {
 	j.isLookingUp = false
 	for _, lookup := range lookups {
+		j.hasReachedCatalog = j.hasReachedCatalog || lookup.err == nil
 		switch task := lookup.task; {
 		case task.isFinished():
 		case errors.Is(lookup.err, ErrSuperseded):

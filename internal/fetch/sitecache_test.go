@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 type cacheLoaderFunc func(context.Context, depotclient.CachedLoad, []depotclient.LoadItem, depotclient.DeliverFunc) ([]depotclient.LoadResult, error)
@@ -22,22 +23,35 @@ func (f cacheLoaderFunc) LoadThroughCache(ctx context.Context, load depotclient.
 	return f(ctx, load, items, deliver)
 }
 
-// useCache moves the extent to sources, and makes the local depot a cache. It returns the number of requests to that.
-func (f *fixture) useCache(sources []exnode.Depot, loadThroughCache cacheLoaderFunc) *atomic.Int64 {
+// useCacheLoader moves the extent to sources, and returns the number of requests to caches.
+func (f *fixture) useCacheLoader(sources []exnode.Depot, loadThroughCache cacheLoaderFunc) *atomic.Int64 {
 	var requestCount atomic.Int64
 	f.extent = f.StoreExtent(0, f.data, sources...)
-	f.fetcher.config.Cache = NewSiteCache(
-		cacheLoaderFunc(func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-			requestCount.Add(1)
-			return loadThroughCache(ctx, load, items, deliver)
-		}),
-		func(context.Context) ([]exnode.Depot, error) { return f.Depots[:1], nil })
+	f.fetcher.config.CacheLoader = cacheLoaderFunc(func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+		requestCount.Add(1)
+		return loadThroughCache(ctx, load, items, deliver)
+	})
 	return &requestCount
 }
 
-func (f *fixture) passThrough(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-	load.OnAccepted(wire.CacheMiss)
-	return f.Load(ctx, load.Source, items, deliver)
+// useCache is useCacheLoader with the local depot as the site's cache.
+func (f *fixture) useCache(sources []exnode.Depot, loadThroughCache cacheLoaderFunc) *atomic.Int64 {
+	f.fetcher.config.Cache = NewSiteCache(func(context.Context) ([]exnode.Depot, error) { return f.Depots[:1], nil })
+	return f.useCacheLoader(sources, loadThroughCache)
+}
+
+// newWorkingCache serves the extent from a network of its own, so that the fixture counts only direct reads.
+func (f *fixture) newWorkingCache(behavior fetchtest.Behavior) cacheLoaderFunc {
+	network := fetchtest.NewNetwork(1)
+	replica := network.StoreExtent(0, f.data, network.Depots...).Replicas[0]
+	network.SetBehavior(behavior, replica.Depot)
+	return func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+		defer wait.RunPeriodically(wire.ProgressInterval, load.OnKeepalive)()
+		for index := range items {
+			items[index].Key = replica.ReadKey
+		}
+		return network.Load(ctx, replica.Depot, items, deliver)
+	}
 }
 
 func (f *fixture) countReports() (count int) {
@@ -47,12 +61,9 @@ func (f *fixture) countReports() (count int) {
 	return count
 }
 
-// newFailingCache answers with result unless that is empty. It then fails every item with itemErr, or is silent if that is nil.
-func newFailingCache(result wire.CacheResult, itemErr, callErr error) cacheLoaderFunc {
-	return func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, _ depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-		if result != "" {
-			load.OnAccepted(result)
-		}
+// newFailingCache fails every item with itemErr. If that is nil, it sends no block.
+func newFailingCache(itemErr, callErr error) cacheLoaderFunc {
+	return func(ctx context.Context, _ depotclient.CachedLoad, items []depotclient.LoadItem, _ depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
 		itemErr, callErr := itemErr, callErr
 		if itemErr == nil {
 			<-ctx.Done()
@@ -66,26 +77,21 @@ func newFailingCache(result wire.CacheResult, itemErr, callErr error) cacheLoade
 	}
 }
 
+var failingCaches = map[string]cacheLoaderFunc{
+	"killed or released": newFailingCache(depotclient.ErrUnreachable, depotclient.ErrUnreachable),
+	"corrupt":            newFailingCache(depotclient.ErrCorrupt, nil),
+	"claims absence":     newFailingCache(depotclient.ErrAbsent, nil),
+	"cannot load":        newFailingCache(depotclient.ErrIO, nil),
+	"paused":             newFailingCache(nil, nil),
+}
+
 func TestFailedCacheCostsLittleAndIsNotReported(t *testing.T) {
-	for name, test := range map[string]struct {
-		cache cacheLoaderFunc
-		limit time.Duration
-	}{
-		"killed or released":   {newFailingCache("", depotclient.ErrUnreachable, depotclient.ErrUnreachable), time.Second},
-		"killed in a response": {newFailingCache(wire.CacheMiss, depotclient.ErrUnreachable, depotclient.ErrUnreachable), time.Second},
-		"corrupt":              {newFailingCache(wire.CacheHit, depotclient.ErrCorrupt, nil), time.Second},
-		"claims absence":       {newFailingCache(wire.CacheMiss, depotclient.ErrAbsent, nil), time.Second},
-		"cannot connect":       {newFailingCache(wire.CacheMiss, depotclient.ErrIO, nil), time.Second},
-		"paused":               {newFailingCache("", nil, nil), 2 * time.Second},
-		"silent on a miss":     {newFailingCache(wire.CacheMiss, nil, nil), 4 * time.Second},
-		"silent on a hit":      {newFailingCache(wire.CacheHit, nil, nil), 3 * time.Second},
-		"silent while shared":  {newFailingCache(wire.CacheShared, nil, nil), 6 * time.Second},
-	} {
+	for name, cache := range failingCaches {
 		for _, replicaCount := range []int{1, 3} {
 			t.Run(name, func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
-					requestCount := f.useCache(f.Depots[1:1+replicaCount], test.cache)
-					f.requireFetchWithin(4, test.limit)
+					requestCount := f.useCache(f.Depots[1:1+replicaCount], cache)
+					f.requireFetchWithin(4, 2*time.Second)
 					require.Positive(t, requestCount.Load())
 					f.requireFetchWithin(4, time.Second)
 					require.Zero(t, f.countReports())
@@ -95,43 +101,44 @@ func TestFailedCacheCostsLittleAndIsNotReported(t *testing.T) {
 	}
 }
 
-func TestCacheIsUsedAgainAfterItsSuspension(t *testing.T) {
+func TestCacheThatSendsOnlyKeepalivesIsLeftWithinTheTimeout(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.useCache(f.Depots[1:], f.newWorkingCache(fetchtest.Behavior{IsPaused: true}))
+		f.requireFetchWithin(4, testTimeout/2+time.Second)
+		f.requireFetchWithin(4, time.Second)
+	})
+}
+
+func TestCacheIsUsedAgainAfterItWasAvoided(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requestCount := f.useCache(f.Depots[1:], newFailingCache("", depotclient.ErrUnreachable, depotclient.ErrUnreachable))
+		requestCount := f.useCache(f.Depots[1:], failingCaches["corrupt"])
 		f.requireFetchWithin(1, time.Second)
 		requestCount.Store(0)
 		f.requireFetchWithin(1, time.Second)
 		require.Zero(t, requestCount.Load())
-		time.Sleep(2 * minCacheSuspension)
+		time.Sleep(link.MinAvoidance)
 		f.requireFetchWithin(1, time.Second)
 		require.Positive(t, requestCount.Load())
 	})
 }
 
+func isAnyDepot(exnode.Depot) bool { return true }
+
 func TestReadContinuesThroughAnotherCacheWhenOneFails(t *testing.T) {
-	for name, itemErr := range map[string]error{"killed": depotclient.ErrUnreachable, "paused": nil} {
+	for _, name := range []string{"killed or released", "paused"} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
-				var failedCache exnode.Depot
-				var sourceRequestCount atomic.Int64
-				var hasAnswered atomic.Bool
-				f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-					switch {
-					case load.Cache != failedCache:
-						assert.Zero(t, load.Attempt, "a first request must not take over the fetch of another reader")
-						sourceRequestCount.Add(1)
-						return f.passThrough(ctx, load, items, deliver)
-					case hasAnswered.Swap(true):
-						return newFailingCache("", itemErr, itemErr)(ctx, load, items, deliver)
-					default:
-						return newFailingCache(wire.CacheMiss, itemErr, itemErr)(ctx, load, items, deliver)
+				caches, working := &SiteCache{depots: []exnode.Depot{f.Depots[0], f.Depots[3]}}, f.newWorkingCache(wideArea)
+				failedCache, _ := caches.chooseDepot(&Range{Extent: f.extent}, isAnyDepot)
+				f.useCache(f.Depots[1:3], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+					if load.Cache == failedCache {
+						return failingCaches[name](ctx, load, items, deliver)
 					}
+					return working(ctx, load, items, deliver)
 				})
-				caches := &SiteCache{depots: []exnode.Depot{f.Depots[0], {ID: exnode.DepotID{0xff}, Site: "site-0"}}}
-				failedCache = caches.chooseDepot(f.extent, time.Now())
 				f.fetcher.config.Cache.listDepots = func(context.Context) ([]exnode.Depot, error) { return caches.depots, nil }
-				f.requireFetchWithin(4, 5*time.Second)
-				require.EqualValues(t, f.GetTraffic(f.Depots...).RequestCount, sourceRequestCount.Load(), "every request goes through a cache")
+				f.requireFetchWithin(4, 2*time.Second)
+				require.Zero(t, f.GetTraffic(f.Depots...))
 			})
 		})
 	}
@@ -139,42 +146,30 @@ func TestReadContinuesThroughAnotherCacheWhenOneFails(t *testing.T) {
 
 func TestCongestionCausesNoDirectReads(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		var resumeAt time.Time
-		f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-			load.OnAccepted(wire.CacheMiss)
-			_ = wait.Sleep(ctx, time.Until(resumeAt))
-			return f.Load(ctx, load.Source, items, deliver)
-		})
-		f.requireFetchWithin(4, time.Second)
-		resumeAt = time.Now().Add(8 * time.Second)
+		f.useCache(f.Depots[1:], f.newWorkingCache(fetchtest.Behavior{Latency: 8 * time.Second}))
 		f.requireFetchWithin(4, 10*time.Second)
-		require.False(t, time.Now().Before(resumeAt), "a direct read has ended the fetch early")
+		require.Zero(t, f.GetTraffic(f.Depots...))
 	})
 }
 
 func TestLocalReplicaIsReadDirectly(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requestCount := f.useCache(f.Depots[:3], f.passThrough)
+		requestCount := f.useCache(f.Depots[:3], f.newWorkingCache(wideArea))
 		f.requireFetchWithin(4, time.Second)
 		require.Zero(t, requestCount.Load())
 	})
 }
 
-func TestPausedSourceIsReplacedThroughTheCache(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requestCount := f.useCache(f.Depots[1:], f.passThrough)
-		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[1])
-		f.requireFetchWithin(9, 2*time.Second)
-		require.EqualValues(t, f.GetTraffic(f.Depots...).RequestCount, requestCount.Load(), "every request goes through the cache")
-	})
-}
-
 func TestBadSourceBehindACacheIsReported(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.useCache(f.Depots[1:], f.passThrough)
-		f.FreeReplicas(f.extent.Replicas[0])
-		f.requireFetchWithin(9, 2*time.Second)
-		_, isReported := f.reported.Load(f.extent.Replicas[0].ReadKey.AllocationID())
+		working := f.newWorkingCache(wideArea)
+		f.useCache(f.Depots[1:], func(ctx context.Context, load depotclient.CachedLoad, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+			load.OnSuspect(items[0].Sources.Replicas[1].ReadKey.AllocationID())
+			load.OnSuspect(exnode.AllocationID{1})
+			return working(ctx, load, items, deliver)
+		})
+		f.requireFetchWithin(1, time.Second)
+		_, isReported := f.reported.Load(f.extent.Replicas[1].ReadKey.AllocationID())
 		require.True(t, isReported)
 		require.Equal(t, 1, f.countReports())
 	})
@@ -182,7 +177,7 @@ func TestBadSourceBehindACacheIsReported(t *testing.T) {
 
 func TestReadsDoNotWaitLongForTheListOfCaches(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		f.useCache(f.Depots[1:], f.passThrough)
+		f.useCache(f.Depots[1:], f.newWorkingCache(wideArea))
 		defer f.fetcher.config.Cache.Close()
 		f.fetcher.config.Cache.listDepots = func(ctx context.Context) ([]exnode.Depot, error) {
 			<-ctx.Done()
@@ -193,18 +188,55 @@ func TestReadsDoNotWaitLongForTheListOfCaches(t *testing.T) {
 	})
 }
 
-func TestExtentsAreSpreadAndOnlyThoseOfALostCacheMove(t *testing.T) {
-	depots := fetchtest.NewNetwork(5).Depots
-	all, remaining := &SiteCache{depots: depots}, &SiteCache{depots: []exnode.Depot{depots[4], depots[3], depots[2], depots[1]}}
+func TestStripesAreSpreadAndOnlyThoseOfALostCacheMove(t *testing.T) {
+	caches := &SiteCache{depots: fetchtest.NewNetwork(5).Depots}
 	counts := map[exnode.Depot]int{}
-	for index := range 5000 {
-		extent := exnode.Extent{Length: minSpreadLength, Digest: exnode.ComputeDigest(fetchtest.GenerateData(index, 16))}
-		chosen := all.chooseDepot(extent, time.Now())
-		if counts[chosen]++; chosen != depots[0] {
-			require.Equal(t, chosen, remaining.chooseDepot(extent, time.Now()))
+	for index := range int64(5000) {
+		stripe := &Range{Content: exnode.ContentID(index / 50), Extent: exnode.Extent{Offset: index % 50 * stripeBytes, Length: groupBytes}}
+		chosen, _ := caches.chooseDepot(stripe, isAnyDepot)
+		counts[chosen]++
+		stripe.Extent.Offset += groupBytes
+		if next, _ := caches.chooseDepot(stripe, func(depot exnode.Depot) bool { return depot != caches.depots[0] }); chosen != caches.depots[0] {
+			require.Equal(t, chosen, next)
 		}
 	}
-	for _, depot := range depots {
+	for _, depot := range caches.depots {
 		require.InDelta(t, 1000, counts[depot], 250)
+	}
+}
+
+// fillAsCache loads the extent as the cache at site-0 would, to which the tracker names the cache at site-3.
+func (f *fixture) fillAsCache() *Range {
+	f.fetcher.config.Announce = func(_ context.Context, tracker exnode.Replica, cache exnode.Depot) ([]exnode.Depot, error) {
+		assert.Equal(f.t, []exnode.Depot{f.Depots[2], f.Depots[0]}, []exnode.Depot{tracker.Depot, cache})
+		return f.Depots[3:], nil
+	}
+	filled := &Range{Extent: f.extent, Buffer: make([]byte, len(f.data)), AnnouncedCache: f.Depots[0], AvoidedSites: []exnode.Site{"site-1"}}
+	f.fetcher.Fetch(f.t.Context(), []*Range{filled})
+	require.NoError(f.t, filled.Err)
+	require.Equal(f.t, f.extent.Digest, exnode.ComputeDigest(filled.Buffer))
+	return filled
+}
+
+func TestPeerIsPreferredToTheWritersSite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.useCacheLoader(f.Depots[1:3], f.newWorkingCache(wideArea))
+		f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[2])
+		f.fillAsCache()
+		require.Zero(t, f.GetTraffic(f.Depots[1]))
+	})
+}
+
+func TestFailedPeerFailsNoFillAndIsNotReported(t *testing.T) {
+	for name, peer := range failingCaches {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				requestCount := f.useCacheLoader(f.Depots[1:3], peer)
+				f.SetBehavior(fetchtest.Behavior{IsPaused: true}, f.Depots[2])
+				require.Empty(t, f.fillAsCache().Failures)
+				require.EqualValues(t, 1, requestCount.Load())
+				require.Zero(t, f.countReports())
+			})
+		})
 	}
 }

@@ -21,21 +21,20 @@ type task struct {
 	// filled is the length of the prefix that has arrived. Every
 	// attempt starts there, so a failover repeats at most one block.
 	filled int64
-	// requests has one element for each replica that is being read or has failed.
-	requests []*replicaRequest
+	// requests has one element for each source that is being read or has failed.
+	requests []*sourceRequest
 	// retriedDepots have failed by themselves, not by a cancellation, and have been made untried again.
 	retriedDepots []exnode.Depot
-	// usedCaches has the cache of each attempt that went through one.
-	usedCaches []exnode.DepotID
-	// failedSource is the last depot that a cache has reported it could not read.
-	failedSource exnode.Depot
+	// skipsSiteCache is set once a cache of the reader's site could not load the extent.
+	skipsSiteCache bool
+	announcement   *announcement // nil without AnnouncedCache
 }
 
-// replicaRequest is one task's part in one attempt.
-type replicaRequest struct {
+// sourceRequest is one task's part in one attempt.
+type sourceRequest struct {
 	task    *task
 	attempt *attempt
-	replica exnode.Replica
+	source  source
 	// hashes belong to the attempt's goroutine.
 	hashes exnode.BlockHashes
 	// err is nil while the attempt runs, and filledAtFailure is task.filled when it was set.
@@ -87,13 +86,12 @@ func (t *task) acceptBlock(offset int64, block []byte) bool {
 }
 
 func (t *task) hasRunningAttempt(matches func(*attempt) bool) bool {
-	return slices.ContainsFunc(t.requests, func(r *replicaRequest) bool { return r.err == nil && matches(r.attempt) })
+	return slices.ContainsFunc(t.requests, func(r *sourceRequest) bool { return r.err == nil && matches(r.attempt) })
 }
 
-// findRequest ignores the requests through a cache.
-func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
+func (t *task) findRequest(candidate source) *sourceRequest {
 	for _, request := range t.requests {
-		if request.replica.ReadKey == replica.ReadKey && request.replica.Depot == replica.Depot && !request.attempt.route.isCached() {
+		if request.source.ReadKey == candidate.ReadKey && request.source.sharesRequestWith(candidate) {
 			return request
 		}
 	}
@@ -102,17 +100,20 @@ func (t *task) findRequest(replica exnode.Replica) *replicaRequest {
 
 // forgetTransientFailures makes the replicas that might do better next time untried again.
 func (t *task) forgetTransientFailures() {
-	t.requests = slices.DeleteFunc(t.requests, func(r *replicaRequest) bool {
+	t.requests = slices.DeleteFunc(t.requests, func(r *sourceRequest) bool {
 		isTransient := r.err != nil && !r.hasFailedPermanently()
-		if isTransient && !r.attempt.isCancelled && !slices.Contains(t.retriedDepots, r.replica.Depot) {
-			t.retriedDepots = append(t.retriedDepots, r.replica.Depot)
+		if isTransient && !r.attempt.isCancelled && !slices.Contains(t.retriedDepots, r.source.Depot) {
+			t.retriedDepots = append(t.retriedDepots, r.source.Depot)
 		}
 		return isTransient
 	})
 }
 
-// hasFailedPermanently is false for a corrupt replica once another has supplied the bad block.
-func (r *replicaRequest) hasFailedPermanently() bool {
+// hasFailedPermanently is false for a corrupt replica once another has supplied the bad block, and for a cache that only did not answer.
+func (r *sourceRequest) hasFailedPermanently() bool {
+	if r.source.kind != kindReplica {
+		return r.err != nil && r.attempt.err == nil
+	}
 	return isDataLoss(r.err) && r.filledAtFailure == r.task.filled
 }
 
@@ -120,12 +121,15 @@ func isDataLoss(err error) bool {
 	return errors.Is(err, depotclient.ErrAbsent) || errors.Is(err, depotclient.ErrIncomplete) || errors.Is(err, depotclient.ErrCorrupt)
 }
 
+// IsReplicaFault reports whether a value of Range.Failures shows that the replica needs a check, and not only that its depot was unreachable.
+func IsReplicaFault(err error) bool { return isDataLoss(err) || errors.Is(err, depotclient.ErrIO) }
+
 // newMissingError says what became of each replica.
 func (t *task) newMissingError() error {
 	var reasons []string
 	for _, replica := range t.Extent.Replicas {
 		reason := "no response"
-		if request := t.findRequest(replica); request != nil && request.err != nil {
+		if request := t.findRequest(source{replica, kindReplica}); request != nil && request.err != nil {
 			reason = request.err.Error()
 		}
 		reasons = append(reasons, fmt.Sprintf("%s: %s", replica.Depot.Site, reason))

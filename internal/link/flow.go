@@ -51,6 +51,10 @@ type Flow struct {
 	// Local streams would make every remote one look late, so each kind has its own baseline.
 	local, remote baseline
 	sites         map[exnode.Site]*meter
+	// unitRate is a moving average over the wide-area streams of at least minUnitBytes. Smaller ones take mostly round trips.
+	unitRate float64
+	// hasClearPaths means that the probes of the last interval met no queue.
+	hasClearPaths bool
 
 	intervalStart  meter // f.all at the start of the interval
 	queueDelays    []time.Duration
@@ -109,7 +113,7 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) in
 	if roundTrip == 0 && !f.isLocal {
 		return f.pacer.limitUnit(slowStartBytes) // the path is unknown
 	} else if roundTrip >= minWideAreaRoundTrip && time.Since(f.diskBoundAt) > diskBoundRetention {
-		streamBytes := int64(f.remote.unitRate * unitRoundTrips * roundTrip.Seconds())
+		streamBytes := int64(f.unitRate * unitRoundTrips * roundTrip.Seconds())
 		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), max(totalBytes/streamCount/2, shortTransferUnitBytes), smallest)
 	}
 	return units.RoundDownToPowerOfTwo(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))
@@ -147,6 +151,7 @@ func (f *Flow) updateLimit(change func()) {
 			// A low percentile ignores jitter, and the full links of single sites.
 			measured.QueueDelay = statistics.Percentile(f.queueDelays, 25)
 		}
+		f.hasClearPaths = len(f.queueDelays) > 0 && statistics.Percentile(f.queueDelays, 75) <= queueThreshold
 		// At first, goodput shows mostly handshakes.
 		if f.remote.completedRate+f.local.completedRate > 0 || f.all.totalActiveSeconds > coldIntervals*seconds {
 			f.limit.Update(measured)

@@ -22,8 +22,8 @@ const (
 
 	baseProbeBackoff  = 100 * time.Millisecond
 	depotProbeTimeout = 10 * time.Second
-	// lateAvoidance is short, because chance makes some requests late.
-	lateAvoidance = 2 * time.Second
+	// MinAvoidance is short, because chance makes some requests late.
+	MinAvoidance = 2 * time.Second
 	maxAvoidance  = time.Minute
 )
 
@@ -150,7 +150,7 @@ func (h *Health) RecordSuccess(id exnode.DepotID, isPrompt bool) {
 }
 
 // RecordLate avoids a depot whose request had to be replaced, until another of its requests is prompt.
-func (h *Health) RecordLate(id exnode.DepotID) { h.avoid(id, lateAvoidance, true) }
+func (h *Health) RecordLate(id exnode.DepotID) { h.avoid(id, MinAvoidance, true) }
 
 // Avoid prefers other depots for at least duration. That doubles if the depot has to be avoided again soon afterwards.
 func (h *Health) Avoid(id exnode.DepotID, duration time.Duration) { h.avoid(id, duration, false) }

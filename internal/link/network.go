@@ -44,7 +44,6 @@ type Config struct {
 type Network struct {
 	Health        *Health
 	Send, Receive *Flow
-	BusySites     BusySites
 	paths         *pathTable
 }
 

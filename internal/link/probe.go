@@ -55,11 +55,12 @@ func (f *Flow) skipLocalPath(depot exnode.Depot) bool {
 // startProbes probes the sites of a new stream that have not been used before, which finds their
 // round trips before the stream adds a queue, and makes sure that sampling runs. It requires f.mutex.
 func (f *Flow) startProbes(s *Stream) {
-	if f.skipLocalPath(s.depots[0]) {
+	if f.skipLocalPath(s.probed[0]) {
 		return
 	}
-	for _, depot := range s.depots {
+	for _, depot := range s.probed {
 		if f.sites[depot.Site] == nil {
+			f.sites[depot.Site] = &meter{}
 			go f.probePath(depot)
 		}
 	}
@@ -77,7 +78,7 @@ func (f *Flow) sampleStreams() {
 			f.mutex.Unlock()
 			return
 		}
-		depots := f.streams[rand.IntN(len(f.streams))].depots
+		depots := f.streams[rand.IntN(len(f.streams))].probed
 		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
 		f.mutex.Unlock()
 		go f.probePath(depots[rand.IntN(len(depots))], depots...)

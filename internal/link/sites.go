@@ -47,6 +47,27 @@ func (f *Flow) listSlowSites(includesLagging bool) (sites []exnode.Site) {
 	return sites
 }
 
+// IsLocalSiteSlow reports whether the next stream should go to another site although a local depot could serve it:
+// the local streams are much slower than the others. If no other has run lately while the site's link has room, one
+// is started to find out. On a full link both kinds are equally slow, so readers stay with their site's cache.
+func (f *Flow) IsLocalSiteSlow() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	f.local.advanceTime(now)
+	f.remote.advanceTime(now)
+	switch {
+	case f.local.streamCount < minStreams: // these keep the local rate current
+		return false
+	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
+		return false
+	case now.Sub(f.remote.updatedAt) < slowSiteRetention:
+		return f.local.getStreamRate() < slowSiteShare*f.remote.getStreamRate()
+	default:
+		return f.hasClearPaths && f.local.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
+	}
+}
+
 func (f *Flow) isLagging(site *meter) bool {
 	return site.getStreamRate() < laggingStreamShare*f.remote.getStreamRate()
 }

@@ -31,16 +31,15 @@ const (
 type baseline struct {
 	meter
 	completedRate float64 // a moving average over the streams that succeeded
-	unitRate      float64 // the same without those below minUnitBytes, whose time is mostly round trips
 	// silence and silenceDeviation estimate a stream's longest wait for progress, as TCP estimates a round trip.
 	silence, silenceDeviation time.Duration
 }
 
-func (b *baseline) addRateSample(size int64, duration time.Duration) {
-	rate := statistics.ComputeRate(size, duration)
-	b.completedRate = statistics.UpdateMovingAverage(b.completedRate, rate)
-	if size >= minUnitBytes {
-		b.unitRate = statistics.UpdateMovingAverage(b.unitRate, rate)
+func (s *Stream) addRateSample() {
+	rate := statistics.ComputeRate(s.size, time.Since(s.startedAt))
+	s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, rate)
+	if s.size >= minUnitBytes && s.probed[0].Site != s.flow.config.Site {
+		s.flow.unitRate = statistics.UpdateMovingAverage(s.flow.unitRate, rate)
 	}
 }
 
@@ -62,6 +61,7 @@ func (b *baseline) getStartupTime(roundTrip time.Duration) time.Duration {
 type Stream struct {
 	flow     *Flow
 	depots   []exnode.Depot // without those at the local site, unless there are no others
+	probed   []exnode.Depot
 	hops     []exnode.Depot // all of them
 	waits    []depotWait    // by hop
 	baseline *baseline
@@ -77,11 +77,24 @@ type Stream struct {
 
 // StartStream records a request that moves size bytes through all of depots. The caller must call Finish once.
 func (f *Flow) StartStream(depots []exnode.Depot, size int64) *Stream {
+	return f.startStream(depots, nil, size)
+}
+
+// StartRelayedStream is StartStream for a request to a local depot that reads from others, such as origin.
+// Each causes a stream across the site's link, so the path to origin decides their number and size.
+func (f *Flow) StartRelayedStream(relay, origin exnode.Depot, size int64) *Stream {
+	return f.startStream([]exnode.Depot{relay}, []exnode.Depot{origin}, size)
+}
+
+func (f *Flow) startStream(depots, origins []exnode.Depot, size int64) *Stream {
 	now := time.Now()
-	s := &Stream{flow: f, baseline: &f.remote, size: size, startedAt: now, progressedAt: now, hopBytes: make([]int64, len(depots))}
+	s := &Stream{flow: f, probed: origins, baseline: &f.remote, size: size, startedAt: now, progressedAt: now, hopBytes: make([]int64, len(depots))}
 	s.hops, s.waits = depots, make([]depotWait, len(depots))
 	if s.depots = slices.DeleteFunc(slices.Clone(depots), func(depot exnode.Depot) bool { return depot.Site == f.config.Site }); len(s.depots) == 0 {
 		s.depots, s.baseline = depots, &f.local
+	}
+	if origins == nil {
+		s.probed = s.depots
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -141,7 +154,7 @@ func (s *Stream) Finish(hasSucceeded bool) {
 				s.setHopBytes(hop, s.size)
 			}
 			s.recordProgress()
-			s.baseline.addRateSample(s.size, time.Since(s.startedAt))
+			s.addRateSample()
 			s.baseline.addSilenceSample(s.longestSilence, s.getRoundTrip())
 		}
 		s.updateMeters(time.Now(), 0, -1)

@@ -41,7 +41,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 		mountFor(identity.RoleUser, identity.RoleAdmin)(pattern, m.referrer.ReferClients(handler))
 	}
 	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
-	mountForUsers(filesPath, m.announceBusySites(files))
+	mountForUsers(filesPath, files)
 	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
 	}), batched))

@@ -2,15 +2,12 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
@@ -67,36 +64,4 @@ func TestCommandsSayThatTheyWaitForAManager(t *testing.T) {
 	for _, command := range commands {
 		require.Contains(t, command.Wait().Stderr, "Waiting for a manager: ", "%v", command.Args)
 	}
-}
-
-func TestReaderSparesASiteThatIsWriting(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, localcluster.Options{Sites: 4})
-	sites, source := cluster.Sites(), filepath.Join(t.TempDir(), "source")
-	// A read is one request. With more, a busy machine makes the other sites look slow, and the writing site is rightly used.
-	harness.WriteRandomFile(t, source, 64<<10)
-	writer := cluster.AdminAt(sites[0])
-	writer.MustRun("put", source, "/saved", "--site", string(sites[0]), "--site", string(sites[1]), "--site", string(sites[2]))
-	cluster.Kill(cluster.Depots()[3]) // the reader's site cache would answer every read after the first
-	output := filepath.Join(t.TempDir(), "output")
-	countReadsFromWriter := func() (count int) {
-		for range 40 {
-			reader, err := cluster.Cluster.NewClient(sites[3])
-			require.NoError(t, err)
-			_, err = reader.Get(t.Context(), "/saved", output, client.GetOptions{SkipSync: true, OnSpeedReport: func(report client.SpeedReport) {
-				if report.IsFinal && report.SiteRates[sites[0]] > 0 {
-					count++
-				}
-			}})
-			require.NoError(t, errors.Join(err, reader.Close(), os.Remove(output)))
-		}
-		return count
-	}
-	harness.WaitUntil(t, "the idle site is read", func() bool { return countReadsFromWriter() > 0 })
-
-	harness.WriteRandomFile(t, source, 100<<20)
-	upload := writer.Command("put", source, "/large", "--bwlimit", "100kB").Start()
-	harness.WaitUntil(t, "the writing site is not read", func() bool { return countReadsFromWriter() == 0 })
-	require.NoError(t, upload.Process.Kill())
-	upload.Wait()
 }

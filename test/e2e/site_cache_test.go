@@ -70,7 +70,7 @@ func (c *cacheCluster) fillCache() {
 	})
 }
 
-func (c *cacheCluster) listSegmentPaths() []string {
+func (c *cacheCluster) listCacheFilePaths() []string {
 	paths, err := filepath.Glob(filepath.Join(c.cache.DataDirectory(), depot.CacheDirectoryName, "*"))
 	require.NoError(c.t, err)
 	return paths
@@ -106,11 +106,32 @@ func TestLaterReadersNeedNoOtherSite(t *testing.T) {
 	require.Contains(t, c.MustRun("depots").Stdout, "% hits")
 }
 
+func TestCacheIsASourceForAnotherSite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 5, MaxLease: time.Hour, RepairWindow: 1000 * time.Hour})
+	holders, caches, source := cluster.Depots()[:3], cluster.Depots()[3:], filepath.Join(t.TempDir(), "file")
+	data := harness.WriteRandomFile(t, source, 64<<20)
+	cluster.Stop(caches...)
+	cluster.MustRun("put", source, "/file")
+	cluster.Start(caches...)
+	cluster.WaitUntilReady()
+	for _, cache := range caches {
+		destination := filepath.Join(t.TempDir(), "file")
+		cluster.AdminAt(cache.Site).MustRun("get", "/file", destination)
+		harness.RequireFileContent(t, destination, data)
+	}
+	var readBytes float64
+	for _, holder := range holders {
+		readBytes += cluster.ScrapeMetrics(holder)["depotfs_depot_read_bytes_total"]
+	}
+	require.Less(t, readBytes, float64(2*len(data)))
+}
+
 func TestFailedCacheFailsNoRead(t *testing.T) {
 	t.Parallel()
 	c := startCacheCluster(t, 64<<20)
 	c.fillCache()
-	for _, path := range c.listSegmentPaths() {
+	for _, path := range c.listCacheFilePaths() {
 		require.NoError(t, os.WriteFile(path, make([]byte, 8<<20), 0o600))
 	}
 	c.requireGet()
@@ -123,7 +144,7 @@ func TestFailedCacheFailsNoRead(t *testing.T) {
 	c.Kill(c.cache)
 	c.requireGet()
 	c.restartCache()
-	harness.WaitUntil(t, "the restarted depot has deleted its cache", func() bool { return len(c.listSegmentPaths()) == 0 })
+	harness.WaitUntil(t, "the restarted depot has deleted its cache", func() bool { return len(c.listCacheFilePaths()) == 0 })
 	c.fillCache()
 
 	c.MustRun("verify", "/run")

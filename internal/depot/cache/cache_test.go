@@ -19,9 +19,11 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/disk"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -33,11 +35,12 @@ const (
 )
 
 var (
-	extentData   = sampledata.GenerateBytes("cache", extentLength)
-	extentHashes = exnode.BlockHashes(nil).AppendBlocks(extentData)
-	readKey      = exnode.NewManageKey().ReadKey()
-	fromSource   = wire.CachedLoadOptions{Source: exnode.Depot{Address: "source"}}
-	fromPaused   = wire.CachedLoadOptions{Source: exnode.Depot{Address: "paused"}}
+	extentData    = sampledata.GenerateBytes("cache", extentLength)
+	extentHashes  = exnode.BlockHashes(nil).AppendBlocks(extentData)
+	readKey       = exnode.NewManageKey().ReadKey()
+	sourceDepot   = exnode.Depot{Address: "source"}
+	outcomeOK     = []byte{byte(pb.ItemOutcome_ITEM_OUTCOME_OK)}
+	outcomeFailed = []byte{byte(pb.ItemOutcome_ITEM_OUTCOME_IO_ERROR)}
 )
 
 // fixture is a running cache, and a source that has one extent and sends a block every blockTime.
@@ -54,7 +57,7 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		f.freeBytes.Store(freeBytes)
 		f.Cache = New(Config{
 			Directory: filepath.Join(t.TempDir(), "cache"), FileSystem: disk.OS, Lease: testLease,
-			GetFreeBytes: f.freeBytes.Load, Load: f.loadFromSource, Probe: f.probeSource, Logger: slog.New(slog.DiscardHandler),
+			GetFreeBytes: f.freeBytes.Load, Fetch: f.fetchFromSource, Probe: f.probeSource, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var writer sync.WaitGroup
@@ -65,37 +68,26 @@ func runWithFixture(t *testing.T, freeBytes int64, test func(*testing.T, *fixtur
 		synctest.Wait()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		require.Zero(t, f.pinnedBytes, "every request has ended")
+		require.Zero(t, f.pendingBytes, "every request has ended")
 	})
 }
 
-func (f *fixture) loadFromSource(ctx context.Context, source exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
-	if source == fromPaused.Source {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	for index, item := range items {
-		if item.Key != readKey || f.isFreed.Load() {
+func (f *fixture) fetchFromSource(ctx context.Context, ranges []*fetch.Range) {
+	for _, requested := range ranges {
+		if requested.Extent.Replicas[0].ReadKey != readKey || f.isFreed.Load() {
+			requested.Failures = map[exnode.DepotID]error{sourceDepot.ID: depotclient.ErrAbsent}
 			continue
 		}
-		if item.Hashes == nil && item.OnHashes != nil {
-			item.OnHashes(extentHashes)
-		}
-		for blockIndex := item.FirstBlock; blockIndex < item.FirstBlock+item.BlockCount; blockIndex++ {
-			time.Sleep(blockTime)
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-			data := getBlocks(blockIndex, blockIndex+1)
+		for offset := requested.Offset; offset < requested.Offset+requested.Length && wait.Sleep(ctx, blockTime) == nil; offset += exnode.BlockSize {
+			data := extentData[offset:min(offset+exnode.BlockSize, extentLength)]
 			f.fetchedBytes.Add(int64(len(data)))
-			_ = deliver(index, int64(blockIndex)*exnode.BlockSize, data)
+			assert.NoError(f.t, requested.OnBlock(offset, data, extentHashes))
 		}
 	}
-	return nil, nil
 }
 
 func (f *fixture) probeSource(_ context.Context, source exnode.Depot, keys []exnode.ReadKey) ([]depotclient.Allocation, error) {
-	assert.Equal(f.t, fromSource.Source, source)
+	assert.Equal(f.t, sourceDepot, source)
 	assert.Equal(f.t, []exnode.ReadKey{readKey}, keys)
 	switch {
 	case f.isUnreachable.Load():
@@ -112,18 +104,42 @@ func getBlocks(first, end int) []byte {
 }
 
 func newItem(first, end int) wire.CachedLoadItem {
-	return wire.CachedLoadItem{Digest: extentHashes.Digest(), CacheKey: readKey, LoadItem: wire.LoadItem{
-		Key: readKey, AllocationLength: extentLength, Offset: int64(first) * exnode.BlockSize, Length: int64(len(getBlocks(first, end))), WithHashes: true,
-	}}
+	return wire.CachedLoadItem{
+		Digest: extentHashes.Digest(), CacheSources: wire.CacheSources{Replicas: []exnode.Replica{{Depot: sourceDepot, ReadKey: readKey}}},
+		LoadItem: wire.LoadItem{
+			Key: readKey, AllocationLength: extentLength, Offset: int64(first) * exnode.BlockSize, Length: int64(len(getBlocks(first, end))), WithHashes: true,
+		},
+	}
+}
+
+// newPeerItem has no sources.
+func newPeerItem(first, end int) wire.CachedLoadItem {
+	item := newItem(first, end)
+	item.Replicas = nil
+	return item
 }
 
 func buildResponse(first, end int) []byte {
-	return slices.Concat([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_OK)}, extentHashes, getBlocks(first, end))
+	response := slices.Concat(outcomeOK, extentHashes)
+	for index := first; index < end; index++ {
+		response = append(append(response, outcomeOK...), getBlocks(index, index+1)...)
+	}
+	return response
 }
 
+// bufferedResponse counts keepalives instead of keeping them.
 type bufferedResponse struct {
 	bytes.Buffer
-	firstBlockAt time.Time
+	firstBlockAt   time.Time
+	keepaliveCount int
+}
+
+func (r *bufferedResponse) Write(data []byte) (int, error) {
+	if bytes.Equal(data, []byte{wire.Keepalive}) {
+		r.keepaliveCount++
+		return 1, nil
+	}
+	return r.Buffer.Write(data)
 }
 
 func (r *bufferedResponse) Flush() error {
@@ -133,40 +149,42 @@ func (r *bufferedResponse) Flush() error {
 	return nil
 }
 
-func (f *fixture) runRequest(ctx context.Context, options wire.CachedLoadOptions, items ...wire.CachedLoadItem) (wire.CacheResult, *bufferedResponse, error) {
-	request, err := f.BeginRequest(ctx, options, items)
-	if err != nil {
-		return "", nil, err
-	}
-	defer request.Close()
+func (f *fixture) serveItems(items ...wire.CachedLoadItem) *bufferedResponse {
 	response := &bufferedResponse{}
-	return request.Result, response, request.WriteResponse(response)
+	assert.NoError(f.t, f.Serve(f.t.Context(), wire.CachedLoad{Items: items}, false, response))
+	return response
 }
 
-// checkRead may be called on any goroutine.
-func (f *fixture) checkRead(options wire.CachedLoadOptions, first, end int) wire.CacheResult {
-	result, response, err := f.runRequest(f.t.Context(), options, newItem(first, end))
-	if assert.NoError(f.t, err) {
-		assert.True(f.t, bytes.Equal(buildResponse(first, end), response.Bytes()), "blocks %d to %d differ", first, end)
-	}
-	return result
+// checkRead may be called on any goroutine. It returns the bytes that were fetched meanwhile.
+func (f *fixture) checkRead(first, end int) (fetchedBytes int64) {
+	before := f.fetchedBytes.Load()
+	assert.True(f.t, bytes.Equal(buildResponse(first, end), f.serveItems(newItem(first, end)).Bytes()), "blocks %d to %d differ", first, end)
+	return f.fetchedBytes.Load() - before
 }
 
-func (f *fixture) listSegmentPaths() []string {
+func (f *fixture) listFilePaths() []string {
 	synctest.Wait()
 	paths, err := filepath.Glob(filepath.Join(f.config.Directory, "*"))
 	require.NoError(f.t, err)
 	return paths
 }
 
-func TestMissIsStreamedWhileItIsFetched(t *testing.T) {
+func TestMissIsStreamedWithKeepalivesWhileItIsFetched(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		startedAt := time.Now()
-		result, response, err := f.runRequest(t.Context(), fromSource, newItem(0, blockCount))
-		require.NoError(t, err)
-		require.Equal(t, wire.CacheMiss, result)
+		response := f.serveItems(newItem(0, blockCount))
 		require.Equal(t, blockTime, response.firstBlockAt.Sub(startedAt))
 		require.Equal(t, blockCount*blockTime, time.Since(startedAt))
+		require.EqualValues(t, blockCount*blockTime/wire.ProgressInterval, response.keepaliveCount)
+	})
+}
+
+func TestFirstFormIsAnsweredLikeALoad(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		response := &bufferedResponse{}
+		require.NoError(t, f.Serve(t.Context(), wire.CachedLoad{Items: []wire.CachedLoadItem{newItem(0, 0), newItem(3, blockCount)}}, true, response))
+		require.True(t, bytes.Equal(slices.Concat(outcomeOK, extentHashes, outcomeOK, extentHashes, getBlocks(3, blockCount)), response.Bytes()))
+		require.Zero(t, response.keepaliveCount)
 	})
 }
 
@@ -180,103 +198,98 @@ func TestOverlappingReadsFetchEachBlockOnce(t *testing.T) {
 					first := random.IntN(blockCount)
 					end := first + 1 + random.IntN(min(8, blockCount-first))
 					requestedBytes += int64(len(getBlocks(first, end)))
-					readers.Go(func() { f.checkRead(fromSource, first, end) })
+					readers.Go(func() { f.checkRead(first, end) })
 					time.Sleep(time.Duration(random.Int64N(int64(blockTime))))
 				}
-				f.checkRead(fromSource, 0, blockCount)
+				f.checkRead(0, blockCount)
 				readers.Wait()
-				require.Equal(t, wire.CacheHit, f.checkRead(fromPaused, 0, blockCount))
+				require.Equal(t, freeBytes > 0, len(f.listFilePaths()) > 0)
+				require.Zero(t, f.checkRead(0, blockCount))
 				require.EqualValues(t, extentLength, f.fetchedBytes.Load())
-				require.Equal(t, freeBytes > 0, len(f.listSegmentPaths()) > 0)
-				require.Equal(t, Status{SizeBytes: min(freeBytes, int64(extentLength+len(extentHashes))), HitBytes: requestedBytes, MissBytes: extentLength}, f.GetStatus())
+				require.Equal(t, Status{SizeBytes: f.GetSize(), HitBytes: requestedBytes, MissBytes: extentLength}, f.GetStatus())
+				require.InDelta(t, min(freeBytes, extentLength), f.GetSize(), 2*fileOverhead)
+				require.Equal(t, freeBytes > 0, len(f.blocks) == 0, "a block on the disk has no entry in memory")
 			})
 		})
 	}
 }
 
-func TestDigestAloneUnlocksNothing(t *testing.T) {
+func TestPeerGetsOnlyWhatIsCachedOrBeingLoaded(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		f.checkRead(fromSource, 0, blockCount)
-		guessed := newItem(0, 2)
-		guessed.Key, guessed.CacheKey = exnode.NewManageKey().ReadKey(), exnode.NewManageKey().ReadKey()
-		_, response, err := f.runRequest(t.Context(), fromSource, guessed, newItem(1, 2))
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(append([]byte{byte(pb.ItemOutcome_ITEM_OUTCOME_IO_ERROR)}, buildResponse(1, 2)...), response.Bytes()))
+		require.Equal(t, outcomeFailed, f.serveItems(newPeerItem(0, 8)).Bytes())
+		go f.checkRead(0, 4)
+		synctest.Wait()
+		require.True(t, bytes.Equal(append(buildResponse(2, 4), outcomeFailed...), f.serveItems(newPeerItem(2, 8)).Bytes()))
+		require.EqualValues(t, 4*exnode.BlockSize, f.fetchedBytes.Load())
 	})
 }
 
-func TestSharedFetchIsContinuedWhenItsReaderLeaves(t *testing.T) {
+func TestDigestAloneUnlocksNothingAndAnAbsentSourceIsNamed(t *testing.T) {
+	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
+		f.checkRead(0, blockCount)
+		guessed, fromPeer, key := newItem(0, 2), newPeerItem(0, 2), exnode.NewManageKey().ReadKey()
+		guessed.Key, guessed.Replicas[0].ReadKey, fromPeer.Key = key, key, key
+		id := key.AllocationID()
+		require.True(t, bytes.Equal(slices.Concat(outcomeFailed, outcomeFailed, buildResponse(1, 2), id[:]), f.serveItems(guessed, fromPeer, newItem(1, 2)).Bytes()))
+	})
+}
+
+func TestSharedFillIsContinuedWhenItsReaderLeaves(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*blockTime+1)
 		defer cancel()
-		go func() { _, _, _ = f.runRequest(ctx, fromSource, newItem(0, blockCount)) }()
+		go func() {
+			_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newItem(0, blockCount)}}, false, &bufferedResponse{})
+		}()
 		synctest.Wait()
-		require.Equal(t, wire.CacheShared, f.checkRead(fromSource, 0, blockCount))
-		require.EqualValues(t, extentLength, f.fetchedBytes.Load())
-	})
-}
-
-func TestBlocksFetchedForACancelledRequestCountAsMisses(t *testing.T) {
-	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		request, err := f.BeginRequest(t.Context(), fromSource, []wire.CachedLoadItem{newItem(0, blockCount)})
-		require.NoError(t, err)
-		time.Sleep(10*blockTime + 1)
-		request.Close()
-		f.checkRead(fromSource, 0, blockCount)
+		require.EqualValues(t, extentLength, f.checkRead(0, blockCount))
 		require.EqualValues(t, extentLength, f.GetStatus().MissBytes)
-	})
-}
-
-func TestLaterAttemptReplacesAPausedSourceForAllReaders(t *testing.T) {
-	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		var readers sync.WaitGroup
-		readers.Go(func() { f.checkRead(fromPaused, 0, blockCount) })
-		synctest.Wait()
-		for range 4 {
-			readers.Go(func() { f.checkRead(wire.CachedLoadOptions{Source: fromSource.Source, Attempt: 1}, 0, blockCount) })
-		}
-		readers.Wait()
-		require.EqualValues(t, extentLength, f.fetchedBytes.Load())
 	})
 }
 
 func TestReadsDoNotExtendTheLease(t *testing.T) {
 	for freeBytes, lifetime := range map[int64]time.Duration{1 << 30: testLease, 0: maxBacklogAge} {
 		runWithFixture(t, freeBytes, func(t *testing.T, f *fixture) {
-			f.checkRead(fromSource, 0, 4)
+			f.checkRead(0, 4)
 			time.Sleep(lifetime - time.Second)
-			require.Equal(t, wire.CacheHit, f.checkRead(fromSource, 0, 4))
+			require.Zero(t, f.checkRead(0, 4))
 			time.Sleep(2 * time.Second)
-			require.Empty(t, f.listSegmentPaths())
-			require.Equal(t, wire.CacheMiss, f.checkRead(fromSource, 0, 4))
+			require.Empty(t, f.listFilePaths())
+			require.Positive(t, f.checkRead(0, 4))
 		})
 	}
 }
 
-func TestOldestBlocksAreEvictedAsFreeSpaceShrinks(t *testing.T) {
-	runWithFixture(t, extentLength, func(t *testing.T, f *fixture) {
-		f.checkRead(fromSource, 0, blockCount)
-		for _, freeBytes := range []int64{extentLength, extentLength / 2} {
-			f.freeBytes.Store(freeBytes)
+// newNumberedItem is the whole extent under a key of its own.
+func newNumberedItem(number int) wire.CachedLoadItem {
+	item := newItem(0, blockCount)
+	item.Key = exnode.ReadKey{1, byte(number)}
+	return item
+}
+
+func TestOldestExtentsAreEvictedAsFreeSpaceShrinks(t *testing.T) {
+	runWithFixture(t, 9*extentLength, func(t *testing.T, f *fixture) {
+		requireCached := func(expected ...int) {
 			time.Sleep(2 * trimInterval)
-			var fileBytes int64
-			for _, path := range f.listSegmentPaths() {
-				info, err := os.Stat(path)
-				require.NoError(t, err)
-				fileBytes += info.Size()
+			require.Len(t, f.listFilePaths(), len(expected))
+			for number := range 6 {
+				item := newNumberedItem(number)
+				item.Replicas = nil
+				require.Equal(t, slices.Contains(expected, number), bytes.Equal(buildResponse(0, blockCount), f.serveItems(item).Bytes()), "extent %d", number)
 			}
-			require.Equal(t, fileBytes, f.GetSize())
-			require.LessOrEqual(t, fileBytes, freeBytes/freeSpaceDivisor)
-			require.Greater(t, fileBytes, freeBytes/freeSpaceDivisor/2)
 		}
-		fetchedBytes := f.fetchedBytes.Load()
-		f.checkRead(fromSource, blockCount-4, blockCount)
-		require.Equal(t, fetchedBytes, f.fetchedBytes.Load())
-		require.Equal(t, wire.CacheMiss, f.checkRead(fromSource, 0, 4))
+		for number := range 6 {
+			f.serveItems(newNumberedItem(number))
+		}
+		requireCached(2, 3, 4, 5)
+		f.freeBytes.Store(5 * extentLength)
+		requireCached(4, 5)
+		f.Evict(1)
+		requireCached(5)
 	})
 }
 
-func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
+func TestDamagedFileIsFetchedAgain(t *testing.T) {
 	for name, damageFile := range map[string]func(string) error{
 		"removed":     os.Remove,
 		"truncated":   func(path string) error { return os.Truncate(path, 100_000) },
@@ -284,53 +297,34 @@ func TestDamagedSegmentIsFetchedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-				f.checkRead(fromSource, 0, blockCount)
-				require.NoError(t, damageFile(f.listSegmentPaths()[0]))
-				f.checkRead(fromSource, 0, blockCount)
-				require.Greater(t, f.fetchedBytes.Load(), int64(extentLength))
+				f.checkRead(0, blockCount)
+				require.NoError(t, damageFile(f.listFilePaths()[0]))
+				require.Positive(t, f.checkRead(0, blockCount))
 			})
 		})
 	}
 }
 
-func TestRequestsBeyondTheMemoryLimitAreRefused(t *testing.T) {
-	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		var requests []*Request
-		for {
-			item := newItem(0, blockCount)
-			item.CacheKey = exnode.NewManageKey().ReadKey()
-			request, err := f.BeginRequest(t.Context(), fromPaused, []wire.CachedLoadItem{item})
-			if err != nil {
-				require.ErrorIs(t, err, ErrBusy)
-				break
-			}
-			requests = append(requests, request)
+func TestRequestsBeyondTheMemoryLimitWait(t *testing.T) {
+	runWithFixture(t, 0, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithTimeout(t.Context(), blockTime/2)
+		defer cancel()
+		for number := range 2 * maxPendingBytes / extentLength {
+			go func() {
+				_ = f.Serve(ctx, wire.CachedLoad{Items: []wire.CachedLoadItem{newNumberedItem(number)}}, false, &bufferedResponse{})
+			}()
 		}
-		require.InDelta(t, maxPinnedBytes/extentLength, len(requests), 1)
-		for _, request := range requests {
-			request.Close()
-		}
-		require.Equal(t, wire.CacheMiss, f.checkRead(fromSource, 0, blockCount))
+		synctest.Wait()
+		f.mutex.Lock()
+		assert.InDelta(t, maxPendingBytes, f.pendingBytes, extentLength)
+		f.mutex.Unlock()
+		f.checkRead(0, blockCount)
 	})
 }
 
-func TestSharedBlocksCountOnceTowardTheMemoryLimit(t *testing.T) {
-	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
-		var requests []*Request
-		for range 4 * maxPinnedBytes / extentLength {
-			request, err := f.BeginRequest(t.Context(), fromPaused, []wire.CachedLoadItem{newItem(0, blockCount)})
-			require.NoError(t, err)
-			requests = append(requests, request)
-		}
-		for _, request := range requests {
-			request.Close()
-		}
-	})
-}
-
-func TestRunDeletesOnlyOldSegments(t *testing.T) {
+func TestRunDeletesOnlyOldCacheFiles(t *testing.T) {
 	directory := t.TempDir()
-	for _, name := range []string{"00000001" + segmentSuffix, "notes.txt"} {
+	for _, name := range []string{"00000001" + fileSuffix, "notes.txt"} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -344,9 +338,7 @@ func TestRunDeletesOnlyOldSegments(t *testing.T) {
 func TestExtentIsDeletedOnceItsSourceHasFreedIt(t *testing.T) {
 	runWithFixture(t, 1<<30, func(t *testing.T, f *fixture) {
 		isServed := func() bool {
-			_, response, err := f.runRequest(t.Context(), fromSource, newItem(0, blockCount))
-			require.NoError(t, err)
-			return bytes.Equal(buildResponse(0, blockCount), response.Bytes())
+			return bytes.Equal(buildResponse(0, blockCount), f.serveItems(newItem(0, blockCount)).Bytes())
 		}
 		require.True(t, isServed())
 		time.Sleep(2 * minRevalidationInterval)

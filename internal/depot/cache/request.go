@@ -1,9 +1,10 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"hash/crc32"
 	"io"
 	"sync"
 	"time"
@@ -12,223 +13,190 @@ import (
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
-// maxReplans bounds how often one request fetches blocks that were lost after it had found them.
-const maxReplans = 8
-
-var (
-	// ErrBusy means that the requests in progress have reached the memory limit.
-	ErrBusy = errors.New("the cache has too many requests in progress")
-
-	errNotFetched = errors.New("the block could not be loaded from the source")
+const (
+	// No fill starts while maxPendingBytes are being loaded. Requests then wait.
+	maxPendingBytes = 512 << 20
+	// maxFillsPerRequest bounds how often one request loads blocks that were lost after it had found them.
+	maxFillsPerRequest = 8
 )
 
-// Response receives the body of a load response.
+var errNotLoaded = errors.New("the block could not be loaded from any source")
+
+// Response receives the body of a response.
 type Response interface {
 	io.Writer
 	// Flush is called before each wait for a source.
 	Flush() error
 }
 
-// Request is one reader's load. It is not safe for concurrent use.
-type Request struct {
-	// Result describes the blocks as they were when the request began.
-	Result wire.CacheResult
-
-	cache         *Cache
-	ctx           context.Context
-	cancel        context.CancelFunc
-	options       wire.CachedLoadOptions
-	parts         []part // those not yet written, in the order of the response
-	overheadBytes int64
-	replanCount   int
-	fetches       sync.WaitGroup
-	reader        segmentReader
+// request is one reader's load.
+type request struct {
+	wire.CachedLoad
+	cache    *Cache
+	ctx      context.Context
+	response Response
+	isV1     bool
+	// parts has the hash list and the blocks of each item that are not yet written.
+	parts       [][]part
+	fills       []*fill
+	activeFills sync.WaitGroup
+	file        fileHandle
+	buffer      *[maxRecordSize]byte
+	keepalives  *time.Ticker
+	hasOutput   bool // a block or a keepalive has been written
 }
 
 // part is a block or a hash list in a response.
 type part struct {
-	key       blockKey
-	itemIndex int
-	sourceKey exnode.ReadKey
-	block     *block
-	isMiss    bool // the request itself fetches it
+	key     blockKey
+	claimed *block // nil unless the request itself loads it
 }
 
-// BeginRequest starts to fetch the blocks of valid items that are neither cached nor pending. The caller must call Close.
-func (c *Cache) BeginRequest(ctx context.Context, options wire.CachedLoadOptions, items []wire.CachedLoadItem) (*Request, error) {
-	r := &Request{cache: c, options: options, reader: segmentReader{cache: c}}
-	for itemIndex, item := range items {
-		addPart := func(index int) {
-			r.parts = append(r.parts, part{key: blockKey{extentKey{item.CacheKey, item.Digest, item.AllocationLength}, index}, itemIndex: itemIndex, sourceKey: item.Key})
-		}
-		if item.WithHashes {
-			addPart(hashesIndex)
-		}
-		for offset := item.Offset; offset < item.Offset+item.Length; offset += exnode.BlockSize {
-			addPart(int(offset / exnode.BlockSize))
-		}
+// Serve answers a valid load in the format of [wire.CachedLoadPath], or of [wire.CachedLoadV1Path] if isV1. It
+// writes each block as soon as it has arrived. When it returns, its fills end, and the requests that
+// shared them load the remaining blocks themselves. After an error the response is incomplete.
+func (c *Cache) Serve(ctx context.Context, load wire.CachedLoad, isV1 bool, response Response) error {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &request{
+		CachedLoad: load, cache: c, ctx: ctx, response: response, isV1: isV1, file: fileHandle{cache: c},
+		buffer: recordBuffers.Get().(*[maxRecordSize]byte), keepalives: time.NewTicker(wire.ProgressInterval),
 	}
-	r.overheadBytes = int64(len(r.parts)) * partOverhead
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.pinnedBytes+r.overheadBytes+r.sumPinCostsLocked() > maxPinnedBytes {
-		return nil, ErrBusy
+	defer recordBuffers.Put(r.buffer)
+	defer r.file.close()
+	defer r.activeFills.Wait()
+	defer cancel()
+	for _, item := range load.Items {
+		r.parts = append(r.parts, listParts(item))
 	}
-	c.pinnedBytes += r.overheadBytes
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.Result = r.planPartsLocked()
-	return r, nil
-}
-
-func (r *Request) sumPinCostsLocked() (byteCount int64) {
-	now := time.Now()
-	for _, planned := range r.parts {
-		if found := r.cache.findLocked(planned.key, now); found != nil {
-			byteCount += found.getPinCost()
-		} else {
-			byteCount += planned.key.getLength()
-		}
-	}
-	return byteCount
-}
-
-// removeParts drops the first count parts, and their references to blocks.
-func (r *Request) removeParts(count int) {
-	r.cache.mutex.Lock()
-	defer r.cache.mutex.Unlock()
-	for _, removed := range r.parts[:count] {
-		r.cache.unpinLocked(removed.block)
-	}
-	clear(r.parts[:count])
-	r.parts = r.parts[count:]
-}
-
-// Close cancels the request's fetches. The requests that shared them fetch the remaining blocks themselves.
-func (r *Request) Close() {
-	r.cancel()
-	r.fetches.Wait()
-	r.reader.close()
-	r.removeParts(len(r.parts))
-	r.cache.mutex.Lock()
-	defer r.cache.mutex.Unlock()
-	r.cache.pinnedBytes -= r.overheadBytes
-}
-
-// planPartsLocked finds the block of each part that the request is not already fetching, and starts one fetch for those that need it.
-func (r *Request) planPartsLocked() wire.CacheResult {
-	c, started, now := r.cache, &fetch{cache: r.cache, options: r.options}, time.Now()
-	hasPending, hasOthers := false, false
-	for index := range r.parts {
-		planned := &r.parts[index]
-		if planned.isMiss {
-			continue
-		}
-		c.unpinLocked(planned.block)
-		if planned.block = c.findLocked(planned.key, now); planned.block == nil {
-			planned.block = &block{key: planned.key, done: make(chan struct{})}
-			c.blocks[planned.key], planned.isMiss = planned.block, true
-		} else if running := planned.block.fetch; running != nil {
-			planned.isMiss = running.options.Attempt < r.options.Attempt
-		}
-		c.pinLocked(planned.block)
-		if planned.isMiss {
-			planned.block.fetch = started
-			started.addBlock(planned.block, planned.sourceKey)
-		}
-		hasPending = hasPending || planned.block.fetch != nil
-		hasOthers = hasOthers || !planned.isMiss && planned.key.index != hashesIndex
-	}
-	if len(started.items) > 0 {
-		r.fetches.Go(func() { started.run(r.ctx) })
-	}
-	switch {
-	case !hasPending:
-		return wire.CacheHit
-	case hasOthers:
-		return wire.CacheShared
-	default:
-		return wire.CacheMiss
-	}
-}
-
-// WriteResponse writes each block as soon as it has arrived. An item whose first part cannot be had gets the
-// outcome IO_ERROR. A later failure is returned, since the format cannot express it, and must end the response.
-func (r *Request) WriteResponse(response Response) error {
-	for len(r.parts) > 0 {
-		if err := r.writeItem(response, r.parts[0].itemIndex); err != nil {
+	r.startFill()
+	for itemIndex := range load.Items {
+		if err := r.writeItem(itemIndex); err != nil {
 			return err
+		}
+	}
+	return r.writeSuspects()
+}
+
+func listParts(item wire.CachedLoadItem) (parts []part) {
+	extent := extentKey{item.Key, item.Digest, item.AllocationLength}
+	if item.WithHashes {
+		parts = append(parts, part{key: blockKey{extent, hashesIndex}})
+	}
+	for offset := item.Offset; offset < item.Offset+item.Length; offset += exnode.BlockSize {
+		parts = append(parts, part{key: blockKey{extent, int(offset / exnode.BlockSize)}})
+	}
+	return parts
+}
+
+// startFill loads the unwritten parts that are neither cached nor pending. It returns false if too many bytes are pending.
+func (r *request) startFill() bool {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	if r.cache.pendingBytes >= maxPendingBytes {
+		return false
+	}
+	started := &fill{cache: r.cache, depot: r.Cache}
+	for index, item := range r.Items {
+		if len(item.Replicas) > 0 {
+			started.claimItemLocked(item, r.parts[index])
+		}
+	}
+	if len(started.ranges) > 0 {
+		r.fills = append(r.fills, started)
+		r.activeFills.Go(func() { started.run(r.ctx) })
+	}
+	return true
+}
+
+// writeItem ends an item with the outcome IO_ERROR at the first part that cannot be loaded.
+func (r *request) writeItem(itemIndex int) error {
+	parts := r.parts[itemIndex]
+	defer func() { r.parts[itemIndex] = nil }()
+	for index := range parts {
+		r.parts[itemIndex] = parts[index:]
+		data, readErr := r.readPart(&parts[index], len(r.Items[itemIndex].Replicas) > 0)
+		hasOutcome := index == 0 || !r.isV1
+		if readErr != nil && (!hasOutcome || !errors.Is(readErr, errNotLoaded)) {
+			return readErr
+		}
+		if hasOutcome {
+			if _, err := r.response.Write([]byte{byte(wire.EncodeOutcome(readErr))}); err != nil || readErr != nil {
+				return err
+			}
+		}
+		if _, err := r.response.Write(data); err != nil {
+			return err
+		}
+		if parts[index].key.index != hashesIndex {
+			r.hasOutput = true
+			if parts[index].claimed == nil {
+				r.cache.hitBytes.Add(int64(len(data)))
+			}
 		}
 	}
 	return nil
 }
 
-func (r *Request) writeItem(response Response, itemIndex int) error {
-	hasMoreParts := func() bool { return len(r.parts) > 0 && r.parts[0].itemIndex == itemIndex }
-	data, err := r.readFirstPart(response)
-	if err != nil && !errors.Is(err, errNotFetched) {
-		return err
-	}
-	if _, err := response.Write([]byte{byte(wire.EncodeOutcome(err))}); err != nil {
-		return err
-	}
-	if err != nil {
-		for hasMoreParts() {
-			r.removeParts(1)
+// readPart returns bytes that are valid until its next call.
+func (r *request) readPart(next *part, hasSources bool) ([]byte, error) {
+	length := next.key.getLength()
+	for record := r.buffer[:length+crc32.Size]; ; {
+		r.cache.mutex.Lock()
+		found, file := r.cache.findLocked(next.key)
+		var pending <-chan struct{}
+		if found != nil {
+			pending = found.done
+			copy(record, found.record)
 		}
-		return nil
-	}
-	for {
-		if _, err := response.Write(data); err != nil {
-			return err
+		hasFailed := next.claimed != nil && next.claimed.loadedAt.IsZero()
+		r.cache.mutex.Unlock()
+		switch {
+		case pending != nil:
+		case found != nil, file != nil && r.file.readRecord(file, next.key, record):
+			return record[:length], nil
+		case !hasSources, hasFailed, len(r.fills) == maxFillsPerRequest:
+			return nil, errNotLoaded
+		case r.startFill(): // another request's fill has failed, or the block was evicted or damaged
+			continue
 		}
-		if written := r.parts[0]; !written.isMiss && written.key.index != hashesIndex {
-			r.cache.hitBytes.Add(int64(len(data)))
-		}
-		r.removeParts(1)
-		if !hasMoreParts() {
-			return nil
-		}
-		if data, err = r.readFirstPart(response); err != nil {
-			return fmt.Errorf("item %d: %w", itemIndex, err)
-		}
-	}
-}
-
-// readFirstPart returns bytes that are valid until its next call.
-func (r *Request) readFirstPart(response Response) ([]byte, error) {
-	for first := &r.parts[0]; ; r.replanCount++ {
-		if err := r.waitForBlock(first.block, response); err != nil {
+		// A request without sources comes from a cache that has others to turn to, and needs no keepalive.
+		if err := r.waitForBlock(pending, hasSources && !r.isV1); err != nil {
 			return nil, err
 		}
-		data, wasFetched := r.reader.readBlock(first.block)
-		if data != nil {
-			return data, nil
-		}
-		if first.isMiss && !wasFetched || r.replanCount == maxReplans {
-			return nil, errNotFetched
-		}
-		// Another request's fetch failed, or the block was evicted or damaged.
-		first.isMiss = false
-		r.cache.mutex.Lock()
-		r.planPartsLocked()
-		r.cache.mutex.Unlock()
 	}
 }
 
-func (r *Request) waitForBlock(awaited *block, response Response) error {
-	r.cache.mutex.Lock()
-	done := awaited.done
-	r.cache.mutex.Unlock()
-	if done == nil {
-		return nil
-	}
-	if err := response.Flush(); err != nil {
-		return err
+// waitForBlock returns when pending, which may be nil, is closed, or when a keepalive is due.
+func (r *request) waitForBlock(pending <-chan struct{}, sendsKeepalive bool) error {
+	if r.hasOutput { // the first bytes that are flushed decide whether the response is compressed
+		if err := r.response.Flush(); err != nil {
+			return err
+		}
 	}
 	select {
-	case <-done:
-		return nil
+	case <-pending:
 	case <-r.ctx.Done():
-		return r.ctx.Err()
+	case <-r.keepalives.C:
+		if sendsKeepalive {
+			_, err := r.response.Write([]byte{wire.Keepalive})
+			r.hasOutput = true
+			return err
+		}
 	}
+	return r.ctx.Err()
+}
+
+// writeSuspects lets the reader report the bad replicas that the fills met, since a depot does not know their file.
+func (r *request) writeSuspects() error {
+	if r.isV1 || len(r.fills) == 0 {
+		return nil
+	}
+	flushErr := r.response.Flush()
+	r.activeFills.Wait()
+	var ids []byte
+	for _, finished := range r.fills {
+		ids = finished.appendSuspects(ids)
+	}
+	_, err := r.response.Write(ids)
+	return cmp.Or(flushErr, err)
 }

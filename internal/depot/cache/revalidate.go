@@ -3,10 +3,9 @@ package cache
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -14,73 +13,60 @@ import (
 )
 
 const (
-	// The wait between two revalidations is minRevalidationInterval and revalidationTimePerKey for each
+	// The wait between two revalidations is minRevalidationInterval and revalidationTimePerFile for each
 	// cached extent, which keeps their traffic below 1 Mbit/s.
 	minRevalidationInterval = 30 * time.Second
-	revalidationTimePerKey  = time.Millisecond
-	probeTimeout            = 2 * time.Minute
+	revalidationTimePerFile = time.Millisecond
 )
 
-// ProbeFunc is [depotclient.Client.Probe].
-type ProbeFunc func(context.Context, exnode.Depot, []exnode.ReadKey) ([]depotclient.Allocation, error)
-
-// origin is the replica from which a block was fetched.
+// origin is a replica of a cached extent.
 type origin struct {
-	source exnode.Depot
-	key    exnode.ReadKey
+	depot unique.Handle[exnode.Depot]
+	key   exnode.ReadKey
 }
 
-// segmentsByKey has the segments with blocks of each replica on one source.
-type segmentsByKey map[exnode.ReadKey][]*segment
+// listOrigins omits the replicas that the catalog lists as absent.
+func listOrigins(replicas []exnode.Replica) (origins []origin) {
+	for _, replica := range replicas {
+		if replica.State != exnode.StateAbsent {
+			origins = append(origins, origin{unique.Make(replica.Depot), replica.ReadKey})
+		}
+	}
+	return origins
+}
 
-// revalidateSegments deletes the segments that have a block of a freed replica, so that a purged file does not
-// outlive its replicas. A source that does not answer still has its replica, or will expire it. It runs until ctx ends.
-func (c *Cache) revalidateSegments(ctx context.Context) {
-	for keyCount := 0; wait.Sleep(ctx, minRevalidationInterval+time.Duration(keyCount)*revalidationTimePerKey) == nil; {
+// revalidateFiles deletes the extents of which a replica was freed, so that a purged file does not outlive its replicas.
+// Each round asks the next replica of each extent, since a depot may not answer. It runs until ctx ends.
+func (c *Cache) revalidateFiles(ctx context.Context) {
+	for round, interval := 0, minRevalidationInterval; wait.Sleep(ctx, interval) == nil; round++ {
+		c.mutex.Lock()
+		files := c.files.Values()
+		c.mutex.Unlock()
+		interval = minRevalidationInterval + time.Duration(len(files))*revalidationTimePerFile
+		filesByDepot, keysByDepot := map[exnode.Depot][]*extentFile{}, map[exnode.Depot][]exnode.ReadKey{}
+		for _, file := range files {
+			if len(file.origins) > 0 {
+				asked := file.origins[round%len(file.origins)]
+				depot := asked.depot.Value()
+				filesByDepot[depot], keysByDepot[depot] = append(filesByDepot[depot], file), append(keysByDepot[depot], asked.key)
+			}
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, interval)
 		var probes sync.WaitGroup
-		keyCount = 0
-		for source, holders := range c.indexSegmentsByOrigin() {
-			keyCount += len(holders)
-			probes.Go(func() { c.evictFreedReplicas(ctx, source, holders) })
+		for depot, keys := range keysByDepot {
+			probes.Go(func() { c.evictFreedExtents(probeCtx, depot, keys, filesByDepot[depot]) })
 		}
 		probes.Wait()
+		cancel()
 	}
 }
 
-// indexSegmentsByOrigin holds the mutex for one segment at a time.
-func (c *Cache) indexSegmentsByOrigin() map[exnode.Depot]segmentsByKey {
-	c.mutex.Lock()
-	segments := slices.Clone(c.segments)
-	c.mutex.Unlock()
-	index := map[exnode.Depot]segmentsByKey{}
-	for _, holder := range segments {
-		origins := map[*origin]struct{}{}
-		c.mutex.Lock()
-		for _, cached := range holder.blocks {
-			origins[cached.origin] = struct{}{}
-		}
-		c.mutex.Unlock()
-		for replica := range origins {
-			if index[replica.source] == nil {
-				index[replica.source] = segmentsByKey{}
-			}
-			index[replica.source][replica.key] = append(index[replica.source][replica.key], holder)
-		}
-	}
-	return index
-}
-
-func (c *Cache) evictFreedReplicas(ctx context.Context, source exnode.Depot, holders segmentsByKey) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	keys, isStale := slices.Collect(maps.Keys(holders)), map[*segment]bool{}
-	allocations, _ := c.config.Probe(ctx, source, keys) // the next revalidation is the retry
+// evictFreedExtents takes one of files for each of keys.
+func (c *Cache) evictFreedExtents(ctx context.Context, depot exnode.Depot, keys []exnode.ReadKey, files []*extentFile) {
+	allocations, _ := c.config.Probe(ctx, depot, keys) // the next round is the retry
 	for index, allocation := range allocations {
 		if errors.Is(allocation.Err, depotclient.ErrAbsent) {
-			for _, holder := range holders[keys[index]] {
-				isStale[holder] = true
-			}
+			c.evictFile(files[index])
 		}
 	}
-	c.evictSegments(func(candidate *segment) bool { return isStale[candidate] })
 }

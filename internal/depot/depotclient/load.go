@@ -3,6 +3,7 @@ package depotclient
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,8 @@ type LoadItem struct {
 	Hashes exnode.BlockHashes
 	// OnHashes, if set, receives a transferred hash list as soon as it is verified, before any block.
 	OnHashes func(exnode.BlockHashes)
-	// CacheKey is for LoadThroughCache only. See [wire.CachedLoadItem].
-	CacheKey exnode.ReadKey
+	// Sources is for LoadThroughCache only.
+	Sources wire.CacheSources
 }
 
 // LoadResult is the result of one item.
@@ -67,7 +68,7 @@ func (c *Client) Ping(ctx context.Context, depot exnode.Depot) error {
 }
 
 func (c *Client) loadFromPath(ctx context.Context, depot exnode.Depot, path string, items []LoadItem, deliver DeliverFunc) ([]LoadResult, error) {
-	return c.runLoad(ctx, depot, path, loadCall{items: items, deliver: deliver, appendItem: appendLoadItem})
+	return c.runLoad(ctx, depot, path, loadCall{items: items, deliver: deliver})
 }
 
 func (c *Client) runLoad(ctx context.Context, depot exnode.Depot, path string, call loadCall) ([]LoadResult, error) {
@@ -93,29 +94,35 @@ func (i LoadItem) encode() wire.LoadItem {
 	return wire.LoadItem{Key: i.Key, AllocationLength: i.Length, Offset: offset, Length: length, WithHashes: i.Hashes == nil && !isOnlyBlock}
 }
 
-func appendLoadItem(buffer []byte, item LoadItem) ([]byte, error) {
-	return wire.AppendLoadItem(buffer, item.encode()), item.encode().Validate()
+type loadCall struct {
+	policy    *compression.Policy
+	cached    *CachedLoad // nil for a load of replicas
+	items     []LoadItem
+	deliver   DeliverFunc
+	results   []LoadResult
+	itemIndex int // of the first unfinished item
+	body      *bufio.Reader
+	buffer    *[exnode.BlockSize]byte
 }
 
-type loadCall struct {
-	policy     *compression.Policy
-	appendItem func([]byte, LoadItem) ([]byte, error)
-	onAccepted func(http.Header) // optional
-	items      []LoadItem
-	deliver    DeliverFunc
-	results    []LoadResult
-	itemIndex  int // of the first unfinished item
-	body       *bufio.Reader
-	buffer     *[exnode.BlockSize]byte
+func (c *loadCall) encodeRequest() ([]byte, error) {
+	if c.cached != nil {
+		return c.cached.encodeRequest(c.items)
+	}
+	encoded := make([]byte, 0, len(c.items)*wire.LoadItemSize)
+	for index, item := range c.items {
+		if err := item.encode().Validate(); err != nil {
+			return nil, fmt.Errorf("item %d: %w", index, err)
+		}
+		encoded = wire.AppendLoadItem(encoded, item.encode())
+	}
+	return encoded, nil
 }
 
 func (c *loadCall) run(ctx context.Context, client addressedClient, url string) error {
-	encoded := make([]byte, 0, len(c.items)*wire.LoadItemSize)
-	for index, item := range c.items {
-		var err error
-		if encoded, err = c.appendItem(encoded, item); err != nil {
-			return callerError{fmt.Errorf("item %d: %w", index, err)}
-		}
+	encoded, err := c.encodeRequest()
+	if err != nil {
+		return callerError{err}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
@@ -132,9 +139,6 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 	if err := checkStatus(response); err != nil {
 		return err
 	}
-	if c.onAccepted != nil {
-		c.onAccepted(response.Header)
-	}
 	var body io.Reader = response.Body
 	if response.Header.Get("Content-Encoding") == compression.Coding {
 		frames := c.policy.NewReader(body)
@@ -148,21 +152,34 @@ func (c *loadCall) run(ctx context.Context, client addressedClient, url string) 
 			return err
 		}
 	}
+	if c.cached != nil {
+		c.cached.receiveSuspects(c.body)
+	}
 	_, _ = c.body.ReadByte() // the connection is reused only once the body has reported its end
 	return nil
 }
 
+// receiveOutcome reports whether more of the item follows.
+func (c *loadCall) receiveOutcome(item LoadItem, result *LoadResult) (isOK bool, err error) {
+	outcome, err := c.body.ReadByte()
+	for ; err == nil && outcome == wire.Keepalive && c.cached != nil; outcome, err = c.body.ReadByte() {
+		c.cached.OnKeepalive()
+	}
+	if err != nil {
+		return false, err
+	}
+	itemErr := wire.DecodeOutcome(pb.ItemOutcome(outcome))
+	if errors.Is(itemErr, ErrConflict) {
+		itemErr = fmt.Errorf("%w: its length is not %d", ErrCorrupt, item.Length)
+	}
+	result.Err = cmp.Or(result.Err, itemErr)
+	return itemErr == nil, nil
+}
+
 // receiveItem consumes the whole response to one item, even a corrupt one, so that the next can follow.
 func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
-	outcome, err := c.body.ReadByte()
-	if err != nil {
+	if isOK, err := c.receiveOutcome(item, result); !isOK {
 		return err
-	}
-	if result.Err = wire.DecodeOutcome(pb.ItemOutcome(outcome)); result.Err != nil {
-		if errors.Is(result.Err, ErrConflict) {
-			result.Err = fmt.Errorf("%w: its length is not %d", ErrCorrupt, item.Length)
-		}
-		return nil
 	}
 	requested := item.encode()
 	result.Hashes = item.Hashes
@@ -177,6 +194,11 @@ func (c *loadCall) receiveItem(item LoadItem, result *LoadResult) error {
 		}
 	}
 	for offset, end := requested.Offset, requested.Offset+requested.Length; offset < end; offset += exnode.BlockSize {
+		if c.cached != nil && (requested.WithHashes || offset > requested.Offset) {
+			if isOK, err := c.receiveOutcome(item, result); !isOK {
+				return err
+			}
+		}
 		block := c.buffer[:min(end-offset, exnode.BlockSize)]
 		if _, err := io.ReadFull(c.body, block); err != nil {
 			return err

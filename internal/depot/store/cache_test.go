@@ -18,7 +18,7 @@ func (c fileCache) GetSize() int64 {
 	return info.Size
 }
 
-func (c fileCache) Clear() { _ = os.Remove(string(c)) }
+func (c fileCache) Evict(int64) { _ = os.Remove(string(c)) }
 
 func TestCacheCountsAsFreeAndIsClearedForAStore(t *testing.T) {
 	runOnSmallFileSystem(t, func(t *testing.T, directory string) {

@@ -59,8 +59,8 @@ func (r *diskReserve) beginWrite(byteCount int64) error {
 	defer r.mutex.Unlock()
 	if r.allowanceBytes < byteCount || time.Since(r.readAt) > allowanceValidity {
 		usableBytes := max(0, r.readUsableBytes()-r.pendingBytes)
-		if usableBytes < byteCount && r.cache != nil {
-			r.cache.Clear()
+		for evictedBytes := byteCount; usableBytes < byteCount && r.getCacheSize() > 0; evictedBytes += min(evictedBytes, r.getCacheSize()) {
+			r.cache.Evict(evictedBytes)
 			usableBytes = max(0, r.readUsableBytes()-r.pendingBytes)
 		}
 		if usableBytes < byteCount {

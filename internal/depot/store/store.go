@@ -52,8 +52,8 @@ type Config struct {
 // Cache is data on the same disk whose space counts as free.
 type Cache interface {
 	GetSize() int64
-	// Clear returns that space to the file system.
-	Clear()
+	// Evict returns at least byteCount bytes of that space to the file system, or all of it.
+	Evict(byteCount int64)
 }
 
 // Store is safe for concurrent use.

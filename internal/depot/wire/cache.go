@@ -4,112 +4,155 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
-	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
-	// CachedLoadPath is the endpoint that loads from another depot through the site cache. Its response is that of LoadPath.
-	CachedLoadPath = "/v1/cached-load"
-	// CacheResultHeader has the CacheResult of a request. It is sent before the depot waits for anything.
-	CacheResultHeader = "Depotfs-Cache"
+	// CachedLoadPath is the endpoint that loads from other depots through the site cache. In its response, an outcome
+	// precedes each hash list and each block. After the items come the IDs of sources that were absent or corrupt.
+	CachedLoadPath = "/v2/cached-load"
+	// CachedLoadV1Path is the form with one source, whose response is that of LoadPath.
+	CachedLoadV1Path = "/v1/cached-load"
+	// Keepalive may precede an outcome. A cache that waits for a source sends one every ProgressInterval.
+	Keepalive = 0xff
 
-	// CachedLoadItemSize is the encoded size of a CachedLoadItem.
-	CachedLoadItemSize = LoadItemSize + exnode.HashSize + exnode.KeySize
 	// MaxCachedLoadItems is the most items in one request.
 	MaxCachedLoadItems = 1024
 	// MaxCachedLoadBytes bounds their ranges together, since those may be held in memory.
 	MaxCachedLoadBytes = 64 << 20
 )
 
-// CacheResult says where the blocks of a request come from.
-type CacheResult string
-
-// The results of a request.
-const (
-	CacheHit    CacheResult = "hit"    // the cache has all of them
-	CacheShared CacheResult = "shared" // some are being fetched for other requests
-	CacheMiss   CacheResult = "miss"   // all are fetched for this request
-)
-
-// CachedLoadOptions are the query parameters of a request.
-type CachedLoadOptions struct {
-	// Source holds the replicas that the items' keys name. Its site is not sent.
-	Source exnode.Depot
-	// Attempt is the number of the reader's earlier requests for these blocks that were
-	// late. A request does not wait for a fetch that was started with a lower number.
-	Attempt int
+// CachedLoad is a request to a cache.
+type CachedLoad struct {
+	Cache exnode.Depot
+	Items []CachedLoadItem
 }
 
-// EncodeQuery returns the query string.
-func (o CachedLoadOptions) EncodeQuery() string {
-	return url.Values{"source": {o.Source.ID.String()}, "address": {o.Source.Address}, "attempt": {strconv.Itoa(o.Attempt)}}.Encode()
-}
-
-// ParseCachedLoadOptions is the inverse of EncodeQuery.
-func ParseCachedLoadOptions(query url.Values) (CachedLoadOptions, error) {
-	id, err := exnode.ParseHex[exnode.DepotID](query.Get("source"))
-	if err != nil {
-		return CachedLoadOptions{}, fmt.Errorf("parameter source: %w", err)
-	}
-	address := query.Get("address")
-	parsed, urlErr := url.Parse("https://" + address)
-	if _, _, err := net.SplitHostPort(address); cmp.Or(err, urlErr) != nil || parsed.Host != address {
-		return CachedLoadOptions{}, fmt.Errorf("parameter address is %q, expected HOST:PORT", address)
-	}
-	attempt, err := strconv.ParseUint(query.Get("attempt"), 10, 8)
-	if err != nil {
-		return CachedLoadOptions{}, fmt.Errorf("parameter attempt is %q, expected 0 to 255", query.Get("attempt"))
-	}
-	return CachedLoadOptions{Source: exnode.Depot{ID: id, Address: address}, Attempt: int(attempt)}, nil
-}
-
-// CachedLoadItem is a LoadItem for the source depot, and the name of its extent in the cache.
+// CachedLoadItem is a range of whole blocks. Its Key is the least of the extent's read keys, so that
+// readers of different replicas share blocks. Cached blocks are served only to requests with the same key.
 type CachedLoadItem struct {
 	LoadItem
 	Digest exnode.Digest
-	// CacheKey is the least of the extent's read keys, so that readers of different
-	// replicas share blocks. Cached blocks are served only to requests with the same key.
-	CacheKey exnode.ReadKey
+	CacheSources
 }
 
-// Validate also checks that the range consists of whole blocks.
-func (i CachedLoadItem) Validate() error {
-	if end := i.Offset + i.Length; i.Offset%exnode.BlockSize != 0 || end%exnode.BlockSize != 0 && end != i.AllocationLength {
+// CacheSources says from where a cache may load the blocks that it lacks. The zero value allows no load.
+type CacheSources struct {
+	Replicas     []exnode.Replica
+	AvoidedSites []exnode.Site
+	// UsesPeers allows the caches of other sites too. Finding them can take a round trip.
+	UsesPeers bool
+}
+
+// Validate checks the items and the limits.
+func (l CachedLoad) Validate() error {
+	var byteCount int64
+	for index, item := range l.Items {
+		if err := item.validate(); err != nil {
+			return fmt.Errorf("item %d: %w", index, err)
+		}
+		byteCount += item.Length
+	}
+	if len(l.Items) > MaxCachedLoadItems || byteCount > MaxCachedLoadBytes {
+		return fmt.Errorf("request has %d items and %d bytes, the limits are %d and %d", len(l.Items), byteCount, MaxCachedLoadItems, MaxCachedLoadBytes)
+	}
+	return nil
+}
+
+func (i CachedLoadItem) validate() error {
+	end := i.Offset + i.Length
+	if end < i.Offset || i.Offset%exnode.BlockSize != 0 || end%exnode.BlockSize != 0 && end != i.AllocationLength {
 		return fmt.Errorf("range of %d bytes at offset %d does not consist of whole blocks", i.Length, i.Offset)
 	}
 	if i.Length == 0 && !i.WithHashes {
 		return errors.New("item asks for neither blocks nor hashes")
 	}
-	if i.CacheKey == (exnode.ReadKey{}) {
+	if i.Key == (exnode.ReadKey{}) {
 		return errors.New("cache key is zero, expected a read key of the extent")
 	}
-	return i.LoadItem.Validate()
+	return i.Validate()
 }
 
-// AppendCachedLoadItem appends the encoding of a valid item.
-func AppendCachedLoadItem(buffer []byte, item CachedLoadItem) []byte {
-	return append(append(AppendLoadItem(buffer, item.LoadItem), item.Digest[:]...), item.CacheKey[:]...)
+// EncodeDepot returns a message without a number.
+func EncodeDepot(depot exnode.Depot) *pb.Depot {
+	return &pb.Depot{Id: depot.ID[:], Site: string(depot.Site), Address: depot.Address}
 }
 
-// ParseCachedLoadItems decodes and validates the body of a request.
-func ParseCachedLoadItems(body []byte) ([]CachedLoadItem, error) {
-	var byteCount int64
-	items, err := parseRecords(body, CachedLoadItemSize, func(record []byte) (CachedLoadItem, error) {
+// Encode returns the body of a request to CachedLoadPath.
+func (l CachedLoad) Encode() ([]byte, error) {
+	message, numbers := &pb.CachedLoadRequest{Cache: EncodeDepot(l.Cache)}, map[exnode.Depot]uint32{}
+	for _, item := range l.Items {
+		extent := &pb.Extent{Length: item.AllocationLength, Digest: item.Digest[:]}
+		for _, replica := range item.Replicas {
+			if numbers[replica.Depot] == 0 {
+				added := EncodeDepot(replica.Depot)
+				added.Number = uint32(len(numbers) + 1)
+				message.Depots, numbers[replica.Depot] = append(message.Depots, added), added.Number
+			}
+			extent.Replicas = append(extent.Replicas, &pb.Replica{
+				DepotNumber: numbers[replica.Depot], ReadKey: replica.ReadKey[:], State: pbconv.EncodeReplicaState(replica.State),
+			})
+		}
+		message.Items = append(message.Items, &pb.CachedLoadItem{
+			Extent: extent, CacheKey: item.Key[:], Offset: item.Offset, Length: item.Length, WithHashes: item.WithHashes,
+			AvoidedSites: pbconv.ConvertStrings[string](item.AvoidedSites), UsesPeers: item.UsesPeers,
+		})
+	}
+	body, err := proto.Marshal(message)
+	return body, cmp.Or(err, l.Validate())
+}
+
+// ParseCachedLoad decodes and validates the body of a request to CachedLoadPath.
+func ParseCachedLoad(body []byte) (load CachedLoad, err error) {
+	message := &pb.CachedLoadRequest{}
+	if err := proto.Unmarshal(body, message); err != nil {
+		return load, err
+	}
+	for _, depot := range append(message.GetDepots(), message.GetCache()) {
+		if err := ValidateAddress(depot.GetAddress()); err != nil {
+			return load, err
+		}
+	}
+	depots := pbconv.NewDepotTable(message.GetDepots())
+	for index, item := range message.GetItems() {
+		extents, extentErr := depots.DecodeExtents([]*pb.Extent{item.GetExtent()})
+		key, keyErr := exnode.ParseBytes[exnode.ReadKey](item.GetCacheKey())
+		if err := cmp.Or(extentErr, keyErr); err != nil {
+			return load, fmt.Errorf("item %d: %w", index, err)
+		}
+		load.Items = append(load.Items, CachedLoadItem{
+			LoadItem{Key: key, AllocationLength: extents[0].Length, Offset: item.GetOffset(), Length: item.GetLength(), WithHashes: item.GetWithHashes()},
+			extents[0].Digest, CacheSources{extents[0].Replicas, pbconv.ConvertStrings[exnode.Site](item.GetAvoidedSites()), item.GetUsesPeers()},
+		})
+	}
+	load.Cache, err = pbconv.DecodeDepot(message.GetCache())
+	return load, cmp.Or(err, load.Validate())
+}
+
+// ParseCachedLoadV1 decodes and validates a request to CachedLoadV1Path.
+func ParseCachedLoadV1(query url.Values, body []byte) (load CachedLoad, err error) {
+	source := exnode.Depot{Address: query.Get("address")}
+	if source.ID, err = exnode.ParseHex[exnode.DepotID](query.Get("source")); err != nil {
+		return load, fmt.Errorf("parameter source: %w", err)
+	}
+	if err := ValidateAddress(source.Address); err != nil {
+		return load, fmt.Errorf("parameter %w", err)
+	}
+	load.Items, err = parseRecords(body, LoadItemSize+exnode.HashSize+exnode.KeySize, func(record []byte) (CachedLoadItem, error) {
 		loads, err := ParseLoadItems(slices.Clip(record[:LoadItemSize]))
 		if err != nil {
 			return CachedLoadItem{}, errors.Unwrap(err) // without the index of the item
 		}
-		item := CachedLoadItem{loads[0], exnode.Digest(record[LoadItemSize:]), exnode.ReadKey(record[LoadItemSize+exnode.HashSize:])}
-		byteCount += item.Length
-		return item, item.Validate()
+		item := CachedLoadItem{LoadItem: loads[0], Digest: exnode.Digest(record[LoadItemSize:])}
+		item.Replicas, item.Key = []exnode.Replica{{Depot: source, ReadKey: item.Key}}, exnode.ReadKey(record[LoadItemSize+exnode.HashSize:])
+		return item, nil
 	})
-	if len(items) > MaxCachedLoadItems || byteCount > MaxCachedLoadBytes {
-		return nil, fmt.Errorf("request has %d items and %d bytes, the limits are %d and %d", len(items), byteCount, MaxCachedLoadItems, MaxCachedLoadBytes)
-	}
-	return items, err
+	return load, cmp.Or(err, load.Validate())
 }

@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"bytes"
 	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,53 +10,68 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-func encodeCachedItem(change func(*CachedLoadItem)) []byte {
-	item := CachedLoadItem{LoadItem{AllocationLength: exnode.MaxExtentSize - 1, Length: exnode.BlockSize}, exnode.Digest{1}, exnode.ReadKey{2}}
+var testSource = exnode.Depot{ID: exnode.DepotID{3}, Address: "[::1]:7000"}
+
+func newCachedItem() CachedLoadItem {
+	return CachedLoadItem{
+		LoadItem{Key: exnode.ReadKey{2}, AllocationLength: exnode.MaxExtentSize - 1, Length: exnode.BlockSize}, exnode.Digest{1},
+		CacheSources{Replicas: []exnode.Replica{{Depot: testSource, ReadKey: exnode.ReadKey{4}}}},
+	}
+}
+
+func encodeCachedLoad(itemCount int, change func(*CachedLoadItem)) []byte {
+	item := newCachedItem()
 	change(&item)
-	return AppendCachedLoadItem(nil, item)
+	body, _ := CachedLoad{testSource, slices.Repeat([]CachedLoadItem{item}, itemCount)}.Encode()
+	return body
 }
 
 func TestInvalidCachedLoadsAreRefused(t *testing.T) {
 	for expected, body := range map[string][]byte{
-		"whole blocks":     encodeCachedItem(func(item *CachedLoadItem) { item.Offset = 1 }),
-		"neither blocks":   encodeCachedItem(func(item *CachedLoadItem) { item.Length = 0 }),
-		"cache key":        encodeCachedItem(func(item *CachedLoadItem) { item.CacheKey = exnode.ReadKey{} }),
-		"outside":          encodeCachedItem(func(item *CachedLoadItem) { item.Offset = exnode.MaxExtentSize }),
-		"has 2 items":      bytes.Repeat(encodeCachedItem(func(item *CachedLoadItem) { item.Length = item.AllocationLength }), 2),
-		"has 1025 items":   bytes.Repeat(encodeCachedItem(func(*CachedLoadItem) {}), MaxCachedLoadItems+1),
-		"batch has 1 byte": {0},
+		"whole blocks":   encodeCachedLoad(1, func(item *CachedLoadItem) { item.Offset = 1 }),
+		"neither blocks": encodeCachedLoad(1, func(item *CachedLoadItem) { item.Length = 0 }),
+		"cache key":      encodeCachedLoad(1, func(item *CachedLoadItem) { item.Key = exnode.ReadKey{} }),
+		"outside":        encodeCachedLoad(1, func(item *CachedLoadItem) { item.Offset = exnode.MaxExtentSize }),
+		"range of":       encodeCachedLoad(1, func(item *CachedLoadItem) { item.Offset, item.Length = 1<<62, 1<<62 }),
+		"HOST:PORT":      encodeCachedLoad(1, func(item *CachedLoadItem) { item.Replicas[0].Depot.Address = "host:1/path" }),
+		"has 2 items":    encodeCachedLoad(2, func(item *CachedLoadItem) { item.Length = item.AllocationLength }),
+		"has 1025 items": encodeCachedLoad(MaxCachedLoadItems+1, func(*CachedLoadItem) {}),
+		"wire-format":    {0},
 	} {
-		_, err := ParseCachedLoadItems(body)
+		_, err := ParseCachedLoad(body)
 		require.ErrorContains(t, err, expected)
 	}
 }
 
-func TestCachedLoadOptionsAreValidated(t *testing.T) {
-	expected := CachedLoadOptions{Source: exnode.Depot{ID: exnode.NewDepotID(), Address: "[::1]:7000"}, Attempt: 1}
-	for _, change := range [][2]string{{"other", ""}, {"source", "1"}, {"address", "host"}, {"address", "host:1/path"}, {"attempt", "-1"}} {
-		query, err := url.ParseQuery(expected.EncodeQuery())
-		require.NoError(t, err)
+func TestFirstFormOfCachedLoadNamesOneSource(t *testing.T) {
+	expected := newCachedItem()
+	fromSource := expected.LoadItem
+	fromSource.Key = expected.Replicas[0].ReadKey
+	body := slices.Concat(AppendLoadItem(nil, fromSource), expected.Digest[:], expected.Key[:])
+	for _, change := range [][2]string{{"attempt", "1"}, {"source", "1"}, {"address", "host"}, {"address", "host:1/path"}} {
+		query := url.Values{"source": {testSource.ID.String()}, "address": {testSource.Address}}
 		query.Set(change[0], change[1])
-		if actual, err := ParseCachedLoadOptions(query); change[0] == "other" {
+		if actual, err := ParseCachedLoadV1(query, body); change[0] == "attempt" {
 			require.NoError(t, err)
-			require.Equal(t, expected, actual)
+			require.Equal(t, []CachedLoadItem{expected}, actual.Items)
 		} else {
 			require.ErrorContains(t, err, "parameter "+change[0])
 		}
 	}
 }
 
-func FuzzParseCachedLoadItems(f *testing.F) {
-	f.Add(encodeCachedItem(func(*CachedLoadItem) {}))
+func FuzzParseCachedLoad(f *testing.F) {
+	f.Add(encodeCachedLoad(2, func(*CachedLoadItem) {}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		items, err := ParseCachedLoadItems(body)
+		_, _ = ParseCachedLoadV1(url.Values{"source": {testSource.ID.String()}, "address": {testSource.Address}}, body)
+		load, err := ParseCachedLoad(body)
 		if err != nil {
 			return
 		}
-		var encoded []byte
-		for _, item := range items {
-			encoded = AppendCachedLoadItem(encoded, item)
-		}
-		require.True(t, bytes.Equal(body, encoded))
+		encoded, err := load.Encode()
+		require.NoError(t, err)
+		again, err := ParseCachedLoad(encoded)
+		require.NoError(t, err)
+		require.Equal(t, load, again)
 	})
 }

@@ -17,6 +17,3 @@ func NewHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 
 // LeaderHeader has, in a manager's response, the address of the manager that it takes for the leader.
 const LeaderHeader = "Depotfs-Leader"
-
-// BusySiteHeader has, in a response of the file service, one value for each site whose uplink an upload needs.
-const BusySiteHeader = "Depotfs-Busy-Site"

@@ -14,7 +14,7 @@ func newSiteCache(config Config) *fetch.SiteCache {
 	if config.Caches == nil || config.Site == "" {
 		return nil
 	}
-	return fetch.NewSiteCache(config.Caches, func(ctx context.Context) (depots []exnode.Depot, _ error) {
+	return fetch.NewSiteCache(func(ctx context.Context) (depots []exnode.Depot, _ error) {
 		response, err := config.Maintenance.ListDepots(ctx, &pb.ListDepotsRequest{Site: string(config.Site)})
 		for _, info := range response.GetDepots() {
 			depot, err := pbconv.DecodeDepot(info.GetDepot())

@@ -51,7 +51,7 @@ func NewEngine(config Config) *Engine {
 		catalog: newCatalog(config.Files, config.Maintenance), timeout: config.Timeout, flow: config.Network.Receive, cache: newSiteCache(config),
 		buffers: budget.Get().Buffers, readerFetches: semaphore.NewWeighted(int64(max(1, budget.Get().Connections/2))),
 	}
-	fetchConfig := fetch.Config{Loader: config.Depots, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
+	fetchConfig := fetch.Config{Loader: config.Depots, CacheLoader: config.Caches, Cache: engine.cache, Site: config.Site, Timeout: config.Timeout, Network: config.Network}
 	if config.Files != nil {
 		fetchConfig.Catalog = engine.catalog
 	}

@@ -10,11 +10,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// fileTimeout bounds the wait for a file system that has stalled, as a shared home directory can.
+	fileTimeout = time.Second
+)
 
 // Hints is the content of a File.
 type Hints struct {
@@ -35,17 +40,34 @@ type File struct {
 }
 
 // Load reads the file in directory for a key, which names the cluster and the client's place in
-// the network. A file that is missing, damaged or of another version has no hints.
+// the network. A file that is missing, stalled, damaged or of another version has no hints.
 func Load(directory string, key ...string) (*File, Hints) {
 	hostname, _ := os.Hostname() // hosts at several sites may share a home directory
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", hostname, key))
 	file := &File{path: filepath.Join(directory, fmt.Sprintf("hints-%x.json", digest[:8]))}
 	var stored storedHints
-	if data, err := os.ReadFile(file.path); err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != formatVersion {
+	var data []byte
+	err := runWithTimeout(func() (err error) {
+		data, err = os.ReadFile(file.path)
+		return err
+	})
+	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != formatVersion {
 		stored = storedHints{}
 	}
 	file.loaded, _ = encodeHints(stored.Hints) // what was decoded can be encoded
 	return file, stored.Hints
+}
+
+// runWithTimeout leaves operation running if it takes longer than fileTimeout.
+func runWithTimeout(operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(fileTimeout):
+		return os.ErrDeadlineExceeded
+	}
 }
 
 func encodeHints(hints Hints) ([]byte, error) {
@@ -59,6 +81,10 @@ func (f *File) Save(hints Hints) error {
 	if err != nil || bytes.Equal(data, f.loaded) {
 		return err
 	}
+	return runWithTimeout(func() error { return f.replaceContent(data) })
+}
+
+func (f *File) replaceContent(data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}

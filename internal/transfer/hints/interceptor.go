@@ -2,19 +2,16 @@ package hints
 
 import (
 	"context"
-	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/pbconv"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 // ObserveCalls is a [connect.UnaryInterceptorFunc] for the clients of the managers' services. It prepares
-// an upload when that is being opened, and records the depots and busy sites that the managers name.
+// an upload when that is being opened, and records the depots that the managers name.
 func (w *Warmer) ObserveCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if opening, isOpening := request.Any().(*pb.OpenUploadRequest); isOpening {
@@ -23,9 +20,6 @@ func (w *Warmer) ObserveCalls(next connect.UnaryFunc) connect.UnaryFunc {
 		response, err := next(ctx, request)
 		if err != nil {
 			return response, err
-		}
-		if strings.HasPrefix(request.Spec().Procedure, "/"+pbconnect.FileServiceName+"/") {
-			w.network.BusySites.Set(pbconv.ConvertStrings[exnode.Site](response.Header().Values(transport.BusySiteHeader)))
 		}
 		switch message := response.Any().(type) {
 		case *pb.OpenUploadResponse:

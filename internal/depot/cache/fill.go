@@ -1,0 +1,92 @@
+package cache
+
+import (
+	"context"
+	"sync"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/fetch"
+)
+
+// fill is one call to the fetch engine. It loads blocks as fast as the
+// sources send them, so a slow reader does not delay those who share it.
+type fill struct {
+	cache *Cache
+	// depot is the cache's own, as other sites reach it.
+	depot   exnode.Depot
+	ranges  []*fetch.Range
+	claimed []*block
+}
+
+// claimItemLocked adds the blocks among parts that are neither cached nor pending.
+func (f *fill) claimItemLocked(item wire.CachedLoadItem, parts []part) {
+	var last *fetch.Range
+	needsHashes := false
+	for index := range parts {
+		key := parts[index].key
+		claimed := f.cache.claimLocked(key)
+		if claimed == nil {
+			continue
+		}
+		f.claimed, parts[index].claimed = append(f.claimed, claimed), claimed
+		switch offset := int64(key.index) * exnode.BlockSize; {
+		case key.index == hashesIndex:
+			needsHashes = true
+		case last != nil && last.Offset+last.Length == offset:
+			last.Length += key.getLength()
+		default:
+			last = f.addRange(item, key)
+		}
+	}
+	if needsHashes && last == nil { // the list arrives with any block
+		f.addRange(item, blockKey{parts[0].key.extentKey, 0})
+	}
+}
+
+// addRange adds a range of one block.
+func (f *fill) addRange(item wire.CachedLoadItem, first blockKey) *fetch.Range {
+	var addHashes sync.Once
+	added := &fetch.Range{
+		Extent: exnode.Extent{Length: first.length, Digest: first.digest, Replicas: item.Replicas}, AvoidedSites: item.AvoidedSites,
+		Offset: int64(first.index) * exnode.BlockSize, Length: first.getLength(),
+		OnBlock: func(offset int64, data []byte, hashes exnode.BlockHashes) error {
+			addHashes.Do(func() { f.cache.addBlock(blockKey{first.extentKey, hashesIndex}, hashes, item.Replicas) })
+			f.cache.missBytes.Add(int64(len(data)))
+			f.cache.addBlock(blockKey{first.extentKey, int(offset / exnode.BlockSize)}, data, item.Replicas)
+			return nil
+		},
+	}
+	if item.UsesPeers {
+		added.AnnouncedCache = f.depot
+	}
+	f.ranges = append(f.ranges, added)
+	return added
+}
+
+// run leaves none of the claimed blocks pending.
+func (f *fill) run(ctx context.Context) {
+	c := f.cache
+	c.config.Fetch(ctx, f.ranges)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, claimed := range f.claimed {
+		if claimed.done != nil {
+			c.endPendingLocked(claimed)
+			delete(c.blocks, claimed.key)
+		}
+	}
+}
+
+// appendSuspects appends the IDs of the replicas that run found absent or damaged.
+func (f *fill) appendSuspects(ids []byte) []byte {
+	for _, fetched := range f.ranges {
+		for _, replica := range fetched.Extent.Replicas {
+			if fetch.IsReplicaFault(fetched.Failures[replica.Depot.ID]) {
+				id := replica.ReadKey.AllocationID()
+				ids = append(ids, id[:]...)
+			}
+		}
+	}
+	return ids
+}

@@ -1,0 +1,129 @@
+package fetch
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
+)
+
+// costJitter spreads readers of one file over sources that seem equally good.
+const costJitter = 0.25
+
+// source is a depot that can be asked for an extent, and the key to ask with.
+type source struct {
+	exnode.Replica
+	kind sourceKind
+}
+
+// sourceKind says how a source is read. Only the failure of a replica is reported or waited for,
+// so a cache can cost time but cannot cause an error.
+type sourceKind int
+
+const (
+	kindReplica   sourceKind = iota
+	kindSiteCache            // at the reader's site; it loads what it lacks from the replicas
+	kindPeer                 // the cache of another site; it serves only what it has or is loading
+)
+
+func (s source) sharesRequestWith(other source) bool {
+	return s.Depot == other.Depot && s.kind == other.kind
+}
+
+func compareReadKeys(a, b exnode.Replica) int { return bytes.Compare(a.ReadKey[:], b.ReadKey[:]) }
+
+// newCacheSource uses the least read key of an extent, which must have a replica.
+func newCacheSource(kind sourceKind, cache exnode.Depot, extent exnode.Extent) source {
+	return source{exnode.Replica{Depot: cache, ReadKey: slices.MinFunc(extent.Replicas, compareReadKeys).ReadKey}, kind}
+}
+
+// listUntriedReplicas omits those that are being read, have failed, or have timed out during the operation.
+func (j *job) listUntriedReplicas(t *task, now time.Time) (sources []source) {
+	for _, replica := range t.Extent.Replicas {
+		if candidate := (source{replica, kindReplica}); t.findRequest(candidate) == nil && !j.hasTimedOutSince(replica.Depot, j.operation.startedAt, now) {
+			sources = append(sources, candidate)
+		}
+	}
+	return sources
+}
+
+func (j *job) listUntriedSources(t *task, now time.Time) []source {
+	sources := j.listUntriedReplicas(t, now)
+	if len(t.Extent.Replicas) == 0 {
+		return nil
+	}
+	isUsable := func(kind sourceKind, cache exnode.Depot) bool {
+		return j.health.GetCondition(cache) == link.Healthy && t.findRequest(newCacheSource(kind, cache, t.Extent)) == nil
+	}
+	for _, peer := range t.announcement.getPeers() {
+		if isUsable(kindPeer, peer) {
+			sources = append(sources, newCacheSource(kindPeer, peer, t.Extent))
+		}
+	}
+	if !t.skipsSiteCache {
+		if cache, exists := j.config.Cache.chooseDepot(&t.Range, func(cache exnode.Depot) bool { return isUsable(kindSiteCache, cache) }); exists {
+			sources = append(sources, newCacheSource(kindSiteCache, cache, t.Extent))
+		}
+	}
+	return sources
+}
+
+// rank orders the sources of an extent. Cost decides only within one rank.
+type rank int
+
+const (
+	rankLocal       rank = iota // uses no wide-area link
+	rankSiteCache               // uses the site's link once for all its readers
+	rankRemote                  // at another site
+	rankSlow                    // at a site that has its share of streams, or on a depot that was late
+	rankAvoided                 // at one of Range.AvoidedSites
+	rankUnreachable             // by the catalog or a recent request
+	rankBad                     // the catalog lists it as absent or corrupt
+)
+
+func (f *Fetcher) rankSource(candidate source, avoidedSites, slowSites []exnode.Site) rank {
+	switch condition, site := f.health.GetCondition(candidate.Depot), candidate.Depot.Site; {
+	case candidate.State == exnode.StateAbsent || candidate.State == exnode.StateCorrupt:
+		return rankBad
+	case candidate.State == exnode.StateUnreachable || condition == link.Unreachable:
+		return rankUnreachable
+	case site != f.config.Site && slices.Contains(avoidedSites, site):
+		return rankAvoided
+	case condition == link.Avoided || slices.Contains(slowSites, site):
+		return rankSlow
+	case candidate.kind == kindSiteCache:
+		return rankSiteCache
+	case site == f.config.Site:
+		return rankLocal
+	default:
+		return rankRemote
+	}
+}
+
+// listBestRanked returns the sources that share the best rank.
+func (f *Fetcher) listBestRanked(sources []source, avoidedSites, slowSites []exnode.Site) (best []source) {
+	bestRank := rankBad
+	for _, candidate := range sources {
+		switch rank := f.rankSource(candidate, avoidedSites, slowSites); {
+		case rank < bestRank:
+			best, bestRank = append(best[:0], candidate), rank
+		case rank == bestRank:
+			best = append(best, candidate)
+		}
+	}
+	return best
+}
+
+// chooseCheapest returns the source that is expected to deliver byteCount bytes first.
+func (f *Fetcher) chooseCheapest(sources []source, byteCount int64) (cheapest source) {
+	var leastCost float64
+	for index, candidate := range sources {
+		if cost := f.flow.EstimateCost(candidate.Depot.Site, byteCount) * (1 + costJitter*rand.Float64()); index == 0 || cost < leastCost {
+			cheapest, leastCost = candidate, cost
+		}
+	}
+	return cheapest
+}
