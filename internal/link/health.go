@@ -24,7 +24,7 @@ const (
 	depotProbeTimeout = 10 * time.Second
 	// MinAvoidance is short, because chance makes some requests late.
 	MinAvoidance = 2 * time.Second
-	maxAvoidance  = time.Minute
+	maxAvoidance = time.Minute
 )
 
 // Condition is what is known of a depot, from best to worst.

@@ -3,8 +3,15 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
@@ -16,11 +23,10 @@ import (
 // confirmTimeout bounds the requests that confirm a finished batch with its target.
 const confirmTimeout = 15 * time.Second
 
-// copyBatch is the copies that one depot sends to another in one request.
+// copyBatch is the copies that one depot makes for one request.
 type copyBatch struct {
-	source     exnode.Depot
-	target     placement.Candidate
-	background bool // yield to user transfers on both depots
+	target       placement.Candidate
+	isBackground bool // yield to user transfers on every depot
 	// isTrial means that the target's site has a penalty. The transfer will probably stall, so its extents may be copied elsewhere meanwhile.
 	isTrial bool
 	// lease is short, so that a copy that is never listed does not hold its space for longer than a repair may take.
@@ -31,44 +37,95 @@ type copyBatch struct {
 }
 
 type copyItem struct {
-	task   task
-	source catalog.Extent // with only the replica to read
+	task    task
+	extent  catalog.Extent   // with only the replicas to read
+	sources []exnode.Replica // the same replicas
 	// targetKey is new for each attempt, so no delayed free can match the copy.
 	targetKey exnode.ManageKey
 }
 
-// copyOutcome keeps the failures of the two depots apart.
+// copyOutcome keeps the failures of the sources and the target apart.
 type copyOutcome struct {
-	copied               []copyItem
-	copiedBytes          int64
-	unreadable           []catalog.Extent // sources that could not be read
-	sourceErr, targetErr error
+	copied      []copyItem
+	copiedBytes int64
+	unreadable  []catalog.Extent // replicas that could not be read
+	// sourceErrs has every source, with nil if it has not failed.
+	sourceErrs map[exnode.DepotID]error
+	targetErr  error
 }
 
 func (r *Reconciler) transferBatch(ctx context.Context, batch *copyBatch, options depotclient.CallOptions) copyOutcome {
-	request := depotclient.CopyRequest{
-		Source: batch.source, Target: batch.target.Depot, Lease: batch.lease, Tag: encodeCopyTag(batch.lease),
-		CallOptions: options,
-	}
+	request := depotclient.FillRequest{Target: batch.target.Depot, Lease: batch.lease, Tag: encodeCopyTag(batch.lease), IdleTimeout: options.StallTimeout, CallOptions: options}
 	for _, item := range batch.items {
-		request.Items = append(request.Items,
-			depotclient.CopyItem{SourceKey: item.source.Replicas[0].Key.ReadKey(), TargetKey: item.targetKey.WriteKey(), Digest: item.source.Digest})
+		request.Items = append(request.Items, depotclient.FillItem{Key: item.targetKey.WriteKey(), Length: item.extent.Length, Digest: item.extent.Digest, Sources: item.sources})
 	}
-	results, err := r.config.Depots.Copy(ctx, request)
-	outcome := copyOutcome{sourceErr: err}
+	results, err := r.config.Depots.Fill(ctx, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		results, err = pushItems(ctx, r.config.Depots, request), nil
+	}
+	outcome := copyOutcome{targetErr: err, sourceErrs: map[exnode.DepotID]error{}}
 	for index, result := range results {
-		switch item := batch.items[index]; {
-		case result.SourceErr != nil:
-			outcome.sourceErr, outcome.unreadable = result.SourceErr, append(outcome.unreadable, item.source)
-		case result.TargetErr != nil:
-			outcome.targetErr = result.TargetErr
-		default:
-			outcome.copied, outcome.copiedBytes = append(outcome.copied, item), outcome.copiedBytes+item.source.Length
-			r.copiedBytes.Add(float64(item.source.Length))
-		}
+		outcome.addResult(batch.items[index], result)
 	}
+	r.copiedBytes.Add(float64(outcome.copiedBytes))
 	r.failedCopies.Add(float64(len(batch.items) - len(outcome.copied)))
 	return outcome
+}
+
+func (o *copyOutcome) addResult(item copyItem, result depotclient.FillResult) {
+	isIncomplete := errors.Is(result.Err, depotclient.ErrIncomplete)
+	if result.Err == nil {
+		o.copied, o.copiedBytes = append(o.copied, item), o.copiedBytes+item.extent.Length
+	} else if !isIncomplete {
+		o.targetErr = result.Err
+	}
+	for index, source := range item.sources {
+		var err error
+		if result.SourceErrs != nil {
+			err = result.SourceErrs[index]
+		} else if isIncomplete {
+			err = depotclient.ErrUnreachable // every source was silent
+		}
+		o.sourceErrs[source.Depot.ID] = cmp.Or(o.sourceErrs[source.Depot.ID], err)
+		if err != nil && !errors.Is(err, depotclient.ErrUnreachable) {
+			suspect := item.extent
+			suspect.Replicas = suspect.Replicas[index : index+1]
+			o.unreadable = append(o.unreadable, suspect)
+		}
+	}
+}
+
+// pushItems is Fill for a target that does not have it yet: one source of each item sends it.
+func pushItems(ctx context.Context, depots *depotclient.Client, request depotclient.FillRequest) []depotclient.FillResult {
+	results, itemsBySource, draw := make([]depotclient.FillResult, len(request.Items)), map[exnode.Depot][]int{}, rand.Int()
+	for index, item := range request.Items {
+		source := item.Sources[draw%len(item.Sources)].Depot
+		itemsBySource[source] = append(itemsBySource[source], index)
+	}
+	options := depotclient.CallOptions{Background: request.Background, StallTimeout: request.StallTimeout}
+	var pushes sync.WaitGroup
+	for source, indexes := range itemsBySource {
+		push := depotclient.CopyRequest{Source: source, Target: request.Target, Lease: request.Lease, Tag: request.Tag, CallOptions: options}
+		for _, index := range indexes {
+			item := request.Items[index]
+			push.Items = append(push.Items, depotclient.CopyItem{SourceKey: item.Sources[draw%len(item.Sources)].ReadKey, TargetKey: item.Key, Digest: item.Digest})
+		}
+		pushes.Go(func() {
+			pushed, err := depots.Copy(ctx, push)
+			for position, index := range indexes {
+				result, sourceErr := &results[index], err
+				if err == nil {
+					result.Err, sourceErr = pushed[position].TargetErr, pushed[position].SourceErr
+				}
+				if sourceErr != nil {
+					result.Err, result.SourceErrs = depotclient.ErrIncomplete, make([]error, len(request.Items[index].Sources))
+					result.SourceErrs[draw%len(result.SourceErrs)] = sourceErr
+				}
+			}
+		})
+	}
+	pushes.Wait()
+	return results
 }
 
 // completeBatch lists the copies that the target itself confirms, and has
@@ -88,9 +145,9 @@ func (r *Reconciler) completeBatch(ctx context.Context, batch *copyBatch, outcom
 		}
 	}
 	r.config.Auditor.VerifyExtents(ctx, depots, outcome.unreadable, false)
-	if cmp.Or(outcome.sourceErr, outcome.targetErr, commitErr) != nil && ctx.Err() == nil {
-		r.config.Logger.Warn("copy failed", "source", batch.source.ID, "target", batch.target.ID, "extent_count", len(batch.items),
-			"source_error", outcome.sourceErr, "target_error", outcome.targetErr, "commit_error", commitErr)
+	if sourceErr := errors.Join(slices.Collect(maps.Values(outcome.sourceErrs))...); cmp.Or(sourceErr, outcome.targetErr, commitErr) != nil && ctx.Err() == nil {
+		r.config.Logger.Warn("copy failed", "target", batch.target.ID, "extent_count", len(batch.items), "copied_count", len(outcome.copied),
+			"source_error", sourceErr, "target_error", outcome.targetErr, "commit_error", commitErr)
 	}
 	return outcome
 }
@@ -107,7 +164,7 @@ func (r *Reconciler) confirmCopies(ctx context.Context, batch *copyBatch, items 
 	var deadline time.Time
 	allocations, err := r.config.Depots.Probe(ctx, batch.target.Depot, readKeys)
 	for index, allocation := range allocations {
-		err = cmp.Or(err, allocation.Check(items[index].source.Length, items[index].source.Digest))
+		err = cmp.Or(err, allocation.Check(items[index].extent.Length, items[index].extent.Digest))
 		if index == 0 || allocation.Deadline.Before(deadline) {
 			deadline = allocation.Deadline
 		}
@@ -127,8 +184,8 @@ func (r *Reconciler) commitCopies(ctx context.Context, target placement.Candidat
 	command := &pb.AddReplicasCommand{Time: int64(confirmedAt), ValidityNanos: int64(time.Until(deadline) / 2)}
 	for _, item := range items {
 		command.Additions = append(command.Additions, &pb.AddReplicasCommand_Addition{
-			Replica: item.source.EncodeReplicaReference(catalog.DepotNumber(target.Number), item.targetKey),
-			Digest:  item.source.Digest[:],
+			Replica: item.extent.EncodeReplicaReference(catalog.DepotNumber(target.Number), item.targetKey),
+			Digest:  item.extent.Digest[:],
 		})
 	}
 	result, err := r.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_AddReplicas{AddReplicas: command}})

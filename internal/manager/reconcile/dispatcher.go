@@ -29,32 +29,30 @@ type dispatcher struct {
 	displacements   displacementTable
 	targetPenalties targetPenalties
 
-	queue             taskQueue
-	copyCounts        map[catalog.ExtentID]int  // running copy batches that include the extent
-	hasRemoval        map[catalog.ExtentID]bool // whether a running removal batch does
-	removalJobCounts  [removalClassCount]int
-	pool              *placement.Pool
-	charges           chargeTable
-	pacer             *pacer
-	sources           backoffTable
-	targets           backoffTable
-	sourcePenalties   penaltyTable
-	survivorPenalties penaltyTable
+	queue            taskQueue
+	copyCounts       map[catalog.ExtentID]int  // running copy batches that include the extent
+	hasRemoval       map[catalog.ExtentID]bool // whether a running removal batch does
+	removalJobCounts [removalClassCount]int
+	pool             *placement.Pool
+	charges          chargeTable
+	pacer            *pacer
+	sources          backoffTable
+	targets          backoffTable
+	readPenalties    penaltyTable
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
 	return &dispatcher{
-		Reconciler:        r,
-		events:            make(chan func()),
-		hasRemoval:        map[catalog.ExtentID]bool{},
-		copyCounts:        map[catalog.ExtentID]int{},
-		pool:              placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		charges:           chargeTable{},
-		pacer:             newPacer(),
-		sources:           backoffTable{},
-		sourcePenalties:   penaltyTable{},
-		survivorPenalties: penaltyTable{},
-		targets:           backoffTable{},
+		Reconciler:    r,
+		events:        make(chan func()),
+		hasRemoval:    map[catalog.ExtentID]bool{},
+		copyCounts:    map[catalog.ExtentID]int{},
+		pool:          placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		charges:       chargeTable{},
+		pacer:         newPacer(),
+		sources:       backoffTable{},
+		readPenalties: penaltyTable{},
+		targets:       backoffTable{},
 	}
 }
 
@@ -105,10 +103,8 @@ func (d *dispatcher) runRound(ctx context.Context) {
 	view := d.config.Catalog.OpenLocalView()
 	defer view.Close()
 	current := d.planRound(view)
-	for _, batches := range current.copiesBySource {
-		for _, batch := range batches {
-			d.startCopyJob(ctx, batch)
-		}
+	for _, batch := range current.copies {
+		d.startCopyJob(ctx, batch)
 	}
 	for _, batch := range current.removals {
 		d.startRemovalJob(ctx, batch, view.Depots())
@@ -141,22 +137,21 @@ func (d *dispatcher) planRound(view *catalog.View) *round {
 
 func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 	// A depot that failed may have been merely slow.
-	stallTimeout := depotclient.DefaultStallTimeout * time.Duration(1+d.sources[batch.source.ID].doublings+d.targets[batch.target.ID].doublings)
-	charge := d.charges.addCharge(batch.target.ID, batch.byteCount)
-	outbound, inbound := d.pacer.getLinkState(getOutboundLink(batch.source.Site)), d.pacer.getLinkState(getInboundLink(batch.target.Site))
-	var countedBytes atomic.Int64
-	recordProgress := func(sentBytes int64) {
-		addedBytes := sentBytes - countedBytes.Swap(sentBytes)
-		outbound.sentBytes.Add(addedBytes)
-		inbound.sentBytes.Add(addedBytes)
+	doublings := d.targets[batch.target.ID].doublings
+	for _, item := range batch.items {
+		doublings = max(doublings, d.sources[item.sources[0].Depot.ID].doublings)
 	}
+	charge, link := d.charges.addCharge(batch.target.ID, batch.byteCount), d.pacer.getLink(batch.target.Site)
+	var countedBytes atomic.Int64
+	recordProgress := func(receivedBytes int64) { link.recordReceived(receivedBytes - countedBytes.Swap(receivedBytes)) }
+	options := depotclient.CallOptions{Background: batch.isBackground, StallTimeout: depotclient.DefaultStallTimeout * time.Duration(1+2*doublings), OnProgress: recordProgress}
 	d.jobs.Go(func() {
-		transfer := d.transferBatch(ctx, batch, depotclient.CallOptions{Background: batch.background, StallTimeout: stallTimeout, OnProgress: recordProgress})
-		recordProgress(max(transfer.copiedBytes, countedBytes.Load()))
+		transfer := d.transferBatch(ctx, batch, options)
+		if len(transfer.copied) == len(batch.items) {
+			recordProgress(batch.cost)
+		}
 		d.postEvent(ctx, func() {
-			d.pacer.advanceTime(time.Now())
-			outbound.streamCount--
-			inbound.streamCount--
+			link.queuedCost.Add(countedBytes.Load() - batch.cost)
 			d.pool.FinishTransfer(batch.target.ID, 0)
 			if batch.isTrial {
 				for _, item := range batch.items {
@@ -164,13 +159,13 @@ func (d *dispatcher) startCopyJob(ctx context.Context, batch *copyBatch) {
 				}
 			}
 			charge.byteCount, charge.finishedAt = transfer.copiedBytes, time.Now()
-			isTargetOnline := d.config.Resolver.Directory.Get(batch.target.ID).Online
-			d.sourcePenalties.recordTransfer(batch.source.ID, transfer, isTargetOnline, time.Now())
-			d.targetPenalties.recordTransfer(batch.target.Site, transfer, isTargetOnline, time.Now())
+			d.recordPenalties(batch.target.Depot, transfer, time.Now())
 		})
 		outcome := d.completeBatch(ctx, batch, transfer)
 		d.postEvent(ctx, func() {
-			d.sources.recordResult(batch.source.ID, outcome.sourceErr, time.Now())
+			for source, err := range outcome.sourceErrs {
+				d.sources.recordResult(source, err, time.Now())
+			}
 			if errors.Is(outcome.targetErr, depotclient.ErrNoSpace) {
 				delete(d.targets, batch.target.ID) // the delay must not grow, because room is being made for the next copy
 			}
@@ -195,7 +190,7 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 		d.postEvent(ctx, func() {
 			d.removalJobCounts[batch.class]--
 			for depot := range unreachable {
-				d.survivorPenalties[depot] = time.Now()
+				d.readPenalties[depot] = time.Now()
 				if entry := d.config.Resolver.Directory.Get(depot); entry.Online {
 					d.targetPenalties.penalizeSite(entry.Site, time.Now())
 				}

@@ -77,8 +77,8 @@ func TestCopyToASilentSiteDoesNotDelayOneToASiteThatGainsRoom(t *testing.T) {
 	planTargets := func() (sites []exnode.Site) {
 		_, err := d.queueWork(t.Context(), affectedScanner, func(tasks []task, _ int64, _ bool) { d.queue.addTasks(tasks) })
 		require.NoError(t, err)
-		for _, batches := range d.planRound(f.Catalog.GetView()).copiesBySource {
-			sites = append(sites, batches[0].target.Site)
+		for _, batch := range d.planRound(f.Catalog.GetView()).copies {
+			sites = append(sites, batch.target.Site)
 		}
 		return sites
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 type fixture struct {
@@ -34,7 +33,7 @@ func newSizedFixture(t *testing.T, siteCount int, capacity int64) *fixture {
 	f.SetRepairWindow(time.Nanosecond)
 	f.reconciler = New(Config{
 		Catalog: f.Catalog.Catalog, Resolver: f.Resolver, Auditor: f.Auditor, Depots: f.DepotClient, Logger: f.Logger, Registerer: f.registry,
-		ListSilentSites: func() []exnode.Site { return f.silentSites }, MeasureRoundTrip: transport.Dialer{}.MeasureRoundTrip,
+		ListSilentSites: func() []exnode.Site { return f.silentSites },
 	})
 	return f
 }

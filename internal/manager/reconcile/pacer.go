@@ -1,30 +1,25 @@
 package reconcile
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
 const (
+	// A site's window is what it has received in about windowTime, and at least minWindowCost. So each site
+	// is given copies as fast as it completes them, and all sites finish within windowTime of each other.
+	windowTime    = 3 * time.Second
+	minWindowCost = 16 << 20
 	// busyHoldTime bridges the gaps between a user's transfers, and between heartbeats.
 	busyHoldTime = 2 * time.Second
-	// minRepairBytesPerSecond keeps a small loss from being spread over the whole window.
-	minRepairBytesPerSecond = 512 << 10
-	// lastReplicaStreams exceed a link's limit, so that the most urgent copies wait for no others.
-	lastReplicaStreams = 4
-	// busyPolicyStreams limits augments and drains at a site with user transfers.
-	busyPolicyStreams = 4
+	// minRepairRate, in bytes per second, keeps a small loss from being spread over the whole repair window.
+	minRepairRate = 512 << 10
 )
-
-// siteLink is one direction of a site's wide-area link.
-type siteLink struct {
-	site      exnode.Site
-	isInbound bool
-}
-
-func getOutboundLink(site exnode.Site) siteLink { return siteLink{site: site} }
-func getInboundLink(site exnode.Site) siteLink  { return siteLink{site: site, isInbound: true} }
 
 // urgency says how a copy may compete with users.
 type urgency struct {
@@ -32,89 +27,94 @@ type urgency struct {
 	deadline time.Time // by which a repair should be finished
 }
 
-// pacer shares site links between users and the reconciler. An idle link is
-// limited only by its stream limit. On a busy one, repair runs at the lowest rate
-// that meets its deadline. It does no I/O and is not safe for concurrent use.
+func (u urgency) isBackground() bool { return u.priority != priorityLastReplica }
+
+// pacer decides when a site gets another copy; the receiving depot decides how to read it. At a site with user
+// transfers, repair runs at the lowest rate that meets its deadline. It does no I/O and is not safe for concurrent use.
 type pacer struct {
 	now          time.Time
-	roundTrip    time.Duration // between sites; zero until it is measured
-	bytesPerSite int64         // the repair backlog, if it were spread evenly
-
-	links     map[siteLink]*linkState
-	busyUntil map[exnode.Site]time.Time
+	bytesPerSite int64 // the repair backlog, if it were spread evenly
+	sites        map[exnode.Site]*siteLink
 }
 
-type linkState struct {
-	*streamLimiter
-	nextRepairAt time.Time
+// siteLink is the reconciler's use of one site's link. Running copies change its atomic fields.
+type siteLink struct {
+	queuedCost, newCost atomic.Int64 // not yet received; received since the last update
+	recentCost          float64      // a sum that decays over windowTime
+	busyUntil           time.Time
+	// A direction admits a copy while its bucket is full.
+	inbound, outbound *rate.Limiter
 }
 
-func newPacer() *pacer {
-	return &pacer{links: map[siteLink]*linkState{}, busyUntil: map[exnode.Site]time.Time{}}
+func (l *siteLink) recordReceived(cost int64) {
+	l.queuedCost.Add(-cost)
+	l.newCost.Add(cost)
+}
+
+func newPacer() *pacer { return &pacer{sites: map[exnode.Site]*siteLink{}} }
+
+func (p *pacer) getLink(site exnode.Site) *siteLink {
+	if p.sites[site] == nil {
+		p.sites[site] = &siteLink{inbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize), outbound: rate.NewLimiter(minRepairRate, exnode.MaxExtentSize)}
+	}
+	return p.sites[site]
 }
 
 // update sets the time, the repair backlog, and the count of user transfers at each online site.
 func (p *pacer) update(now time.Time, backlogBytes int64, userTransfers map[exnode.Site]int) {
-	p.advanceTime(now)
-	p.bytesPerSite = backlogBytes / int64(max(len(userTransfers), 1))
+	decay := math.Exp(-now.Sub(p.now).Seconds() / windowTime.Seconds())
+	for _, link := range p.sites {
+		link.recentCost = link.recentCost*decay + float64(link.newCost.Swap(0))
+	}
+	p.now, p.bytesPerSite = now, backlogBytes/int64(max(len(userTransfers), 1))
 	for site, transferCount := range userTransfers {
 		if transferCount > 0 {
-			p.busyUntil[site] = now.Add(busyHoldTime)
+			p.getLink(site).busyUntil = now.Add(busyHoldTime)
 		}
 	}
 }
 
-// advanceTime must precede each change of a link's streamCount.
-func (p *pacer) advanceTime(now time.Time) {
-	for _, state := range p.links {
-		state.setRoundTrip(p.roundTrip)
-		state.advanceTime(now.Sub(p.now))
-	}
-	p.now = now
+func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.getLink(site).busyUntil) }
+
+func (p *pacer) isPaced(site exnode.Site, work urgency) bool {
+	return work.isBackground() && work.priority.isRepair() && p.isBusy(site) && p.now.Before(work.deadline)
 }
 
-func (p *pacer) getLinkState(over siteLink) *linkState {
-	if p.links[over] == nil {
-		p.links[over] = &linkState{streamLimiter: newStreamLimiter()}
-		p.links[over].setRoundTrip(p.roundTrip)
-	}
-	return p.links[over]
+// isDue allows for the time until the next round.
+func (p *pacer) isDue(direction *rate.Limiter) bool {
+	return direction.TokensAt(p.now.Add(pollInterval)) >= float64(direction.Burst())
 }
 
-func (p *pacer) isBusy(site exnode.Site) bool { return p.now.Before(p.busyUntil[site]) }
-
-func (p *pacer) isPaced(over siteLink, work urgency) bool {
-	return work.priority > priorityLastReplica && work.priority.isRepair() && p.isBusy(over.site) && p.now.Before(work.deadline)
+// admitsSource reports whether site may send another copy now.
+func (p *pacer) admitsSource(site exnode.Site, work urgency) bool {
+	return !p.isPaced(site, work) || p.isDue(p.getLink(site).outbound)
 }
 
-// admitsStream reports whether a link has room for another batch.
-func (p *pacer) admitsStream(over siteLink, work urgency) bool {
-	state := p.getLinkState(over)
-	limit := state.limit.Get()
-	if work.priority == priorityLastReplica {
-		limit += lastReplicaStreams
-	} else if !work.priority.isRepair() && p.isBusy(over.site) {
-		limit = busyPolicyStreams
+// admitsTarget reports whether site may receive another copy now, within windowShare of its window.
+func (p *pacer) admitsTarget(site exnode.Site, work urgency, windowShare float64) bool {
+	link := p.getLink(site)
+	window := max(link.recentCost, minWindowCost)
+	if !work.isBackground() {
+		window = 2*window + exnode.MaxExtentSize // the most urgent copies wait for no others
+	} else if !work.priority.isRepair() && p.isBusy(site) {
+		window = minWindowCost / 4
 	}
-	return state.streamCount < limit && p.admitsCopy(over, work)
+	return float64(link.queuedCost.Load()) < windowShare*window && (!p.isPaced(site, work) || p.isDue(link.inbound))
 }
 
-// admitsCopy reports whether a link's rate allows another copy now.
-func (p *pacer) admitsCopy(over siteLink, work urgency) bool {
-	return !p.isPaced(over, work) || !p.now.Before(p.getLinkState(over).nextRepairAt)
+// startCopy charges target with a copy of length bytes, and each of sources with an equal part of it.
+func (p *pacer) startCopy(sources []exnode.Replica, target exnode.Site, length int64, work urgency) {
+	p.getLink(target).queuedCost.Add(getCopyCost(length))
+	p.chargeRate(target, p.getLink(target).inbound, length, work)
+	for _, source := range sources {
+		p.chargeRate(source.Depot.Site, p.getLink(source.Depot.Site).outbound, length/int64(len(sources)), work)
+	}
 }
 
-// startCopy charges a link's rate with a copy of length bytes.
-func (p *pacer) startCopy(over siteLink, length int64, work urgency) {
-	if !p.isPaced(over, work) {
-		return
+func (p *pacer) chargeRate(site exnode.Site, direction *rate.Limiter, length int64, work urgency) {
+	if p.isPaced(site, work) {
+		// A link that has more than its share falls behind, and the rate rises as the deadline nears.
+		direction.SetLimitAt(p.now, rate.Limit(max(float64(max(p.bytesPerSite, length))/work.deadline.Sub(p.now).Seconds(), minRepairRate)))
+		direction.ReserveN(p.now, int(length))
 	}
-	state := p.getLinkState(over)
-	// A link that has more than its share falls behind, and the rate rises as the deadline nears.
-	bytesPerSecond := max(float64(p.bytesPerSite)/work.deadline.Sub(p.now).Seconds(), minRepairBytesPerSecond)
-	startAt := state.nextRepairAt
-	if earliest := p.now.Add(-2 * pollInterval); startAt.Before(earliest) {
-		startAt = earliest
-	}
-	state.nextRepairAt = startAt.Add(time.Duration(float64(length) / bytesPerSecond * float64(time.Second)))
 }

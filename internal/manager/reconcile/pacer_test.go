@@ -14,59 +14,59 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// simulateRepair returns how long a pacer takes to admit 1 GiB of instant copies, with a deadline of 100 s.
-func simulateRepair(level priority, userTransferCount int) time.Duration {
+// simulateRepair returns how long a pacer takes to admit 1 GiB of instant copies from site "a" to "b", with a deadline of 100 s.
+func simulateRepair(level priority, userTransfers map[exnode.Site]int) time.Duration {
 	const length = 1 << 20
-	p, over, start := newPacer(), getInboundLink("a"), time.Now()
-	p.roundTrip = 80 * time.Millisecond
+	p, start := newPacer(), time.Now()
 	work := urgency{priority: level, deadline: start.Add(100 * time.Second)}
 	for backlogBytes, now := int64(1<<30), start; backlogBytes > 0; now = now.Add(pollInterval) {
-		p.update(now, backlogBytes, map[exnode.Site]int{"a": userTransferCount})
-		state := p.getLinkState(over)
-		for ; backlogBytes > 0 && p.admitsStream(over, work); backlogBytes -= length {
-			state.streamCount++
-			p.startCopy(over, length, work)
+		p.update(now, backlogBytes, userTransfers)
+		for ; backlogBytes > 0 && p.admitsSource("a", work) && p.admitsTarget("b", work, 1); backlogBytes -= length {
+			p.startCopy([]exnode.Replica{{Depot: exnode.Depot{Site: "a"}}}, "b", length, work)
 		}
-		state.streamCount = 0
+		p.getLink("b").recordReceived(p.getLink("b").queuedCost.Load())
 	}
 	return p.now.Sub(start)
 }
 
 func TestOnlyABusyLinkIsPacedToTheDeadline(t *testing.T) {
-	require.InDelta(t, 100, simulateRepair(2, 1).Seconds(), 1)
-	require.Less(t, simulateRepair(2, 0), 5*time.Second)
-	require.Less(t, simulateRepair(priorityLastReplica, 1), 5*time.Second)
-}
-
-func TestStreamsFillALinkWhoseConnectionsAreSlow(t *testing.T) {
-	const streamBytesPerSecond = 6e6 / 8 // CUBIC at 80 ms and 0.1% loss
-	for _, megabits := range []float64{50, 100, 1000} {
-		p, capacity, sentBytes := newPacer(), megabits*1e6/8, 0.0
-		p.roundTrip = 80 * time.Millisecond
-		state := p.getLinkState(getInboundLink("a"))
-		const duration = time.Minute
-		for range duration / pollInterval {
-			state.streamCount = state.limit.Get()
-			byteCount := min(capacity, streamBytesPerSecond*float64(state.streamCount)) * pollInterval.Seconds()
-			sentBytes += byteCount
-			state.sentBytes.Add(int64(byteCount))
-			p.advanceTime(p.now.Add(pollInterval))
-		}
-		require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
-		require.Less(t, float64(state.limit.Get()), 4*capacity/streamBytesPerSecond, "%v Mbit/s", megabits)
+	for _, site := range []exnode.Site{"a", "b"} {
+		require.InDelta(t, 100, simulateRepair(2, map[exnode.Site]int{site: 1}).Seconds(), 1)
+		require.Less(t, simulateRepair(2, map[exnode.Site]int{site: 0}), 5*time.Second)
+		require.Less(t, simulateRepair(priorityLastReplica, map[exnode.Site]int{site: 1}), 5*time.Second)
 	}
 }
 
-func TestOneFreeStreamCarriesAWholeBatch(t *testing.T) {
+func TestWindowFillsALinkWhoseConnectionsAreSlow(t *testing.T) {
+	const streamRate, streamBytes = 6e6 / 8, 1 << 20 // CUBIC at 80 ms and 0.1% loss
+	for _, megabits := range []float64{50, 100, 1000, 10_000} {
+		p, capacity, sentBytes, work := newPacer(), megabits*1e6/8, 0.0, urgency{priority: 2}
+		link := p.getLink("a")
+		const duration = time.Minute
+		for range duration / pollInterval {
+			for p.admitsTarget("a", work, openingShare) {
+				p.startCopy(nil, "a", maxBatchCost, work)
+			}
+			byteCount := min(capacity, streamRate*float64(link.queuedCost.Load()/(streamBytes/2))) * pollInterval.Seconds() // a stream is half done on average
+			sentBytes += byteCount
+			link.recordReceived(int64(byteCount))
+			p.update(p.now.Add(pollInterval), 0, nil)
+		}
+		require.Greater(t, sentBytes/duration.Seconds(), 0.85*capacity, "%v Mbit/s", megabits)
+		require.Less(t, float64(link.queuedCost.Load()), capacity*windowTime.Seconds()+maxBatchCost, "%v Mbit/s", megabits)
+	}
+}
+
+func TestRoomForOneBatchCarriesManySmallCopies(t *testing.T) {
 	f := newFixture(t, 2)
 	f.SaveFile("/file", 8, 1)
 	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
 	d := newDispatcher(f.reconciler)
-	d.pacer.getLinkState(getOutboundLink(f.Depots[1].Site)).streamCount = baseStreams - 1
+	d.pacer.getLink(f.Depots[2].Site).queuedCost.Store(openingShare*minWindowCost - 1)
 
 	f.runRoundToCompletion(d)
 
-	require.Equal(t, 8, f.readMetric("copied_bytes_total")/audittest.ExtentLength+f.readMetric("failed_copies_total"))
+	require.Equal(t, 8*audittest.ExtentLength, f.readMetric("copied_bytes_total"))
 }
 
 func TestQueueMatchesASortedSet(t *testing.T) {

@@ -34,14 +34,21 @@ func (t penaltyTable) listPenalties(now time.Time) map[exnode.DepotID]time.Durat
 	return penalties
 }
 
-// recordTransfer penalizes a source that was unreachable, or could not reach an
-// online target. Only a delivered copy clears the penalty.
-func (t penaltyTable) recordTransfer(source exnode.DepotID, outcome copyOutcome, isTargetOnline bool, now time.Time) {
-	switch {
-	case errors.Is(outcome.sourceErr, depotclient.ErrUnreachable), isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable):
-		t[source] = now
-	case len(outcome.copied) > 0:
-		delete(t, source)
+// recordPenalties penalizes the sources that were unreachable, and the site of a target that did not answer
+// or reached no online source. Only a delivered copy clears a penalty.
+func (d *dispatcher) recordPenalties(target exnode.Depot, outcome copyOutcome, now time.Time) {
+	isCutOff := errors.Is(outcome.targetErr, depotclient.ErrUnreachable)
+	for source, err := range outcome.sourceErrs {
+		if errors.Is(err, depotclient.ErrUnreachable) {
+			d.readPenalties[source], isCutOff = now, isCutOff || d.config.Resolver.Directory.Get(source).Online
+		} else if err == nil && len(outcome.copied) > 0 {
+			delete(d.readPenalties, source)
+		}
+	}
+	if len(outcome.copied) > 0 {
+		d.targetPenalties.clearSite(target.Site)
+	} else if isCutOff && d.config.Resolver.Directory.Get(target.ID).Online {
+		d.targetPenalties.penalizeSite(target.Site, now)
 	}
 }
 
@@ -52,15 +59,10 @@ type targetPenalties struct {
 	failedAt map[exnode.Site]time.Time
 }
 
-// recordTransfer penalizes the site of a target that is online but did not answer. Only a delivered copy clears the penalty.
-func (p *targetPenalties) recordTransfer(target exnode.Site, outcome copyOutcome, isTargetOnline bool, now time.Time) {
-	if len(outcome.copied) > 0 {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.failedAt, target)
-	} else if isTargetOnline && errors.Is(outcome.targetErr, depotclient.ErrUnreachable) {
-		p.penalizeSite(target, now)
-	}
+func (p *targetPenalties) clearSite(site exnode.Site) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.failedAt, site)
 }
 
 func (p *targetPenalties) penalizeSite(site exnode.Site, now time.Time) {

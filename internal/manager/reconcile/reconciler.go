@@ -44,7 +44,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// ListSilentSites returns the sites that did not answer this manager's last probe.
 	ListSilentSites func() []exnode.Site
-	// MeasureRoundTrip times a handshake with an address.
+	// MeasureRoundTrip is unused.
 	MeasureRoundTrip func(ctx context.Context, address string) (time.Duration, error)
 }
 
@@ -99,7 +99,6 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 		workers.Go(func() { d.runScanner(ctx, scanner) })
 	}
 	workers.Go(func() { d.runRoomMaker(ctx) })
-	workers.Go(func() { d.runRoundTripSampler(ctx) })
 	workers.Go(func() { d.runReclaimer(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })
 	for r.config.Catalog.IsLeader() {

@@ -21,27 +21,26 @@ const (
 // round is one pass of the dispatcher over its queue. It gathers tasks into batches.
 type round struct {
 	*dispatcher
-	snapshot                 *snapshot
-	onlineSites              []exnode.Site
-	currentSurvivorPenalties map[exnode.DepotID]time.Duration
+	snapshot         *snapshot
+	onlineSites      []exnode.Site
+	currentPenalties map[exnode.DepotID]time.Duration
 
-	copiesBySource map[exnode.DepotID][]*copyBatch
-	removals       []*removalBatch
-	openRemovals   [removalClassCount]*removalBatch // the last of each class
-	requeued       []task                           // tasks whose priority has fallen
+	copies       []*copyBatch
+	removals     []*removalBatch
+	openRemovals [removalClassCount]*removalBatch // the last of each class
+	requeued     []task                           // tasks whose priority has fallen
 }
 
 func newRound(d *dispatcher, current *snapshot, userTransfers map[exnode.Site]int) *round {
-	survivorPenalties := d.survivorPenalties.listPenalties(d.pacer.now)
+	penalties := d.readPenalties.listPenalties(d.pacer.now)
 	for _, depot := range current.view.Depots().List() {
 		if slices.Contains(current.silentSites, depot.Site) {
-			survivorPenalties[depot.ID] = penaltyDuration
+			penalties[depot.ID] = penaltyDuration
 		}
 	}
 	return &round{
 		dispatcher: d, snapshot: current, onlineSites: slices.Collect(maps.Keys(userTransfers)),
-		currentSurvivorPenalties: survivorPenalties,
-		copiesBySource:           map[exnode.DepotID][]*copyBatch{},
+		currentPenalties: penalties,
 	}
 }
 
@@ -59,7 +58,7 @@ func (r *round) acceptTask(next task) bool {
 	if extent == nil {
 		return true
 	}
-	extent.survivorPenalties = r.currentSurvivorPenalties
+	extent.survivorPenalties = r.currentPenalties
 	extent = r.displacements.applyTo(extent)
 	work := r.snapshot.space.planWithinSpace(extent)
 	if extent.isDisplaced() && work.isBlocked && !isCopying {

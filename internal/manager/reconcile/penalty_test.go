@@ -1,0 +1,95 @@
+package reconcile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
+)
+
+func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
+	f := newFixture(t, 2)
+	d, source, target, now := newDispatcher(f.reconciler), f.Depots[1].ID, f.Depots[2].Depot, time.Now()
+	record := func(sourceErr, targetErr error, copiedCount int) {
+		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, now)
+	}
+	record(nil, depotclient.ErrNoSpace, 0)
+	require.Zero(t, d.readPenalties.getPenalty(source, now), "a full target is not the source's fault")
+
+	record(depotclient.ErrUnreachable, nil, 0)
+	record(depotclient.ErrAbsent, nil, 0)
+	require.Equal(t, penaltyDuration, d.readPenalties.getPenalty(source, now))
+	require.Equal(t, []exnode.Site{target.Site}, d.targetPenalties.listSites(now), "either end may be cut off")
+	require.Zero(t, d.readPenalties.getPenalty(source, now.Add(penaltyDuration)))
+
+	record(nil, nil, 1)
+	require.Zero(t, d.readPenalties.getPenalty(source, now))
+	require.Empty(t, d.targetPenalties.listSites(now))
+}
+
+func TestSilentSourceFailsNoCopy(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[2].Pause() // the directory still lists it as online
+
+	f.runRoundToCompletion(newDispatcher(f.reconciler))
+
+	require.Equal(t, 4*audittest.ExtentLength, f.readMetric("copied_bytes_total"))
+}
+
+func TestTargetWithoutFillGetsItsCopiesFromTheSources(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/a", 2, 1)
+	f.SaveFile("/b", 1, 2)
+	request := depotclient.FillRequest{Target: f.Depots[3].Depot}
+	for _, extent := range append(f.ListExtents("/a"), f.ListExtents("/b")...) {
+		source := exnode.Replica{Depot: f.Depots[extent.Replicas[0].Depot].Depot, ReadKey: extent.Replicas[0].Key.ReadKey()}
+		request.Items = append(request.Items, depotclient.FillItem{Key: exnode.NewManageKey().WriteKey(), Digest: extent.Digest, Sources: []exnode.Replica{source}})
+	}
+	f.Depots[1].Corrupt(request.Items[1].Sources[0].ReadKey)
+
+	results := pushItems(t.Context(), f.DepotClient, request)
+
+	require.Equal(t, []depotclient.FillResult{{}, {Err: depotclient.ErrIncomplete, SourceErrs: []error{depotclient.ErrCorrupt}}, {}}, results)
+	require.EqualValues(t, 2, f.Depots[3].GetStatus().AllocationCount)
+}
+
+func TestRepairWaitsForAFullLinkInsteadOfRetryingAnUnreachableTarget(t *testing.T) {
+	f := newFixture(t, 5)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[4].Stop() // the directory still lists it as online
+	d := newDispatcher(f.reconciler)
+	workingLink := d.pacer.getLink(f.Depots[5].Site)
+	workingLink.queuedCost.Add(minWindowCost)
+
+	for range 3 {
+		f.runRoundToCompletion(d)
+		require.Equal(t, 4, f.readMetric("failed_copies_total"))
+	}
+	workingLink.queuedCost.Add(-minWindowCost)
+
+	f.runRoundsUntilRepaired(d)
+	f.requireGoodCopies("/file", 3)
+}
+
+func TestUnreachableTargetGetsOneCopyAtATime(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/file", 4, 1, 2, 3)
+	f.StopDepot(1)
+	f.Depots[4].Stop() // the directory still lists it as online
+	d := newDispatcher(f.reconciler)
+
+	for _, expectedCount := range []int{4, 5, 6} {
+		f.runRoundToCompletion(d)
+		require.Equal(t, expectedCount, f.readMetric("failed_copies_total"))
+	}
+	f.Depots[4].Restart()
+
+	f.runRoundsUntilRepaired(d)
+}
