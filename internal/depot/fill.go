@@ -36,6 +36,12 @@ func (t *loadTracker) addWaits(waitCount int) {
 	t.meter.AddWaits(time.Now(), waitCount)
 }
 
+func (t *loadTracker) recordSent(byteCount, loadCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.meter.RecordSent(time.Now(), int64(byteCount), loadCount)
+}
+
 // fillCall is the state of one Fill. Its unsealed allocations end with it.
 type fillCall struct {
 	server    *Server
@@ -92,7 +98,7 @@ func (c *fillCall) enterQueue() bool {
 	load := &c.server.load
 	load.mutex.Lock()
 	defer load.mutex.Unlock()
-	if !load.meter.Admits(time.Now(), c.request.MaxQueuedBytes) {
+	if !load.meter.Admits(time.Now(), c.describe(), c.request.MaxQueuedBytes) {
 		return false
 	}
 	c.updateLoadLocked(c.byteCount, 0, 1)
@@ -117,15 +123,11 @@ func (c *fillCall) leaveQueue() {
 }
 
 func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCount int) {
-	meter := c.server.load.meter
-	if c.request.Local {
-		meter.RecordLocalFill(time.Now())
-		return
-	}
-	meter.RecordTransfer(time.Now(), c.byteCount, receivedBytes, transferCount)
-	if !c.request.Background {
-		meter.AddQueuedBytes(queuedBytes)
-	}
+	c.server.load.meter.RecordFill(time.Now(), c.describe(), queuedBytes, receivedBytes, transferCount)
+}
+
+func (c *fillCall) describe() placement.Fill {
+	return placement.Fill{Size: c.byteCount, IsLocal: c.request.Local, IsRelay: c.request.Relay, IsBackground: c.request.Background}
 }
 
 func (c *fillCall) countReceivedBytes() int64 {

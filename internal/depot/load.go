@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/depot/wire"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const binaryContentType = "application/octet-stream"
@@ -36,6 +37,11 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		output:     chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
+	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
+		load.link = &s.load
+		s.load.recordSent(0, 1)
+		defer s.load.recordSent(0, -1)
+	}
 	load.reader.Wait = func(changed <-chan struct{}) error {
 		select {
 		case <-changed:
@@ -59,6 +65,7 @@ type loadResponse struct {
 	reader     *store.Reader
 	output     chunk.Writer
 	controller *http.ResponseController
+	link       *loadTracker // nil unless the reader is a node at another site
 	transfer   *transfer
 }
 
@@ -116,6 +123,9 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 		}
 		if err := l.transfer.recordSent(len(data)); err != nil {
 			return err
+		}
+		if l.link != nil {
+			l.link.recordSent(len(data), 0)
 		}
 		offset += int64(len(data))
 	}

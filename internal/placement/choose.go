@@ -27,74 +27,79 @@ type Request struct {
 	ExcludedSites []exnode.Site
 	// PinnedSites are chosen first. One that has no usable depot is replaced by another site.
 	PinnedSites []exnode.Site
-	// WriterSite is chosen next, unless it is slow or nearly full, and is the first hop.
+	// WriterSite is chosen next, unless it is nearly full, and is returned first.
 	WriterSite exnode.Site
-	// SlowSites are chosen only if pinned or if there are no others, and are the last hops.
-	SlowSites []exnode.Site
 	// RemainingBytes is what the caller has yet to place, before replication.
 	// When that barely fits, the sites with the most free space are chosen, so
 	// that the free space does not end up at fewer than Count sites. That takes
-	// precedence over WriterSite and SlowSites.
+	// precedence over WriterSite.
 	RemainingBytes int64
 	// IsUsable, if set, rejects depots that the caller has found dead.
 	IsUsable func(exnode.DepotID) bool
 }
 
-// Choose returns Count depots at distinct sites, in the order of a forwarding
-// chain. If there are too few it returns those that it found, and an error
-// that wraps [ErrTooFewSites]. It charges nothing: see [Pool.StartTransfer].
+// Choose returns Count depots at distinct sites. If there are too few it returns those that it
+// found, and an error that wraps [ErrTooFewSites]. It charges nothing: see [Pool.StartTransfer].
 func (p *Pool) Choose(request Request) ([]Candidate, error) {
-	sites := slices.DeleteFunc(slices.Clone(p.sites), func(site *sitePool) bool { return !request.acceptsSite(site) })
-	isScarce := request.isSpaceScarce(sites)
-	chosen := make([]Candidate, 0, request.Count)
-	hasLongLease := false
-	for len(chosen) < request.Count && len(sites) > 0 {
-		site := p.chooseSite(sites, &request, isScarce)
-		sites = slices.DeleteFunc(sites, func(other *sitePool) bool { return other == site })
+	sites, others, err := p.listSites(&request)
+	for len(sites) < request.Count && len(others) > 0 {
+		site := chooseBestOfTwo(p.random, others, p.getAssumedRate, (*sitePool).computeCost)
+		sites, others = append(sites, site), removeValue(others, site)
+	}
+	chosen, hasLongLease := make([]Candidate, len(sites)), false
+	for index, site := range sites {
 		// One long lease per extent lengthens the manager outage that a file survives.
-		needsLongLease := !hasLongLease && len(chosen) > 0 && len(chosen) == request.Count-1
-		depot := p.chooseDepot(site, &request, needsLongLease)
-		hasLongLease = hasLongLease || depot.MaxLease >= p.longLease
-		chosen = append(chosen, depot)
+		depots := p.listDepots(site, &request, !hasLongLease && index > 0 && index == request.Count-1)
+		chosen[index] = chooseBestOfTwo(p.random, depots, func(*pooledDepot) float64 { return 1 }, (*pooledDepot).computeCost).candidate
+		hasLongLease = hasLongLease || p.IsLeaseLong(chosen[index])
 	}
-	slices.SortStableFunc(chosen, func(a, b Candidate) int {
-		return cmp.Compare(request.rankHop(a.Site), request.rankHop(b.Site))
-	})
-	if len(chosen) < request.Count {
-		return chosen, fmt.Errorf("%w: found %d for %d bytes, need %d", ErrTooFewSites, len(chosen), request.Length, request.Count)
-	}
-	return chosen, nil
+	return chosen, err
 }
+
+// IsLeaseLong reports whether depot grants at least the median lease of the pool.
+func (p *Pool) IsLeaseLong(depot Candidate) bool { return depot.MaxLease >= p.longLease }
 
 // CanChoose reports whether Choose would find at least one depot.
 func (p *Pool) CanChoose(request Request) bool {
 	return slices.ContainsFunc(p.sites, request.acceptsSite)
 }
 
-func (p *Pool) chooseSite(sites []*sitePool, request *Request, isScarce bool) *sitePool {
-	for _, site := range sites {
-		if slices.Contains(request.PinnedSites, site.name) {
-			return site
-		}
+// listSites returns up to Count sites that pins, space or the writer require, and the other sites that could be used.
+func (p *Pool) listSites(request *Request) (required, others []*sitePool, err error) {
+	others = slices.DeleteFunc(slices.Clone(p.sites), func(site *sitePool) bool { return !request.acceptsSite(site) })
+	if len(others) < request.Count {
+		err = fmt.Errorf("%w: found %d for %d bytes, need %d", ErrTooFewSites, len(others), request.Length, request.Count)
 	}
+	requireSites := func(isRequired func(*sitePool) bool) {
+		others = slices.DeleteFunc(others, func(site *sitePool) bool {
+			if len(required) == request.Count || !isRequired(site) {
+				return false
+			}
+			required = append(required, site)
+			return true
+		})
+	}
+	isScarce := request.isSpaceScarce(others)
+	requireSites(func(site *sitePool) bool { return slices.Contains(request.PinnedSites, site.name) })
 	if isScarce {
-		return slices.MaxFunc(sites, func(a, b *sitePool) int { return cmp.Compare(a.freeBytes, b.freeBytes) })
+		slices.SortStableFunc(others, func(a, b *sitePool) int { return cmp.Compare(b.freeBytes, a.freeBytes) })
 	}
-	sites = keepPreferred(sites, func(site *sitePool) bool { return !slices.Contains(request.SlowSites, site.name) })
-	for _, site := range sites {
-		if site.name == request.WriterSite && site.freeBytes >= site.capacityBytes/writerReserveDivisor {
-			return site
-		}
+	requireSites(func(site *sitePool) bool {
+		return isScarce || site.name == request.WriterSite && site.freeBytes >= site.capacityBytes/writerReserveDivisor
+	})
+	if index := slices.IndexFunc(required, func(site *sitePool) bool { return site.name == request.WriterSite }); index > 0 {
+		required[0], required[index] = required[index], required[0]
 	}
-	return chooseBestOfTwo(p.random, p.drawSites(sites))
+	return required, others, err
 }
 
-func (p *Pool) chooseDepot(site *sitePool, request *Request, needsLongLease bool) Candidate {
+// listDepots returns the depots of site that could be used, in the order of [Pool.OrderDepots].
+func (p *Pool) listDepots(site *sitePool, request *Request, prefersLongLease bool) []*pooledDepot {
 	depots := keepPreferred(site.depots, request.acceptsDepot)
-	if needsLongLease {
-		depots = keepPreferred(depots, func(depot *pooledDepot) bool { return depot.candidate.MaxLease >= p.longLease })
+	if prefersLongLease {
+		depots = keepPreferred(depots, func(depot *pooledDepot) bool { return p.IsLeaseLong(depot.candidate) })
 	}
-	return chooseBestOfTwo(p.random, depots).candidate
+	return depots
 }
 
 func (r *Request) acceptsSite(site *sitePool) bool {
@@ -115,15 +120,8 @@ func (r *Request) isSpaceScarce(sites []*sitePool) bool {
 	return usableBytes < (float64(r.Count)+0.5)*float64(r.RemainingBytes)
 }
 
-func (r *Request) rankHop(site exnode.Site) int {
-	switch {
-	case site == r.WriterSite:
-		return 0
-	case slices.Contains(r.SlowSites, site):
-		return 2
-	default:
-		return 1
-	}
+func removeValue[T comparable](options []T, value T) []T {
+	return slices.DeleteFunc(slices.Clone(options), func(option T) bool { return option == value })
 }
 
 // keepPreferred returns the options that satisfy isPreferred, or all of them if none does.
@@ -135,16 +133,26 @@ func keepPreferred[T any](options []T, isPreferred func(T) bool) []T {
 	return preferred
 }
 
-// chooseBestOfTwo returns the cheaper of two random options. Always taking the
+// chooseBestOfTwo returns the cheaper of two options that are drawn by weight. Always taking the
 // cheapest would send every client with the same directory to the same depot.
-func chooseBestOfTwo[T interface{ computeCost() float64 }](random *rand.Rand, options []T) T {
+func chooseBestOfTwo[T comparable](random *rand.Rand, options []T, getWeight, getCost func(T) float64) T {
+	first := drawByWeight(random, options, getWeight)
 	if len(options) == 1 {
-		return options[0]
+		return first
 	}
-	firstIndex := random.IntN(len(options))
-	secondIndex := (firstIndex + 1 + random.IntN(len(options)-1)) % len(options)
-	if options[secondIndex].computeCost() < options[firstIndex].computeCost() {
-		return options[secondIndex]
+	if second := drawByWeight(random, removeValue(options, first), getWeight); getCost(second) < getCost(first) {
+		return second
 	}
-	return options[firstIndex]
+	return first
+}
+
+func drawByWeight[T any](random *rand.Rand, options []T, getWeight func(T) float64) T {
+	drawn, totalWeight := options[0], 0.0
+	for _, option := range options {
+		weight := getWeight(option)
+		if totalWeight += weight; random.Float64()*totalWeight < weight {
+			drawn = option
+		}
+	}
+	return drawn
 }

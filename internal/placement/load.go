@@ -10,10 +10,15 @@ import (
 const (
 	// measurementWindow is the time over which a rate or a utilisation is averaged.
 	measurementWindow = 500 * time.Millisecond
-	// minMeasuredBytes keeps transfers that take mostly round trips from counting as a rate.
-	minMeasuredBytes = 1 << 20
+	// A rate needs minMeasuredBytes, of fills that are too large to take only round trips.
+	minMeasuredBytes, minMeasuredFillSize = 1 << 20, 256 << 10
 	// linkRateTimeConstant is the time with transfers in progress over which a depot forgets its peak rate.
 	linkRateTimeConstant = 10 * time.Minute
+	// linkRateRetention is how long an idle depot reports its rate, which nothing corrects if the link changes.
+	linkRateRetention    = time.Hour
+	outboundTimeConstant = 20 * time.Second
+	// The outbound queue may be this much longer than the inbound one, because it includes bytes that have yet to arrive.
+	outboundQueueFactor = 1.5
 	// A depot is saturated if it waits for its disk or its rate limit for this share of the time.
 	saturatedUtilization = 0.9
 	// reportRetention is how long a sign of a writer or of saturation stands.
@@ -48,16 +53,27 @@ func (m *RateMeter) Record(now time.Time, byteCount int64, transferCount int) {
 // GetRate returns bytes per second, or zero if too few bytes have moved.
 func (m *RateMeter) GetRate() float64 {
 	if m.peakRate == 0 && m.windowBytes >= minMeasuredBytes {
-		return float64(m.windowBytes) / max(m.windowTime, time.Millisecond).Seconds()
+		return float64(m.windowBytes) / max(m.windowTime, measurementWindow/2).Seconds()
 	}
 	return m.peakRate
 }
 
+// getRecentRate is GetRate, but first forgets a peak after which nothing has moved for retention.
+func (m *RateMeter) getRecentRate(now time.Time, retention time.Duration) float64 {
+	if now.Sub(m.updatedAt) > retention {
+		m.peakRate, m.windowTime, m.windowBytes = 0, 0, 0
+	}
+	return m.GetRate()
+}
+
 // LoadMeter is a depot's account of its fills. It is not safe for concurrent use.
 type LoadMeter struct {
-	link        RateMeter
-	queuedBytes int64
-	localFillAt time.Time
+	// A link is taken to have the same rate in both directions. The peak of sent is soon
+	// forgotten, because socket buffers take bursts that the link cannot carry.
+	received, sent          RateMeter
+	queuedBytes             int64
+	outboundBytes           float64
+	outboundAt, localFillAt time.Time
 
 	waitCount     int
 	waitsChangeAt time.Time
@@ -66,21 +82,43 @@ type LoadMeter struct {
 
 // NewLoadMeter returns the meter of an idle depot.
 func NewLoadMeter() *LoadMeter {
-	return &LoadMeter{link: RateMeter{TimeConstant: linkRateTimeConstant}}
+	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}, sent: RateMeter{TimeConstant: reportRetention}}
 }
 
-// AddQueuedBytes takes bytes that are expected from other sites or, if negative, no longer are.
-func (m *LoadMeter) AddQueuedBytes(byteCount int64) { m.queuedBytes += byteCount }
+// Fill describes a fill to a LoadMeter.
+type Fill struct {
+	Size                           int64
+	IsLocal, IsRelay, IsBackground bool
+}
 
-// RecordTransfer is [RateMeter.Record] for a transfer of transferSize bytes from another site.
-func (m *LoadMeter) RecordTransfer(now time.Time, transferSize, byteCount int64, transferCount int) {
-	if transferSize >= minMeasuredBytes {
-		m.link.Record(now, byteCount, transferCount)
+// RecordFill takes the changes in the bytes that fill expects, in those that it has received, and in the number of fills.
+func (m *LoadMeter) RecordFill(now time.Time, fill Fill, queuedBytes, receivedBytes int64, fillCount int) {
+	if fill.IsRelay && fillCount != 0 {
+		m.addOutboundBytes(now, queuedBytes)
+	}
+	if fill.IsLocal {
+		m.localFillAt = now
+		return
+	}
+	if fill.Size >= minMeasuredFillSize {
+		m.received.Record(now, receivedBytes, fillCount)
+	}
+	if !fill.IsBackground {
+		m.queuedBytes += queuedBytes
 	}
 }
 
-// RecordLocalFill notes that a client at the depot's site is uploading.
-func (m *LoadMeter) RecordLocalFill(now time.Time) { m.localFillAt = now }
+// RecordSent takes bytes that the depot has sent to another site, and the change in the number of such loads.
+func (m *LoadMeter) RecordSent(now time.Time, byteCount int64, loadCount int) {
+	m.addOutboundBytes(now, -byteCount)
+	m.sent.Record(now, byteCount, loadCount)
+}
+
+// addOutboundBytes also lets the sum decay, because an announced pull may never come.
+func (m *LoadMeter) addOutboundBytes(now time.Time, byteCount int64) {
+	decay := math.Exp(-now.Sub(m.outboundAt).Seconds() / outboundTimeConstant.Seconds())
+	m.outboundBytes, m.outboundAt = max(0, decay*m.outboundBytes+float64(byteCount)), now
+}
 
 // AddWaits takes waits for the depot's disk or rate limit that have started or, if negative, ended.
 func (m *LoadMeter) AddWaits(now time.Time, waitCount int) {
@@ -92,13 +130,24 @@ func (m *LoadMeter) AddWaits(now time.Time, waitCount int) {
 // GetLoad returns the depot's report.
 func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	m.AddWaits(now, 0)
+	m.addOutboundBytes(now, 0)
+	linkRate := max(m.received.getRecentRate(now, linkRateRetention), m.sent.getRecentRate(now, reportRetention))
 	return &pb.DepotLoad{
-		QueuedBytes: m.queuedBytes, LinkRate: int64(m.link.GetRate()),
+		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(linkRate),
 		Saturated: m.utilization > saturatedUtilization, HasWriter: now.Sub(m.localFillAt) < reportRetention,
 	}
 }
 
 // Admits reports whether the depot takes a fill with the given max_queued_bytes, which may be nil.
-func (m *LoadMeter) Admits(now time.Time, maxQueuedBytes *int64) bool {
-	return maxQueuedBytes == nil || m.queuedBytes <= *maxQueuedBytes && !m.GetLoad(now).GetSaturated()
+func (m *LoadMeter) Admits(now time.Time, fill Fill, maxQueuedBytes *int64) bool {
+	load := m.GetLoad(now)
+	return maxQueuedBytes == nil || !load.GetSaturated() && countQueuedBytes(load, fill.IsRelay) <= *maxQueuedBytes
+}
+
+// countQueuedBytes returns the longest queue that a new fill would have to pass.
+func countQueuedBytes(load *pb.DepotLoad, isRelay bool) int64 {
+	if isRelay {
+		return max(load.GetQueuedBytes(), int64(float64(load.GetOutboundBytes())/outboundQueueFactor))
+	}
+	return load.GetQueuedBytes()
 }

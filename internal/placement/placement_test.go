@@ -50,7 +50,6 @@ func TestChooseRespectsHardRules(t *testing.T) {
 			Count: 1 + random.IntN(6), Length: random.Int64N(100), RemainingBytes: random.Int64N(300),
 			ExcludedSites: []exnode.Site{formatSite(random.IntN(7))},
 			PinnedSites:   []exnode.Site{formatSite(random.IntN(7))},
-			SlowSites:     []exnode.Site{formatSite(random.IntN(7))},
 			WriterSite:    formatSite(random.IntN(7)),
 			IsUsable:      func(id exnode.DepotID) bool { return !deadDepots[id] },
 		}
@@ -78,19 +77,10 @@ func TestChooseRespectsHardRules(t *testing.T) {
 	}
 }
 
-func TestChainStartsAtWriterAndEndsAtSlowSite(t *testing.T) {
+func TestWriterSiteComesFirst(t *testing.T) {
 	pool := newSeededPool(buildCandidates(100, 1, 1, 1, 1))
-	request := Request{Count: 3, Length: 1, WriterSite: "site-2", SlowSites: []exnode.Site{"site-0"}}
-	for range 50 {
-		request.Count = 3
-		chosen, _ := pool.Choose(request)
-		require.Equal(t, request.WriterSite, chosen[0].Site)
-		require.NotContains(t, listSites(chosen), request.SlowSites[0])
-
-		request.Count = 4
-		chosen, _ = pool.Choose(request)
-		require.Equal(t, request.SlowSites[0], chosen[3].Site)
-	}
+	chosen, _ := pool.Choose(Request{Count: 3, Length: 1, WriterSite: "site-2", PinnedSites: []exnode.Site{"site-0"}})
+	require.Equal(t, []exnode.Site{"site-2", "site-0"}, listSites(chosen)[:2])
 }
 
 func TestTransfersSpreadOverSitesNotDepots(t *testing.T) {

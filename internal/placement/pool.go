@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,16 +15,18 @@ type Pool struct {
 	random       *rand.Rand
 	sites        []*sitePool
 	depots       map[exnode.DepotID]*pooledDepot
-	ownTransfers map[exnode.DepotID]int // outlives Update
-	longLease    time.Duration          // the median MaxLease
+	ownTransfers map[exnode.DepotID]int    // outlives Update
+	links        map[exnode.Site]*siteLink // outlives Update
+	saturatedAt  map[exnode.DepotID]time.Time
+	maxLinkRate  float64
+	longLease    time.Duration // the median MaxLease
 }
 
 type sitePool struct {
 	usage
 	name   exnode.Site
 	depots []*pooledDepot
-	// linkRate is the sum over its depots, which share the site's traffic. weight, up to 1, follows from it.
-	linkRate, weight float64
+	link   *siteLink
 }
 
 type pooledDepot struct {
@@ -52,7 +55,7 @@ func (u *usage) computeCost() float64 {
 
 // NewPool returns a pool of the given candidates, which draws from random.
 func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
-	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}}
+	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, links: map[exnode.Site]*siteLink{}, saturatedAt: map[exnode.DepotID]time.Time{}}
 	pool.Update(candidates)
 	return pool
 }
@@ -65,7 +68,9 @@ func (p *Pool) Update(candidates []Candidate) {
 	for _, candidate := range candidates {
 		site := sitesByName[candidate.Site]
 		if site == nil {
-			site = &sitePool{name: candidate.Site}
+			p.links[candidate.Site] = cmp.Or(p.links[candidate.Site], &siteLink{})
+			site = &sitePool{name: candidate.Site, link: p.links[candidate.Site]}
+			site.link.listedRate = 0
 			sitesByName[candidate.Site], p.sites = site, append(p.sites, site)
 		}
 		depot := &pooledDepot{candidate: candidate, site: site}
@@ -75,10 +80,10 @@ func (p *Pool) Update(candidates []Candidate) {
 			freeBytes:     candidate.FreeBytes,
 			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
 		})
-		site.linkRate += float64(max(candidate.LinkRate, 0))
+		site.link.listedRate = max(site.link.listedRate, float64(candidate.LinkRate))
+		p.maxLinkRate = max(p.maxLinkRate, site.link.getRate())
 		leases = append(leases, candidate.MaxLease)
 	}
-	assignWeights(p.sites)
 	if len(leases) > 0 {
 		slices.Sort(leases)
 		p.longLease = leases[len(leases)/2]

@@ -27,6 +27,8 @@ type FillRequest struct {
 	MaxQueuedBytes *int64
 	// IsLocal means that the blocks come from Target's own site.
 	IsLocal bool
+	// IsRelay means that another site is going to pull the items from Target.
+	IsRelay bool
 	// OnLoad, if set, receives the load in each of Target's messages.
 	OnLoad func(*pb.DepotLoad)
 	// From the first call of OnProgress on, the allocations accept writes and loads.
@@ -87,7 +89,7 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 func (r FillRequest) encode() *pb.FillRequest {
 	message := &pb.FillRequest{
 		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background,
-		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal,
+		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay,
 	}
 	depotIndexes := map[exnode.Depot]uint32{}
 	for _, item := range r.Items {

@@ -23,6 +23,8 @@ type WriteRequest struct {
 	Offset, Length int64
 	// Body supplies Length bytes. It is read on the goroutine that calls Write.
 	Body io.Reader
+	// OnProgress, if set, receives the bytes that the connection has taken, before it is given more.
+	OnProgress func(sentBytes int64)
 }
 
 // Write returns nil once the depot has verified the blocks, which only the Fill makes durable.
@@ -69,6 +71,9 @@ func (c *Client) sendRange(conn *connection, request WriteRequest) error {
 		data, readErr := input.ReadBlocks(remaining)
 		if readErr != nil {
 			return callerError{wire.RejectEOF(readErr)}
+		}
+		if request.OnProgress != nil {
+			request.OnProgress(request.Length - remaining)
 		}
 		_, err = body.Write(data)
 		remaining -= int64(len(data))

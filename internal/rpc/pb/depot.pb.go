@@ -989,9 +989,11 @@ type FillRequest struct {
 	IdleTimeoutNanos int64                      `protobuf:"varint,6,opt,name=idle_timeout_nanos,json=idleTimeoutNanos,proto3" json:"idle_timeout_nanos,omitempty"` // the call ends if no block arrives for this long; at most, and by default, 2 minutes
 	// If set, the depot refuses the call if it is saturated, or if DepotLoad.queued_bytes exceeds this.
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
-	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
+	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
+	Relay         bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FillRequest) Reset() {
@@ -1080,6 +1082,13 @@ func (x *FillRequest) GetLocal() bool {
 	return false
 }
 
+func (x *FillRequest) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
+}
+
 // The first message is sent at once. The last has the results, or refused; the others have progress.
 type FillResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,10 +1169,11 @@ func (x *FillResponse) GetRefused() bool {
 // DepotLoad tells writers whether a depot, and the link of its site, have room.
 type DepotLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	QueuedBytes   int64                  `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"` // that fills in progress have yet to receive from other sites, except in the background
-	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`          // the recent peak of such bytes per second; zero if unknown
-	Saturated     bool                   `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`                        // the depot's own disk or rate limit is the bottleneck
-	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`       // a client at the depot's site is uploading through it
+	QueuedBytes   int64                  `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`       // that fills in progress have yet to receive from other sites, except in the background
+	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`                // the recent peak of such bytes per second; zero if unknown
+	Saturated     bool                   `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`                              // the depot's own disk or rate limit is the bottleneck
+	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`             // a client at the depot's site is uploading through it
+	OutboundBytes int64                  `protobuf:"varint,5,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"` // an estimate of what other sites have yet to pull of the fills with relay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1234,13 @@ func (x *DepotLoad) GetHasWriter() bool {
 		return x.HasWriter
 	}
 	return false
+}
+
+func (x *DepotLoad) GetOutboundBytes() int64 {
+	if x != nil {
+		return x.OutboundBytes
+	}
+	return 0
 }
 
 type GetDepotStatusRequest struct {
@@ -2064,7 +2081,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xac\x05\n" +
+	"leaseNanos\"\xc2\x05\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2076,7 +2093,8 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"background\x12,\n" +
 	"\x12idle_timeout_nanos\x18\x06 \x01(\x03R\x10idleTimeoutNanos\x12-\n" +
 	"\x10max_queued_bytes\x18\a \x01(\x03H\x00R\x0emaxQueuedBytes\x88\x01\x01\x12\x14\n" +
-	"\x05local\x18\b \x01(\bR\x05local\x1aK\n" +
+	"\x05local\x18\b \x01(\bR\x05local\x12\x14\n" +
+	"\x05relay\x18\t \x01(\bR\x05relay\x1aK\n" +
 	"\vSourceDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -2101,13 +2119,14 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x1an\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\aoutcome\x121\n" +
-	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\x88\x01\n" +
+	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xaf\x01\n" +
 	"\tDepotLoad\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12\x1b\n" +
 	"\tlink_rate\x18\x02 \x01(\x03R\blinkRate\x12\x1c\n" +
 	"\tsaturated\x18\x03 \x01(\bR\tsaturated\x12\x1d\n" +
 	"\n" +
-	"has_writer\x18\x04 \x01(\bR\thasWriter\"\x17\n" +
+	"has_writer\x18\x04 \x01(\bR\thasWriter\x12%\n" +
+	"\x0eoutbound_bytes\x18\x05 \x01(\x03R\routboundBytes\"\x17\n" +
 	"\x15GetDepotStatusRequest\"\xb6\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
@@ -11,9 +12,11 @@ import (
 )
 
 const (
-	// A file is cut into about targetExtentCount extents, so that those in flight, which followers
-	// cannot read yet and a crash loses, are a small part of it.
-	targetExtentCount = 1024
+	// The extent size is the geometric mean of the file's size and extentScale: 16 MiB for 256 MiB, and the maximum from
+	// 4 GiB on. Larger extents take fewer rows in the catalog, and smaller ones reach followers sooner.
+	extentScale = 1 << 20
+	// maxExtentCount bounds the rows of a file, unless its extents have the maximum size.
+	maxExtentCount = 16 << 10
 	// Below minAutomaticExtentSize, the round trips and fsyncs of each extent cost throughput.
 	minAutomaticExtentSize = 4 << 20
 	// minExtentsPerDepot keeps extents small enough to fill the last free space of depots.
@@ -24,18 +27,14 @@ const (
 	catalogBytesPerExtent = 490
 )
 
-// chooseExtentSize returns one extent size for a stream or a snapshot of fileSize bytes, given the free space of the best depots.
+// chooseExtentSize returns the extent size for a file of fileSize bytes, given the free space of the best depots.
 func (o Options) chooseExtentSize(fileSize, depotFreeBytes int64) int64 {
 	if o.ExtentSize != 0 {
 		return o.ExtentSize
 	}
-	return fitExtentSize(max(fileSize/targetExtentCount, minAutomaticExtentSize), fileSize, depotFreeBytes)
-}
-
-// fitExtentSize returns a power of two near size that fits the depots, and bounds the file's rows in the catalog.
-func fitExtentSize(size, fileSize, depotFreeBytes int64) int64 {
+	size := max(int64(math.Sqrt(float64(fileSize)*extentScale)), minAutomaticExtentSize)
 	size = min(size, depotFreeBytes/minExtentsPerDepot)
-	size = min(max(size, fileSize/(targetExtentCount*minExtentsPerDepot), 1<<10), exnode.MaxExtentSize)
+	size = min(max(size, fileSize/maxExtentCount, 1<<10), exnode.MaxExtentSize)
 	return units.RoundDownToPowerOfTwo(size)
 }
 
@@ -60,26 +59,12 @@ func (r byteRange) cutExtents(data io.ReaderAt, extentSize int64) iter.Seq[*repl
 	}
 }
 
-// listLocalExtents cuts ranges of a file of fileSize bytes into extents. Each is cut just before it can
-// be sent, so that its size suits the path and what remains of the upload.
+// listLocalExtents cuts ranges of a file of fileSize bytes into extents.
 func (o *operation) listLocalExtents(data io.ReaderAt, fileSize int64, ranges []byteRange) iter.Seq[*replicate.Extent] {
-	depotFreeBytes := o.session.GetDepotFreeBytes()
-	findEnd := func(offset, end int64) int64 {
-		if o.options.ExtentSize != 0 {
-			return min(end, offset+o.options.ExtentSize)
-		}
-		size := int64(exnode.BlockSize)
-		if end-offset > size {
-			size = o.session.ChooseExtentSize(o.ctx)
-		}
-		size = fitExtentSize(size, fileSize, depotFreeBytes)
-		return min(end, offset-offset%size+size)
-	}
+	size := o.options.chooseExtentSize(fileSize, o.session.GetDepotFreeBytes())
 	return func(yield func(*replicate.Extent) bool) {
 		for _, r := range ranges {
-			for offset := r.start; offset < r.end; {
-				extent := &replicate.Extent{Offset: offset, Length: findEnd(offset, r.end) - offset, Data: data}
-				offset += extent.Length
+			for extent := range r.cutExtents(data, size) {
 				if !yield(extent) {
 					return
 				}

@@ -41,8 +41,8 @@ type sourceFile struct {
 	countedBytes atomic.Int64 // in the progress
 }
 
-func (s *sourceFile) addExtents(file *session.File, onRegistered func(byteCount int64)) error {
-	batch, byteCount := session.Batch{OnRegistered: onRegistered}, int64(0)
+func (s *sourceFile) addExtents(file *session.File, onProgress func(byteCount int64)) error {
+	batch, byteCount := session.Batch{OnProgress: onProgress}, int64(0)
 	for extent, err := range s.extents {
 		if err != nil {
 			return err

@@ -21,7 +21,7 @@ const (
 	// maxHeadBytes are read before a session is chosen, which finds the length of a short stream.
 	maxHeadBytes = 1 << 20
 	// maxStreamExtentSize lets enough buffered extents be in flight to fill a fast link.
-	maxStreamExtentSize = 8 << 20
+	maxStreamExtentSize = 16 << 20
 
 	defaultStreamMode = 0o644
 )
@@ -104,7 +104,7 @@ func (e *Engine) putInOwnSession(ctx context.Context, u *streamUpload) (Result, 
 }
 
 func (e *Engine) putInSharedSession(ctx context.Context, u *streamUpload) (result Result, err error) {
-	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes, IsLatencyBound: true}
+	options := session.Options{Root: "/", Policy: u.getPolicy(), ExpectedBytes: maxSharedStreamBytes}
 	err = e.shared.withSession(options, u.path, func(s *session.Session) (err error) {
 		result, err = u.saveStream(ctx, s, false)
 		return err
@@ -175,10 +175,9 @@ func (u *streamUpload) sendBuffer(s *session.Session, file *session.File) (isLas
 	u.size = buffer.end
 	u.warnOfTinyExtents(u.size)
 
-	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnRegistered: func(byteCount int64) {
+	batch := session.Batch{Extents: slices.Collect(buffer.cutExtents(buffer, extentSize)), OnProgress: u.addBytes, OnRegistered: func() {
 		buffer.release()
 		releaseQuota()
-		u.addBytes(byteCount)
 	}}
 	if isLast {
 		return true, file.AddLast(batch)

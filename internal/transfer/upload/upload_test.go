@@ -21,8 +21,8 @@ import (
 func TestChooseExtentSize(t *testing.T) {
 	for _, test := range []struct{ fileSize, depotFreeBytes, expected int64 }{
 		{0, 1 << 40, 4 << 20},
-		{8<<30 - 1, 1 << 40, 4 << 20},
-		{8 << 30, 1 << 40, 8 << 20},
+		{256 << 20, 1 << 40, 16 << 20},
+		{4 << 30, 1 << 40, exnode.MaxExtentSize},
 		{30e12, 1 << 40, exnode.MaxExtentSize},
 		{2 << 20, 1 << 20, 64 << 10},
 		{20_000, 10_000, 1 << 10},

@@ -6,7 +6,6 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/wire"
-	"github.com/suvela/depotfs/internal/link"
 )
 
 // bodyReader reads one extent and records the result in an outcome.
@@ -14,7 +13,6 @@ type bodyReader struct {
 	input   io.Reader
 	length  int64
 	outcome *outcome
-	flow    *link.Flow
 	// padsOnError supplies zeros after an error, so that one unreadable file does not abort the
 	// request that it shares with others. Its allocations are freed, never registered.
 	padsOnError bool
@@ -22,7 +20,7 @@ type bodyReader struct {
 
 // newBodyReaders returns one reader per extent. They must be read whole and in order, because
 // adjacent extents share one buffered input: a tiny extent then costs no system call.
-func newBodyReaders(extents []*Extent, outcomes []outcome, flow *link.Flow) []bodyReader {
+func newBodyReaders(extents []*Extent, outcomes []outcome) []bodyReader {
 	readers := make([]bodyReader, 0, len(extents))
 	for len(readers) < len(extents) {
 		run := takeAdjacent(extents[len(readers):])
@@ -33,7 +31,7 @@ func newBodyReaders(extents []*Extent, outcomes []outcome, flow *link.Flow) []bo
 			input = bufio.NewReaderSize(input, int(min(runLength, exnode.BlockSize)))
 		}
 		for _, extent := range run {
-			readers = append(readers, bodyReader{input: input, flow: flow, length: extent.Length, outcome: &outcomes[len(readers)], padsOnError: len(extents) > 1})
+			readers = append(readers, bodyReader{input: input, length: extent.Length, outcome: &outcomes[len(readers)], padsOnError: len(extents) > 1})
 		}
 	}
 	return readers
@@ -56,8 +54,6 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	if r.outcome.dataErr == nil {
-		r.flow.StartStreamRead()
-		defer r.flow.FinishStreamRead()
 		if _, err := io.ReadFull(r.input, buffer); err != nil {
 			r.outcome.dataErr = wire.RejectEOF(err)
 		}

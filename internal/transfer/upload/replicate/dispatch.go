@@ -2,194 +2,200 @@ package replicate
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+const (
+	// A batch of up to maxDirectBytes costs only round trips, so the client sends it to all its depots at once.
+	maxDirectBytes = 32 << 10
+	// After maxFailedPulls, the client sends a batch itself: it may reach depots that cannot reach each other.
+	maxFailedPulls = 2
+	// The writer's site is passed over while one of its depots is saturated and has had a batch for maxLocalTime.
+	maxLocalTime = 2 * placement.QueueTime
 )
 
 var errSourcesUnreachable = errors.New("no depot that holds the data is reachable")
 
 // The methods in this file require s.mutex.
 
-// startTransfer sends the first extents of group, or returns the reason why it cannot.
-func (s *Scheduler) startTransfer(group *group) error {
-	if !s.isSourceUsable(group.route) {
-		return errSourcesUnreachable
+// dispatch starts whatever can start, for the oldest batch first.
+func (s *Scheduler) dispatch() {
+	if s.ctx.Err() != nil {
+		return
 	}
-	t, err := s.placeBatch(group)
-	if err != nil {
-		return err
+	now, unit := time.Now(), s.chooseUnit()
+	s.batches = slices.DeleteFunc(s.batches, func(b *batch) bool { return s.closeBatch(b, now) })
+	for _, b := range s.batches {
+		s.startWrites(b, unit)
+		s.startHops(b, now)
 	}
-	group.resetBlockedTime()
-	s.runTransfer(t)
+	for b := s.openBatch(now, unit); b != nil; b = s.openBatch(now, unit) {
+		s.startHops(b, now)
+	}
+	s.surveySites(now)
+}
+
+// countRequiredSites gives up on the replicas above k at the first difficulty, and leaves them to repair.
+func (s *Scheduler) countRequiredSites(b *batch) int {
+	if b.lastErr != nil {
+		return s.config.Policy.MinReplicas
+	}
+	return max(s.config.Policy.MinReplicas, s.config.Policy.TargetReplicas)
+}
+
+// closeBatch reports whether b has ended. It waits for cancelled hops, which may still read the extents' Data.
+func (s *Scheduler) closeBatch(b *batch, now time.Time) bool {
+	if b.hasLiveExtent() && len(b.extents[0].Sites) < s.countRequiredSites(b) {
+		return false
+	}
+	b.cancelHops()
+	if len(b.hops) > 0 || b.isHashing {
+		return false
+	}
+	s.goodput.Record(now, 0, -1)
+	for _, extent := range b.extents {
+		if extent.hashes = nil; !extent.hasEnded() {
+			s.finishExtent(extent.job)
+		}
+	}
+	return true
+}
+
+// startHops binds the replicas of b one after another, each once it has a source.
+func (s *Scheduler) startHops(b *batch, now time.Time) {
+	for b.blockedErr == nil && !b.isHashing && b.hasLiveExtent() && len(b.listSites()) < s.countRequiredSites(b) {
+		if now.Before(b.nextOfferAt) {
+			s.dispatchAt(b.nextOfferAt)
+			return
+		}
+		h := s.planHop(b, now)
+		if h == nil {
+			return
+		}
+		var err error
+		if h.target, err = s.chooseTarget(b, now); err == nil {
+			s.startHop(b, h, now)
+		} else if b.lastErr = cmp.Or(b.lastErr, err); len(b.listSites()) < s.config.Policy.MinReplicas {
+			_, b.blockedErr = s.chooseTarget(b, now) // fewer sites may now be required
+		}
+	}
+}
+
+// planHop returns the next hop of b, without its target. It returns nil if that hop must wait.
+func (s *Scheduler) planHop(b *batch, now time.Time) *hop {
+	if b.hasData() && b.byteCount <= maxDirectBytes {
+		return s.planPush(b)
+	}
+	upstream := b.findLastHop()
+	if upstream != nil && !upstream.canFeed(b.byteCount, now) || b.hasPartlyFailed() {
+		return nil
+	}
+	b.removeEndedExtents()
+	switch {
+	case b.hasData() && b.failedPullCount >= maxFailedPulls:
+	case upstream != nil && !s.isSlowSource(upstream.target.Site, b):
+		return &hop{method: methodPull, upstream: upstream, isChained: true}
+	case s.hasSealedSources(b):
+		return &hop{method: methodPull}
+	case !b.hasData():
+		b.blockedErr, b.lastErr = errSourcesUnreachable, errSourcesUnreachable
+		return nil
+	}
+	return s.planPush(b)
+}
+
+// planPush is planHop for bytes that the client sends itself.
+func (s *Scheduler) planPush(b *batch) *hop {
+	switch {
+	case b.isRanged && b.extents[0].hashes == nil:
+		s.startHashing(b)
+	case b.isRanged:
+		return &hop{method: methodWrite, unsent: []byteRange{{0, b.byteCount}}}
+	case s.hasFreeStream():
+		return &hop{method: methodStore}
+	}
 	return nil
 }
 
-// runTransfer starts the request of a transfer that has its chain and extents.
-func (s *Scheduler) runTransfer(t *transfer) {
-	for _, extent := range t.extents {
-		t.failureCount = max(t.failureCount, extent.failureCount)
-	}
-	// The first retry keeps the short timeout: its cause is usually a dead depot, not a slow path.
-	t.stallTimeout = wait.ComputeBackoff(s.health.GetStallTimeout(), max(0, t.failureCount-1), link.MaxStallTimeout)
-	t.fansOut = s.shouldFanOut(t.byteCount)
-	t.spreadTime = s.flow.GetSpreadTime(t.countUplinkBytes())
-	t.isReplaceable = t.spreadTime == 0 && !t.chain.includesAvoided && s.health.GetCondition(t.route.source) == link.Healthy
-	t.flow, t.progress = s.flow, make([]depotclient.HopProgress, len(t.chain.depots))
-	t.stream, t.progressedAt = s.flow.StartStream(t.chain.listDepots(), t.byteCount), time.Now()
-	s.pacer.lastStartTime = t.progressedAt
-	s.inFlightBytes += t.byteCount
-	s.flow.Charge(t.countUplinkBytes())
+// hasSealedSources reports whether every extent of b has a source, and some extent a usable one.
+func (s *Scheduler) hasSealedSources(b *batch) bool {
+	return !slices.ContainsFunc(b.extents, func(extent *Extent) bool { return len(extent.Sources) == 0 }) &&
+		slices.ContainsFunc(b.extents, func(extent *Extent) bool { return len(s.listSources(b, extent)) > 0 })
+}
 
-	ctx, cancel := context.WithCancelCause(s.ctx)
-	t.cancel, s.transfers[t] = cancel, struct{}{}
-	s.goroutines.Go(func() {
-		defer cancel(nil)
-		outcomes := t.run(ctx, s.config.Depots, s.leases, s.config.Epoch)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.finishTransfer(t, outcomes)
-		s.dispatchTransfers()
+// listSources returns the sealed replicas to pull extent from. Those beyond the writer's link spare it.
+func (s *Scheduler) listSources(b *batch, extent *Extent) []exnode.Replica {
+	usable := slices.DeleteFunc(slices.Clone(extent.Sources), func(source exnode.Replica) bool {
+		return s.health.GetCondition(source.Depot) == link.Unreachable || s.isSlowSource(source.Depot.Site, b)
+	})
+	remote := slices.DeleteFunc(slices.Clone(usable), func(source exnode.Replica) bool { return source.Depot.Site == s.config.WriterSite })
+	if len(remote) > 0 && b.failedPullCount == 0 && b.hasData() {
+		return remote
+	}
+	return usable
+}
+
+// isSlowSource reports whether the upload ends much sooner if b crosses the writer's link again than if it is pulled from site.
+func (s *Scheduler) isSlowSource(site exnode.Site, b *batch) bool {
+	if site == s.config.WriterSite || !b.hasData() || s.getLinkRate() == 0 {
+		return false
+	}
+	resendTime := time.Duration(float64(b.byteCount) / s.getLinkRate() * float64(time.Second))
+	return s.pool.EstimateSendTime(time.Now(), site, b.byteCount) > max(s.estimateRemainingTime()+resendTime, placement.QueueTime)
+}
+
+// estimateRemainingTime returns how long the rest of the upload would take on the writer's link, or zero if that is unknown.
+func (s *Scheduler) estimateRemainingTime() time.Duration {
+	if s.getLinkRate() == 0 {
+		return 0
+	}
+	return time.Duration(float64(s.config.GetRemainingBytes()) / s.getLinkRate() * float64(time.Second))
+}
+
+// chooseTarget uses an avoided depot only if there are too few others.
+func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Target, err error) {
+	sites := b.listSites()
+	request := placement.TargetRequest{Request: placement.Request{
+		Count: s.countRequiredSites(b) - len(sites), Length: b.byteCount, RemainingBytes: s.config.GetRemainingBytes(),
+		ExcludedSites: append(sites, s.config.Policy.ExcludedSites...), PinnedSites: s.config.Policy.PinnedSites,
+	}}
+	if b.hasData() && !s.isWriterSiteSlow(now) {
+		request.WriterSite = s.config.WriterSite
+	}
+	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
+	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
+	request.RemainingTime = s.estimateRemainingTime()
+	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
+		request.IsUsable = func(id exnode.DepotID) bool {
+			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate && h.target.ID == id })
+			return !isLate && s.health.GetCondition(s.known[id].Depot) <= worstCondition
+		}
+		if target, err = s.pool.ChooseTarget(now, request); err == nil {
+			break
+		}
+	}
+	return target, err
+}
+
+func (s *Scheduler) hasLongLease(b *batch) bool {
+	return slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isCounted() && s.pool.IsLeaseLong(h.target.Candidate) }) ||
+		slices.ContainsFunc(b.extents[0].Replicas, func(replica Replica) bool { return s.pool.IsLeaseLong(*replica.Depot) })
+}
+
+func (s *Scheduler) isWriterSiteSlow(now time.Time) bool {
+	return slices.ContainsFunc(s.batches, func(b *batch) bool {
+		return slices.ContainsFunc(b.hops, func(h *hop) bool {
+			return h.isLocal && now.Sub(h.startedAt) > maxLocalTime && s.pool.IsSaturated(now, h.target.ID)
+		})
 	})
 }
 
-// placeBatch takes the largest batch from group for which some chain has space.
-func (s *Scheduler) placeBatch(group *group) (*transfer, error) {
-	maxBytes := min(s.chooseUnit(), MaxBatchBytes)
-	for maxCount := MaxBatchExtents; ; {
-		extentCount, byteCount := group.measureBatch(maxCount, maxBytes)
-		chain, err := s.chains.acquire(group.route, group.extents[0].Sites, s.listSlowSites(), byteCount)
-		if err == nil {
-			return &transfer{route: group.route, chain: chain, extents: group.removeFirst(extentCount), byteCount: byteCount}, nil
-		}
-		if maxCount = extentCount / 2; maxCount == 0 {
-			return nil, err
-		}
-	}
-}
-
-func (s *Scheduler) finishTransfer(t *transfer, outcomes []outcome) {
-	unusedBytes := s.recordDepotResults(t, outcomes)
-	s.chains.release(t.chain, unusedBytes)
-	hasSucceeded := slices.Max(unusedBytes) == 0
-	t.stream.Finish(hasSucceeded)
-	if hasSucceeded {
-		s.storedBytes += t.byteCount
-		s.repeatBudget += t.byteCount / repeatDivisor
-	}
-	s.inFlightBytes -= t.byteCount
-	delete(s.transfers, t)
-
-	s.reportSentBytes(t, outcomes)
-	for index, extent := range t.extents {
-		s.applyOutcome(t, extent, &outcomes[index])
-		s.advanceExtent(extent)
-	}
-}
-
-func (s *Scheduler) reportSentBytes(t *transfer, outcomes []outcome) {
-	var sentBytes, repeatedBytes int64
-	for index, extent := range t.extents {
-		readBytes := outcomes[index].readBytes
-		sentBytes += readBytes
-		repeatedBytes += min(readBytes, extent.SentLength)
-		extent.SentLength = max(readBytes, extent.SentLength)
-	}
-	s.config.OnSent(sentBytes, repeatedBytes)
-}
-
-// recordDepotResults updates the health of the depots, and returns the bytes that each hop did not store.
-func (s *Scheduler) recordDepotResults(t *transfer, outcomes []outcome) (unusedBytes []int64) {
-	unusedBytes = make([]int64, len(t.chain.depots))
-	for hop, depot := range t.chain.depots {
-		var depotErr error
-		for index := range outcomes {
-			err := outcomes[index].hops[hop].Err
-			if err == nil {
-				continue
-			}
-			unusedBytes[hop] += t.extents[index].Length
-			if outcomes[index].dataErr == nil && !errors.Is(err, depotclient.ErrUnknown) {
-				depotErr = err
-			}
-		}
-		switch {
-		case t.route.method == methodCopy && errors.Is(depotErr, depotclient.ErrUnreachable):
-			// Either end may be the cause: a site that cannot connect outward reaches no target.
-			s.health.Avoid(t.getSender(hop).ID, failedLinkAvoidance)
-			s.health.RequireProbe(depot.Depot)
-		case depotErr != nil:
-			s.suspectDepot(depot.Depot, depotErr)
-		case unusedBytes[hop] == 0:
-			s.health.RecordSuccess(depot.ID, t.stream.IsPrompt())
-		}
-	}
-	if index := slices.IndexFunc(outcomes, func(o outcome) bool {
-		return errors.Is(o.sourceErr, depotclient.ErrUnreachable) || errors.Is(o.sourceErr, depotclient.ErrIO)
-	}); index >= 0 {
-		s.suspectDepot(t.route.source, outcomes[index].sourceErr)
-	}
-	return unusedBytes
-}
-
-func (s *Scheduler) suspectDepot(depot exnode.Depot, cause error) {
-	if failure := depotclient.ClassifyFailure(cause); s.health.RecordFailure(depot, failure) && failure != link.FailureRefused {
-		s.probeSite(depot.Site)
-	}
-}
-
-// probeSite has every depot of a site answer a probe before it takes more data. Sites fail as a
-// whole, and finding their depots dead one at a time would cost a timeout each.
-func (s *Scheduler) probeSite(site exnode.Site) {
-	for _, candidate := range s.chains.known {
-		if candidate.Site == site {
-			s.health.RequireProbe(candidate.Depot)
-		}
-	}
-}
-
-// applyOutcome gives extent the replicas that completed, and frees those that may exist but cannot count.
-func (s *Scheduler) applyOutcome(t *transfer, extent *Extent, outcome *outcome) {
-	if outcome.dataErr != nil {
-		s.failJob(extent.job, outcome.dataErr)
-	}
-	previousCount := len(extent.Replicas)
-	firstErr := outcome.sourceErr
-	for hop, replica := range outcome.replicas {
-		result := outcome.hops[hop]
-		firstErr = cmp.Or(firstErr, result.Err)
-		if result.Err != nil || extent.job.err != nil {
-			s.leases.discard([]Replica{replica})
-			continue
-		}
-		extent.Digest = outcome.digest
-		extent.Replicas, extent.Sites = append(extent.Replicas, replica), append(extent.Sites, replica.Depot.Site)
-	}
-	if len(extent.Sites) >= s.config.Policy.MinReplicas {
-		return
-	}
-
-	if isReplicaLost(outcome.sourceErr) {
-		index := t.findSource(extent)
-		extent.Sources = slices.Concat(extent.Sources[:index], extent.Sources[index+1:])
-	}
-	for _, replica := range extent.Replicas[previousCount:] {
-		extent.Sources = append(slices.Clip(extent.Sources), exnode.Replica{Depot: replica.Depot.Depot, ReadKey: replica.Key.ReadKey()})
-		extent.blockedTime = 0
-	}
-	if firstErr != nil {
-		extent.failureCount++
-		extent.lastErr = firstErr
-		extent.blockedTime += min(time.Since(t.progressedAt), t.stallTimeout) // anything longer was a suspension of this process
-	}
-}
-
-func isReplicaLost(err error) bool {
-	return errors.Is(err, depotclient.ErrAbsent) || errors.Is(err, depotclient.ErrIncomplete) || errors.Is(err, depotclient.ErrCorrupt)
+func (s *Scheduler) hasFreeStream() bool {
+	return s.streamCount < s.flow.GetLimit() && !s.flow.IsPaced()
 }

@@ -17,8 +17,10 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (
@@ -53,22 +55,49 @@ type fakeDepots struct {
 	sentBytes     atomic.Int64
 	repeatedBytes atomic.Int64
 	storeCount    atomic.Int64
-	// storeFaults apply to every hop of the store requests with these numbers, counted from 1.
-	storeFaults map[int64]fault
-	maxRate     int64 // of the scheduler
+	maxRate       int64 // of the scheduler
+	network       fluidNetwork
 
-	mutex       sync.Mutex
+	mutex       sync.Mutex // taken after that of the network
 	faults      map[exnode.DepotID]fault
 	allocations map[exnode.ReadKey]*fakeAllocation
+	fills       map[exnode.ReadKey]*fakeFill
+	meters      map[exnode.DepotID]*placement.LoadMeter
+	isConnected map[[2]string]bool
+}
+
+// fakeFill is a store or a fill in progress.
+type fakeFill struct {
+	size          int64
+	receivedBytes atomic.Int64
+	onBytes       func(byteCount int64)
+	isComplete    chan struct{}
+}
+
+func (f *fakeFill) addBytes(byteCount int64) {
+	byteCount = min(byteCount, f.size-f.receivedBytes.Load())
+	if f.onBytes(byteCount); byteCount > 0 && f.receivedBytes.Add(byteCount) == f.size {
+		close(f.isComplete)
+	}
+}
+
+// fakeClient is the depots as a client at one site reaches them.
+type fakeClient struct {
+	*fakeDepots
+	site exnode.Site
 }
 
 func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
-	f := &fakeDepots{faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}}
+	f := &fakeDepots{
+		faults: map[exnode.DepotID]fault{}, allocations: map[exnode.ReadKey]*fakeAllocation{}, fills: map[exnode.ReadKey]*fakeFill{},
+		meters: map[exnode.DepotID]*placement.LoadMeter{}, isConnected: map[[2]string]bool{},
+	}
 	for index := range siteCount * depotsPerSite {
 		f.candidates = append(f.candidates, placement.Candidate{
 			Depot:  exnode.Depot{ID: exnode.NewDepotID(), Site: exnode.Site(fmt.Sprint("site-", index/depotsPerSite))},
 			Number: uint32(index), CapacityBytes: 1 << 40, FreeBytes: 1 << 40, MaxLease: testLease,
 		})
+		f.meters[f.candidates[index].ID] = placement.NewLoadMeter()
 	}
 	return f
 }
@@ -76,7 +105,7 @@ func newFakeDepots(siteCount, depotsPerSite int) *fakeDepots {
 // startScheduler returns a scheduler with k = 3 for a writer at site-0.
 func (f *fakeDepots) startScheduler(t *testing.T) *Scheduler {
 	scheduler := Start(t.Context(), Config{
-		Depots: f, Candidates: f.candidates,
+		Depots: fakeClient{f, "site-0"}, Candidates: f.candidates,
 		Policy: exnode.Policy{MinReplicas: 3, TargetReplicas: 3}, WriterSite: "site-0", Epoch: testEpoch, Timeout: testTimeout,
 		Network:           link.NewNetwork(t.Context(), link.Config{Site: "site-0", MaxRate: f.maxRate, MaxStreams: testStreamCount, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4}),
 		GetRemainingBytes: func() int64 { return 0 },
@@ -115,19 +144,8 @@ func (f *fakeDepots) getFault(depot exnode.Depot) fault {
 	return f.faults[depot.ID]
 }
 
-// getLinkFault returns the fault that sender meets when it connects to receiver.
-func (f *fakeDepots) getLinkFault(sender, receiver exnode.Depot) fault {
-	if f.getFault(sender).blocksOutbound {
-		return paused
-	}
-	return f.getFault(receiver)
-}
-
 func (f *fakeDepots) connect(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
-	return applyFault(ctx, f.getFault(depot), stallTimeout)
-}
-
-func applyFault(ctx context.Context, current fault, stallTimeout time.Duration) (fault, error) {
+	current := f.getFault(depot)
 	switch {
 	case current.isDown:
 		return current, depotclient.ErrUnreachable
@@ -160,84 +178,220 @@ func (f *fakeDepots) countAllocations() int {
 	return len(f.allocations)
 }
 
-func (f *fakeDepots) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
-	storeFault := f.storeFaults[f.storeCount.Add(1)]
+// computeRequestTime returns the time until the first response, which includes the handshakes of the caller's first request.
+func (f *fakeDepots) computeRequestTime(caller string, from exnode.Site, to exnode.Depot) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	pair, roundTrip := [2]string{caller, to.ID.String()}, f.network.getRoundTrip(from, to.Site)
+	if !f.isConnected[pair] {
+		f.isConnected[pair] = true
+		return 3 * roundTrip
+	}
+	return roundTrip
+}
+
+func (c fakeClient) sendRequest(ctx context.Context, depot exnode.Depot, stallTimeout time.Duration) (fault, error) {
+	_ = sleep(ctx, c.computeRequestTime(string(c.site), c.site, depot))
+	return c.connect(ctx, depot, stallTimeout)
+}
+
+// newFlow returns a flow of byteCount bytes into fill.
+func (f *fakeDepots) newFlow(from exnode.Site, to exnode.Depot, fill *fakeFill, byteCount int64) *fluidFlow {
+	maxRate := float64(byteCount) / (transferTime + f.getFault(to).slowness).Seconds()
+	return &fluidFlow{from: from, to: to.Site, size: float64(byteCount), maxRate: maxRate, startsAt: time.Now(), onBytes: fill.addBytes}
+}
+
+// waitForBytes reports progress until fill is complete or idle, or ctx ends.
+func (f *fakeFill) waitForBytes(ctx context.Context, idleTimeout time.Duration, onProgress func(int64)) {
+	for reportedBytes, progressedAt := int64(0), time.Now(); time.Since(progressedAt) < cmp.Or(idleTimeout, 2*time.Minute); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.isComplete:
+			return
+		case <-time.After(wire.ProgressInterval):
+		}
+		if receivedBytes := f.receivedBytes.Load(); receivedBytes > reportedBytes {
+			reportedBytes, progressedAt = receivedBytes, time.Now()
+		}
+		onProgress(reportedBytes)
+	}
+}
+
+func (c fakeClient) Store(ctx context.Context, request depotclient.StoreRequest) ([]depotclient.StoreResult, error) {
+	c.storeCount.Add(1)
+	depot, fill := request.Chain[0], &fakeFill{onBytes: func(int64) {}, isComplete: make(chan struct{})}
 	results := make([]depotclient.StoreResult, len(request.Items))
 	for index := range results {
-		results[index].Hops = slices.Repeat([]depotclient.HopResult{{Err: depotclient.ErrUnknown}}, len(request.Chain))
+		results[index].Hops = []depotclient.HopResult{{Err: depotclient.ErrUnknown}}
 	}
-	var totalBytes int64
 	for index, item := range request.Items {
 		data, err := io.ReadAll(item.Body)
 		if err != nil {
 			return results, err
 		}
-		results[index].Digest, totalBytes = exnode.ComputeDigest(data), totalBytes+item.Length
+		results[index].Digest, fill.size = exnode.ComputeDigest(data), fill.size+item.Length
 	}
-	for hop, depot := range request.Chain {
-		current, err := applyFault(ctx, cmp.Or(storeFault, f.getFault(depot)), request.StallTimeout)
-		if err == nil {
-			if err := receiveBytes(ctx, request, hop, totalBytes, transferTime+current.slowness); err != nil {
-				return results, err
-			}
-		}
-		for index, item := range request.Items {
-			result := &results[index].Hops[hop]
-			if result.Err = cmp.Or(err, current.itemErr); result.Err == nil {
-				result.Deadline = f.writeAllocation(depot, item.Keys[hop], results[index].Digest)
-			}
-		}
-		if err != nil {
-			break
-		}
+	current, err := c.sendRequest(ctx, depot, request.StallTimeout)
+	if err == nil {
+		defer c.network.startFlow(c.newFlow(c.site, depot, fill, fill.size))()
+		fill.waitForBytes(ctx, 0, func(byteCount int64) { request.OnProgress(depotclient.HopProgress{ReceivedBytes: byteCount}) })
 	}
-	return results, nil
-}
-
-// receiveBytes reports one more byte at hop every progressInterval, and the rest after duration.
-func receiveBytes(ctx context.Context, request depotclient.StoreRequest, hop int, totalBytes int64, duration time.Duration) error {
-	const progressInterval = 10 * time.Second
-	for byteCount := int64(1); duration > 0; byteCount, duration = byteCount+1, duration-progressInterval {
-		request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: min(byteCount, totalBytes-1)})
-		if err := sleep(ctx, min(duration, progressInterval)); err != nil {
-			return err
-		}
+	if ctx.Err() != nil {
+		return results, ctx.Err()
 	}
-	request.OnProgress(depotclient.HopProgress{Hop: hop, ReceivedBytes: totalBytes})
-	return nil
-}
-
-func (f *fakeDepots) Copy(ctx context.Context, request depotclient.CopyRequest) ([]depotclient.CopyResult, error) {
-	if _, err := f.connect(ctx, request.Source, request.StallTimeout); err != nil {
-		return nil, err
-	}
-	chain := append([]exnode.Depot{request.Target}, request.Next...)
-	hopErrors := slices.Repeat([]error{depotclient.ErrUnknown}, len(chain))
-	for hop, depot := range chain {
-		target, targetErr := applyFault(ctx, f.getLinkFault(append([]exnode.Depot{request.Source}, chain...)[hop], depot), request.StallTimeout)
-		if err := sleep(ctx, transferTime+target.slowness); err != nil {
-			return nil, err
-		}
-		hopErrors[hop] = cmp.Or(targetErr, target.itemErr)
-		if targetErr != nil {
-			break
-		}
-	}
-	results := make([]depotclient.CopyResult, len(request.Items))
 	for index, item := range request.Items {
-		if !f.hasAllocation(request.Source, item.SourceKey, item.Digest) {
-			results[index].SourceErr = depotclient.ErrAbsent
-			continue
+		result := &results[index].Hops[0]
+		if result.Err = cmp.Or(err, current.itemErr); result.Err == nil {
+			result.Deadline = c.writeAllocation(depot, item.Keys[0], results[index].Digest)
 		}
-		hops := make([]depotclient.HopResult, len(chain))
-		for hop, key := range append([]exnode.WriteKey{item.TargetKey}, item.NextKeys...) {
-			if hops[hop].Err = hopErrors[hop]; hops[hop].Err == nil {
-				hops[hop].Deadline = f.writeAllocation(chain[hop], key, item.Digest)
-			}
-		}
-		results[index] = depotclient.CopyResult{TargetErr: hops[0].Err, Deadline: hops[0].Deadline, Next: hops[1:]}
 	}
 	return results, nil
+}
+
+func (c fakeClient) Write(ctx context.Context, request depotclient.WriteRequest) error {
+	c.mutex.Lock()
+	fill := c.fills[request.Key.ReadKey()]
+	c.mutex.Unlock()
+	if fill == nil {
+		return depotclient.ErrAbsent
+	}
+	flow := c.newFlow(c.site, request.Target, fill, request.Length)
+	defer c.network.startFlow(flow)()
+	select {
+	case <-flow.done:
+	case <-ctx.Done():
+	}
+	return sleep(ctx, c.network.getRoundTrip(c.site, request.Target.Site))
+}
+
+func (f *fakeDepots) updateMeter(depot exnode.Depot, update func(*placement.LoadMeter)) *pb.DepotLoad {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update(f.meters[depot.ID])
+	return f.meters[depot.ID].GetLoad(time.Now())
+}
+
+func (f *fakeDepots) getLoad(depot exnode.Depot) *pb.DepotLoad {
+	return f.updateMeter(depot, func(*placement.LoadMeter) {})
+}
+
+func (c fakeClient) GetStatus(ctx context.Context, depot exnode.Depot) (*pb.GetDepotStatusResponse, error) {
+	_, err := c.sendRequest(ctx, depot, time.Hour)
+	return &pb.GetDepotStatusResponse{Load: c.getLoad(depot)}, err
+}
+
+// admitFill returns nil if the depot refuses request.
+func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill, end func()) {
+	fill = &fakeFill{isComplete: make(chan struct{})}
+	for _, item := range request.Items {
+		fill.size += item.Length
+	}
+	described := placement.Fill{Size: fill.size, IsLocal: request.IsLocal, IsRelay: request.IsRelay}
+	recordLoad := func(queuedBytes, receivedBytes int64, transferCount int) func(*placement.LoadMeter) {
+		return func(meter *placement.LoadMeter) {
+			meter.RecordFill(time.Now(), described, queuedBytes, receivedBytes, transferCount)
+		}
+	}
+	fill.onBytes = func(byteCount int64) { f.updateMeter(request.Target, recordLoad(-byteCount, byteCount, 0)) }
+	isAdmitted, key := false, request.Items[0].Key.ReadKey()
+	request.OnLoad(f.updateMeter(request.Target, func(meter *placement.LoadMeter) {
+		if isAdmitted = meter.Admits(time.Now(), described, request.MaxQueuedBytes); isAdmitted {
+			f.fills[key] = fill
+			recordLoad(fill.size, 0, 1)(meter)
+		}
+	}))
+	if !isAdmitted {
+		return nil, nil
+	}
+	return fill, func() {
+		f.updateMeter(request.Target, func(meter *placement.LoadMeter) {
+			delete(f.fills, key)
+			recordLoad(fill.receivedBytes.Load()-fill.size, 0, -1)(meter)
+		})
+	}
+}
+
+// inspectSources returns how many bytes of item its sources can give target at present, and their failures.
+func (f *fakeDepots) inspectSources(target exnode.Depot, item depotclient.FillItem) (byteCount int64, errs []error) {
+	for _, source := range item.Sources {
+		f.mutex.Lock()
+		fill := f.fills[source.ReadKey]
+		f.mutex.Unlock()
+		var err error
+		switch current := f.getFault(source.Depot); {
+		case current.isDown || current == paused || f.getFault(target).blocksOutbound:
+			err = depotclient.ErrUnreachable
+		case f.hasAllocation(source.Depot, source.ReadKey, item.Digest):
+			byteCount = item.Length
+		case fill != nil:
+			byteCount = max(byteCount, min(item.Length, fill.receivedBytes.Load()))
+		default:
+			err = depotclient.ErrAbsent
+		}
+		errs = append(errs, err)
+	}
+	return byteCount, errs
+}
+
+func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) (stop func()) {
+	source := request.Items[0].Sources[0].Depot
+	flow := f.newFlow(source.Site, request.Target, fill, fill.size)
+	flow.startsAt = time.Now().Add(f.computeRequestTime(request.Target.ID.String(), request.Target.Site, source))
+	recordSent := func(byteCount int64, loadCount int) {
+		f.updateMeter(source, func(meter *placement.LoadMeter) { meter.RecordSent(time.Now(), byteCount, loadCount) })
+	}
+	recordSent(0, 1)
+	flow.onBytes = func(byteCount int64) {
+		fill.addBytes(byteCount)
+		recordSent(byteCount, 0)
+	}
+	flow.getLimit = func() (limit float64) {
+		for _, item := range request.Items {
+			byteCount, _ := f.inspectSources(request.Target, item)
+			limit += float64(byteCount)
+		}
+		if limit == flow.size {
+			flow.getLimit = nil
+		}
+		return limit
+	}
+	stopFlow := f.network.startFlow(flow)
+	return func() {
+		stopFlow()
+		recordSent(0, -1)
+	}
+}
+
+func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (results []depotclient.FillResult, err error) {
+	current, err := c.sendRequest(ctx, request.Target, request.StallTimeout)
+	if err != nil {
+		return nil, err
+	} else if current.itemErr != nil {
+		return slices.Repeat([]depotclient.FillResult{{Err: current.itemErr}}, len(request.Items)), nil
+	}
+	fill, end := c.admitFill(request)
+	if fill == nil {
+		return nil, depotclient.ErrBusy
+	}
+	defer end()
+	if len(request.Items[0].Sources) > 0 {
+		defer c.startPull(request, fill)()
+	}
+	request.OnProgress(0)
+	fill.waitForBytes(ctx, request.IdleTimeout, func(byteCount int64) {
+		request.OnLoad(c.getLoad(request.Target))
+		request.OnProgress(byteCount)
+	})
+	for _, item := range request.Items {
+		byteCount, sourceErrs := c.inspectSources(request.Target, item)
+		result := depotclient.FillResult{Err: depotclient.ErrIncomplete, SourceErrs: sourceErrs}
+		if ctx.Err() == nil && (byteCount == item.Length || fill.receivedBytes.Load() == fill.size) {
+			result.Err, result.Deadline = nil, c.writeAllocation(request.Target, item.Key, item.Digest)
+		}
+		results = append(results, result)
+	}
+	return results, ctx.Err()
 }
 
 func (f *fakeDepots) Refresh(_ context.Context, _ exnode.Depot, keys []exnode.ManageKey, _ time.Duration) (depotclient.RefreshResult, error) {

@@ -1,10 +1,12 @@
-// Package replicate stores extents on depots at enough distinct sites. It packs small extents
-// into batches, sends each batch once down a chain of depots, replaces chains that fail, stall or
+// Package replicate stores extents on depots at enough distinct sites. It packs small extents into
+// batches, and sends each batch once, to a depot at its own site if it can. Each further depot pulls
+// it from the one before, while it arrives there. The package replaces transfers that fail, stall or
 // are slow, and refreshes the new allocations until the caller has registered them. It knows
 // nothing of files or of the catalog.
 package replicate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -45,12 +47,29 @@ type Extent struct {
 	// SentLength is how many of its first bytes have been sent before. The scheduler updates it.
 	SentLength int64
 
-	job          *Job
-	failureCount int
-	lastErr      error
-	// blockedTime is the time since its last new replica for which the extent could not be placed,
-	// or was in a transfer that delivered nothing. Waiting for a free stream does not count.
-	blockedTime time.Duration
+	job           *Job
+	hashes        exnode.BlockHashes // set if it is sent in ranges
+	reportedBytes int64              // to Job.OnProgress
+	hasFailedPull bool               // Sources did not deliver it the last time
+	isMissing     bool
+}
+
+// hasEnded reports whether the extent needs no further replica, although it has too few.
+func (e *Extent) hasEnded() bool { return e.isMissing || e.job.err != nil }
+
+// setDigest takes the digest of one read of Data, or zero if that read was not complete.
+func (e *Extent) setDigest(digest exnode.Digest) error {
+	if e.Digest = cmp.Or(e.Digest, digest); cmp.Or(digest, e.Digest) != e.Digest {
+		return ErrDataChanged
+	}
+	return nil
+}
+
+func (e *Extent) reportProgress(byteCount int64) {
+	if byteCount > e.reportedBytes && e.job.OnProgress != nil && !e.hasEnded() {
+		e.job.OnProgress(byteCount - e.reportedBytes)
+		e.reportedBytes = byteCount
+	}
 }
 
 // Replica is an allocation that a depot has synced and that the catalog does not list yet.
@@ -60,13 +79,20 @@ type Replica struct {
 	Key   exnode.ManageKey
 }
 
+func (r Replica) toSource() exnode.Replica {
+	return exnode.Replica{Depot: r.Depot.Depot, ReadKey: r.Key.ReadKey()}
+}
+
 // Job is a group of extents of one file that succeed or fail together.
 type Job struct {
 	Path    string // an input of the manage keys
 	Extents []*Extent
 	// FailFast fails the job as soon as an extent cannot be placed, without waiting for the timeout.
 	FailFast bool
+	// OnProgress, if set, receives counts of bytes that have reached k depots, but may not be synced. It must not block.
+	OnProgress func(byteCount int64)
 
+	submittedAt    time.Time
 	remainingCount int
 	missing        []exnode.MissingExtent
 	err            error

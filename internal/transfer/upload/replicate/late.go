@@ -1,65 +1,84 @@
 package replicate
 
 import (
-	"errors"
+	"cmp"
+	"slices"
 	"time"
 
-	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/placement"
 )
 
-// An allocation is written whole, so a late transfer is repeated from its first byte on another chain.
 const (
-	// Repeats add at most initialRepeatBytes and 1/repeatDivisor to the bytes that an upload sends.
-	initialRepeatBytes = 1 << 20
-	repeatDivisor      = 128
-	// A transfer with this lateness is repeated whatever it costs.
-	maxLateness = 4
-	// failedLinkAvoidance applies to a depot that answers this client, but fails with other nodes. It doubles
-	// if that recurs. The first period is short, because the only alternative may be a slow site.
-	failedLinkAvoidance = 4 * time.Second
+	// A hop is late if it needs this many times as long as a new one. While other batches wait, a slow hop costs nothing.
+	tailLateFactor, busyLateFactor = 2, 8
+	// maxSlowHops are replaced at a time, because a replacement adds load. Silent hops are not limited.
+	maxSlowHops = 2
+	// maxExtrapolation bounds the time that a hop is thought to need, as a multiple of its age.
+	maxExtrapolation = 4
+	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
+	minAssumedGoodput = 1 << 20
+	maxLateTime       = time.Hour
 )
 
-var errTooSlow = errors.New("transfer was much slower than the others")
+// The methods in this file require s.mutex.
 
-// cancelLateTransfers ends the transfers that are worth repeating elsewhere. It requires s.mutex.
-func (s *Scheduler) cancelLateTransfers() {
-	for t := range s.transfers {
-		if !t.isReplaceable {
-			continue
+// replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
+func (s *Scheduler) replaceLateHops(now time.Time) {
+	var unsentBytes int64
+	var slowCount int
+	for _, b := range s.batches {
+		unsentBytes += b.byteCount - b.sentBytes
+		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
+			slowCount++
 		}
-		// Each retry must be twice as late, so slow depots are waited for in the end.
-		delay := t.stream.AssessDelay(false)
-		lateness := delay.Lateness / float64(uint64(1)<<min(t.failureCount, 32))
-		// A copy reports no progress per hop, so only its stall timeout can name a silent depot.
-		if t.route.method == methodCopy && delay.IsSilent || lateness < 1 || lateness < maxLateness && t.byteCount > s.repeatBudget {
-			continue
+	}
+	factor := time.Duration(busyLateFactor)
+	if len(s.queue) == 0 {
+		factor = tailLateFactor
+	}
+	for _, b := range s.batches {
+		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.goodput.GetRate(), minAssumedGoodput) * float64(time.Second))
+		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
+		maxTime := wait.ComputeBackoff(factor*max(sendTime, s.hopTime/2, placement.QueueTime), b.lateCount, maxLateTime)
+		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
+		for _, h := range b.hops {
+			if h.isWaitingForStream() {
+				h.progressedAt = now
+			}
+			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
+			if h.isCounted() && (isSilent || slowCount < maxSlowHops && h.estimateRemainingTime(b.byteCount, now) > maxTime) && s.markLate(b, h, now) {
+				if slowCount++; isSilent {
+					s.probeSite(h.target.Site)
+				}
+			}
 		}
-		hops := t.getProgress()
-		hop := findBottleneck(hops, t.byteCount)
-		depot := t.chain.depots[hop].Depot
-		s.health.RecordLate(depot.ID)
-		if t.route.method == methodCopy {
-			s.health.RecordLate(t.route.source.ID) // either end may be the cause
-		} else if hops[hop].ReceivedBytes == 0 {
-			s.probeSite(depot.Site)
-		}
-		s.repeatBudget, t.isReplaceable = max(0, s.repeatBudget-t.byteCount), false
-		t.cancel(errTooSlow)
 	}
 }
 
-// findBottleneck returns the first hop that still lacks bytes and is not waiting for the next hop.
-// If all have their bytes, it returns the first that waits for its disk.
-func findBottleneck(hops []depotclient.HopProgress, totalBytes int64) int {
-	for hop, progress := range hops {
-		if progress.ReceivedBytes < totalBytes && progress.Activity != depotclient.ActivityForwarding {
-			return hop
-		}
+// estimateRemainingTime returns zero for a hop that is still in slow start, or that only waits for its upstream.
+func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duration {
+	switch silence := now.Sub(h.progressedAt); {
+	case now.Sub(h.startedAt) < placement.QueueTime, h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
+		return 0
+	case h.receivedBytes == 0 || len(h.unsent) > 0:
+		return silence
+	default:
+		return max(silence, time.Duration(float64(now.Sub(h.startedAt))*min(float64(byteCount-h.receivedBytes)/float64(h.receivedBytes), maxExtrapolation)))
 	}
-	for hop, progress := range hops {
-		if progress.Activity == depotclient.ActivityDisk {
-			return hop
-		}
+}
+
+// markLate does nothing, and returns false, if no other depot could replace that of h.
+func (s *Scheduler) markLate(b *batch, h *hop, now time.Time) bool {
+	h.isLate = true
+	if len(b.listSites()) < s.countRequiredSites(b) && !s.canPlace(b, now) {
+		h.isLate = false
+		return false
 	}
-	return len(hops) - 1
+	if b.lateCount++; h.method == methodPull {
+		b.failedPullCount++
+	}
+	b.cancelDownstream(h)
+	s.health.RecordLate(h.target.ID)
+	return true
 }

@@ -3,29 +3,30 @@ package replicate
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // tickInterval is the period of the checks for slow transfers, blocked extents and due leases.
 const tickInterval = 100 * time.Millisecond
 
+// goodputTimeConstant is the time over which an upload forgets its peak rate.
+const goodputTimeConstant = 10 * time.Second
+
 // DepotClient is the part of [depotclient.Client] that uploads use.
 type DepotClient interface {
 	Store(context.Context, depotclient.StoreRequest) ([]depotclient.StoreResult, error)
-	Copy(context.Context, depotclient.CopyRequest) ([]depotclient.CopyResult, error)
+	Fill(context.Context, depotclient.FillRequest) ([]depotclient.FillResult, error)
+	Write(context.Context, depotclient.WriteRequest) error
+	GetStatus(context.Context, exnode.Depot) (*pb.GetDepotStatusResponse, error)
 	Refresh(context.Context, exnode.Depot, []exnode.ManageKey, time.Duration) (depotclient.RefreshResult, error)
 	Free(context.Context, exnode.Depot, []exnode.ManageKey) error
 }
@@ -41,12 +42,10 @@ type Config struct {
 	Epoch uint64
 	// Timeout is how long an extent may go without progress before its job fails.
 	Timeout time.Duration
-	// IsLatencyBound means that callers submit a small job only after their previous one is saved.
-	IsLatencyBound bool
 	// GetRemainingBytes returns the bytes that the upload has yet to place. It must not block.
 	GetRemainingBytes func() int64
-	// OnSent receives the number of bytes that each store request sent, and how many of those an
-	// earlier request had sent too. It must not block.
+	// OnSent receives the number of bytes that each transfer sent, and how many of those an
+	// earlier one had sent too. It must not block.
 	OnSent func(sentBytes, repeatedBytes int64)
 }
 
@@ -59,25 +58,33 @@ type Scheduler struct {
 	leases     *leaseRefresher
 	flow       *link.Flow
 	health     *link.Health
-	dispatched chan struct{} // has a value if the queue may have become shorter
 
-	mutex                      sync.Mutex
-	queue                      queue
-	chains                     *chainPool
-	transfers                  map[*transfer]struct{}
-	pacer                      pacer
-	inFlightBytes, storedBytes int64
-	repeatBudget               int64 // bytes
-	blockedErr                 error // why some queued extents could not be dispatched at the last tick
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	queue       []*Extent // in no batch yet, oldest first
+	batches     []*batch  // open, oldest first
+	streamCount int
+	pool        *placement.Pool
+	known       map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
+	isSurveying map[exnode.DepotID]bool
+	// goodput measures the bytes that leave the writer's site.
+	goodput placement.RateMeter
+	// Moving averages of the time until a depot admits a fill, and until a hop to another site ends.
+	answerTime, hopTime time.Duration
+	// idleTime is as in a batch, for all batches together. Extents that wait behind idle batches inherit it.
+	idleTime                       time.Duration
+	openedAt, surveyedAt, wakeUpAt time.Time
+	blockedErr                     error // why some batch could not be placed at the last tick
 }
 
 // Start returns a scheduler that works until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
-		config: config, flow: config.Network.Send, health: config.Network.Health, dispatched: make(chan struct{}, 1),
-		leases: newLeaseRefresher(config.Depots, config.Network.Health), chains: newChainPool(config),
-		transfers: map[*transfer]struct{}{}, repeatBudget: initialRepeatBytes,
+		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
+		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
+		known: map[exnode.DepotID]*placement.Candidate{}, isSurveying: map[exnode.DepotID]bool{},
 	}
+	s.UpdateCandidates(config.Candidates)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if len(config.Candidates) > 0 {
 		s.flow.MeasurePath(config.Candidates[rand.IntN(len(config.Candidates))].Depot)
@@ -100,26 +107,29 @@ func (s *Scheduler) ListOrphanDepots() (numbers []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range s.leases.listOrphanDepots() {
-		numbers = append(numbers, s.chains.known[id].Number)
+		numbers = append(numbers, s.known[id].Number)
 	}
 	return numbers
 }
 
-// Submit queues a job. Extents are sent in the order of submission, after those being retried.
+// Submit queues a job. Extents are sent in the order of submission, after those of jobs with FailFast.
 // The caller bounds the number of outstanding jobs, and must call Wait.
 func (s *Scheduler) Submit(job *Job) {
-	job.remainingCount, job.done = len(job.Extents), make(chan struct{})
-	if len(job.Extents) == 0 {
-		close(job.done)
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, extent := range job.Extents {
-		extent.job = job
-		s.advanceExtent(extent)
-	}
-	s.dispatchTransfers()
+	job.submittedAt, job.remainingCount, job.done = time.Now(), len(job.Extents)+1, make(chan struct{})
+	s.update(func() {
+		index := len(s.queue)
+		if job.FailFast {
+			index = 0
+		}
+		for _, extent := range job.Extents {
+			if extent.job = job; len(extent.Sites) >= s.config.Policy.MinReplicas {
+				s.finishExtent(job)
+			} else {
+				s.queue, index = slices.Insert(s.queue, index, extent), index+1
+			}
+		}
+		s.finishExtent(job) // the extra count, which ends a job without extents
+	})
 }
 
 // Wait returns nil once every extent of job has replicas at Policy.MinReplicas sites. Their leases
@@ -132,9 +142,7 @@ func (s *Scheduler) Wait(ctx context.Context, job *Job) error {
 	case <-ctx.Done():
 	case <-s.ctx.Done():
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.failJob(job, cmp.Or(context.Cause(ctx), context.Cause(s.ctx)))
+	s.update(func() { s.failJob(job, cmp.Or(context.Cause(ctx), context.Cause(s.ctx))) })
 	return job.err
 }
 
@@ -165,7 +173,11 @@ func (s *Scheduler) Discard(job *Job) {
 func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.chains.updateCandidates(candidates)
+	s.pool.Update(candidates)
+	s.pool.OrderDepots(time.Now())
+	for _, candidate := range candidates {
+		s.known[candidate.ID] = &candidate
+	}
 }
 
 // GetStallTimeout returns how long a depot may be silent at present before it is suspected.
@@ -176,9 +188,9 @@ func (s *Scheduler) GetStallTimeout() time.Duration { return s.health.GetStallTi
 func (s *Scheduler) RecordUnconfirmed(depot exnode.Depot, silentNumbers []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if candidate, isKnown := s.chains.known[depot.ID]; !isKnown || !slices.Contains(silentNumbers, candidate.Number) {
+	if candidate, isKnown := s.known[depot.ID]; !isKnown || !slices.Contains(silentNumbers, candidate.Number) {
 		s.health.RecordFailure(depot, link.FailureUnreachable)
-		s.health.Avoid(depot.ID, failedLinkAvoidance)
+		s.health.Avoid(depot.ID, failureAvoidance)
 	}
 }
 
@@ -187,7 +199,7 @@ func (s *Scheduler) ListSilentDepots() (numbers []uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range s.health.ListSilentDepots() {
-		if candidate, isKnown := s.chains.known[id]; isKnown {
+		if candidate, isKnown := s.known[id]; isKnown {
 			numbers = append(numbers, candidate.Number)
 		}
 	}
@@ -204,43 +216,49 @@ func (s *Scheduler) GetBlockedError() error {
 func (s *Scheduler) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for tickedAt := time.Now(); ; {
 		_, limitRaised := s.flow.WatchLimit()
-		s.mutex.Lock()
-		s.dispatchTransfers()
-		s.mutex.Unlock()
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-limitRaised:
+			s.update(func() {})
 		case <-ticker.C:
 			s.leases.sendDueRequests(s.ctx)
-			s.mutex.Lock()
-			s.cancelLateTransfers()
-			s.retryBlockedExtents()
-			s.mutex.Unlock()
+			s.update(func() {
+				now := time.Now()
+				if now.Sub(tickedAt) < link.BaseStallTimeout/2 { // otherwise this process was suspended, and has yet to read the depots' reports
+					s.replaceLateHops(now)
+				}
+				s.checkIdleBatches(now)
+				tickedAt = now
+			})
 		}
 	}
 }
 
+// update calls change with s.mutex held, and then starts whatever that has made possible.
+func (s *Scheduler) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	s.dispatch()
+}
+
 // The methods below require s.mutex.
 
-// advanceExtent completes, fails or queues an extent that is neither queued nor in a transfer.
-func (s *Scheduler) advanceExtent(extent *Extent) {
-	job := extent.job
-	switch {
-	case job.err != nil:
-	case len(extent.Sites) >= s.config.Policy.MinReplicas:
+// dispatchAt makes sure that dispatch runs again by dueAt.
+func (s *Scheduler) dispatchAt(dueAt time.Time) {
+	if now := time.Now(); !s.wakeUpAt.After(now) || dueAt.Before(s.wakeUpAt) {
+		s.wakeUpAt = dueAt
+		time.AfterFunc(dueAt.Sub(now), func() { s.update(func() {}) })
+	}
+}
+
+func (s *Scheduler) markMissing(extent *Extent) {
+	if job := extent.job; !extent.hasEnded() {
+		extent.isMissing, job.missing = true, append(job.missing, exnode.MissingExtent{Path: job.Path, Offset: extent.Offset, Length: extent.Length})
 		s.finishExtent(job)
-	case extent.Data == nil && len(extent.Sources) == 0,
-		extent.Data == nil && extent.blockedTime > s.config.Timeout && errors.Is(extent.lastErr, errSourcesUnreachable):
-		job.missing = append(job.missing, exnode.MissingExtent{Path: job.Path, Offset: extent.Offset, Length: extent.Length})
-		s.finishExtent(job)
-	case extent.blockedTime > s.config.Timeout:
-		s.failJob(job, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v with replicas at %d of %d sites: %w",
-			s.config.Timeout, len(extent.Sites), s.config.Policy.MinReplicas, extent.lastErr)))
-	default:
-		s.queue.push(s.chooseRoute(extent), extent)
 	}
 }
 
@@ -258,37 +276,5 @@ func (s *Scheduler) failJob(job *Job, err error) {
 		job.err = err
 		s.Discard(job)
 		close(job.done)
-	}
-}
-
-// dispatchTransfers starts transfers up to the stream limit. Batches are formed only here, so they
-// are small and prompt while streams are idle, and full under load.
-func (s *Scheduler) dispatchTransfers() {
-	defer wait.Notify(s.dispatched)
-	for len(s.transfers) < s.flow.GetLimit() && !s.flow.IsPaced() && s.ctx.Err() == nil {
-		group := s.queue.findReadyGroup()
-		if group == nil || s.deferSmallBatch(group) {
-			return
-		}
-		group.blockedErr = s.startTransfer(group)
-	}
-}
-
-// retryBlockedExtents routes the extents of blocked groups afresh, or fails them after the timeout.
-func (s *Scheduler) retryBlockedExtents() {
-	s.blockedErr = nil
-	for _, group := range s.queue.removeBlockedGroups() {
-		s.blockedErr = group.blockedErr
-		for _, extent := range group.extents {
-			extent.lastErr = group.blockedErr
-			if !s.isSourceUsable(group.route) {
-				extent.lastErr = errSourcesUnreachable
-			}
-			if extent.job.FailFast {
-				s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, extent.lastErr))
-			}
-			extent.blockedTime += tickInterval
-			s.advanceExtent(extent)
-		}
 	}
 }

@@ -28,9 +28,9 @@ const (
 const (
 	minRegistrationPeriod = 50 * time.Millisecond
 	maxRegistrationPeriod = 500 * time.Millisecond
-	// A file that is all queued within its first period waits firstPeriodFactor times as long, so that one request
-	// registers and commits it. A longer file does not, because its followers would fall behind by that time.
-	firstPeriodFactor = 4
+	// In the last maxShortUploadBytes of an upload, a file's first period is firstPeriodFactor times as long, so that one
+	// request registers and commits it. Before then, followers would fall behind by that time.
+	firstPeriodFactor, maxShortUploadBytes = 4, 128 << 20
 	// maxHeldExtents is the most extents of Add that a commit registers itself.
 	maxHeldExtents = 1024
 )
@@ -39,7 +39,9 @@ const (
 type Batch struct {
 	Extents []*replicate.Extent
 	// OnRegistered, if set, is called once the catalog lists the extents and their Data is no longer read.
-	OnRegistered func(byteCount int64)
+	OnRegistered func()
+	// OnProgress is as in [replicate.Job], but the last byte counts only once the batch is registered.
+	OnProgress func(byteCount int64)
 }
 
 // Saved identifies a committed file.
@@ -81,6 +83,16 @@ type submittedBatch struct {
 	job       replicate.Job
 	byteCount int64
 	weight    int64
+	// reportedBytes has gone to OnProgress.
+	reportedBytes int64
+}
+
+// reportProgress raises the reported bytes to totalBytes.
+func (b *submittedBatch) reportProgress(totalBytes int64) {
+	if b.OnProgress != nil && totalBytes > b.reportedBytes {
+		b.OnProgress(totalBytes - b.reportedBytes)
+		b.reportedBytes = totalBytes
+	}
 }
 
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
@@ -139,7 +151,7 @@ func (f *File) holdForCommit(batch *submittedBatch) bool {
 	period := min(max(2*f.session.openLatency, minRegistrationPeriod), maxRegistrationPeriod)
 	endsAt := f.joinRegistrationPeriod(period)
 	isReady := f.waitForCommit(endsAt)
-	if !isReady && f.isQueued.Load() && !f.isRegistering.Load() {
+	if !isReady && f.isQueued.Load() && f.session.reservation.getRemainingBytes() <= maxShortUploadBytes && !f.isRegistering.Load() {
 		isReady = f.waitForCommit(endsAt.Add((firstPeriodFactor - 1) * period))
 	}
 	if !isReady {
@@ -255,6 +267,9 @@ func (f *File) submitBatch(batch Batch) (*submittedBatch, error) {
 	submitted := &submittedBatch{Batch: batch, job: replicate.Job{Path: f.path, Extents: batch.Extents}}
 	for _, extent := range batch.Extents {
 		submitted.byteCount += extent.Length
+	}
+	submitted.job.OnProgress = func(byteCount int64) {
+		submitted.reportProgress(min(submitted.reportedBytes+byteCount, submitted.byteCount-1))
 	}
 	submitted.weight = int64(len(batch.Extents)) + submitted.byteCount/bytesPerWeight
 	if f.session.window.Acquire(f.ctx, submitted.weight) != nil {

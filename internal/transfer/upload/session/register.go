@@ -68,8 +68,8 @@ func (f *File) registerBatches(batches []*submittedBatch, commit *pb.FileCommit)
 
 func reportRegistered(batches []*submittedBatch) {
 	for _, batch := range batches {
-		if batch.OnRegistered != nil {
-			batch.OnRegistered(batch.byteCount)
+		if batch.reportProgress(batch.byteCount); batch.OnRegistered != nil {
+			batch.OnRegistered()
 		}
 	}
 }

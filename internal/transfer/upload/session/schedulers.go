@@ -51,15 +51,6 @@ func (s *schedulerSet) updateCandidates(candidates []placement.Candidate) {
 	}
 }
 
-// ChooseExtentSize waits until the session has little left to send, and returns the size, a power of two, that suits the next extent.
-func (s *Session) ChooseExtentSize(ctx context.Context) int64 {
-	size := int64(exnode.MaxExtentSize)
-	for _, scheduler := range s.schedulers.listSchedulers() {
-		size = min(size, scheduler.ChooseExtentSize(ctx))
-	}
-	return size
-}
-
 // getBlockedError returns the reason why some extents cannot be placed at present, or nil.
 func (s *schedulerSet) getBlockedError() error {
 	for _, scheduler := range s.listSchedulers() {

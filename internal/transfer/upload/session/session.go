@@ -60,8 +60,6 @@ type Options struct {
 	ExpectedBytes int64
 	// RequiresNewRoot makes Open fail if Root exists, or an ancestor is a symlink. Open then does not wait for admission either.
 	RequiresNewRoot bool
-	// IsLatencyBound is as in [replicate.Config].
-	IsLatencyBound bool
 	// OnWait, if set, receives the reason each time the upload starts to wait for space or sites.
 	OnWait func(reason error)
 }
@@ -137,8 +135,8 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	s.schedulers = schedulerSet{ctx: s.ctx, byPolicy: map[string]*replicate.Scheduler{}, config: replicate.Config{
 		Depots: cluster.Depots, Network: cluster.Network, Candidates: s.readDirectory(response.GetDepots()),
 		WriterSite: cluster.Site, Epoch: s.token.GetEpoch(), Timeout: cluster.Timeout,
-		IsLatencyBound: options.IsLatencyBound, GetRemainingBytes: s.reservation.getRemainingBytes,
-		OnSent: s.addSentBytes,
+		GetRemainingBytes: s.reservation.getRemainingBytes,
+		OnSent:            s.addSentBytes,
 	}}
 	s.scheduler = s.schedulers.getScheduler(s.Policy)
 	s.heartbeats.Go(func() { s.sendHeartbeats(time.Duration(response.GetHeartbeatIntervalNanos())) })

@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+func newPoolWithRates(rates ...int64) *Pool {
+	depotCounts := make([]int, len(rates))
+	for index := range depotCounts {
+		depotCounts[index] = 1
+	}
+	candidates := buildCandidates(1<<40, depotCounts...)
+	for index := range candidates {
+		candidates[index].LinkRate = rates[index]
+	}
+	return newSeededPool(candidates)
+}
+
+func chooseSites(t *testing.T, pool *Pool, request Request) []exnode.Site {
+	chosen, err := pool.Choose(request)
+	require.NoError(t, err)
+	return listSites(chosen)
+}
+
+var testTime = time.Unix(1e9, 0)
+
+func countTargets(t *testing.T, pool *Pool, request TargetRequest) map[exnode.Site]int {
+	counts := map[exnode.Site]int{}
+	for range 1000 {
+		target, err := pool.ChooseTarget(testTime, request)
+		require.NoError(t, err)
+		counts[target.Site]++
+	}
+	return counts
+}
+
+func TestSlowSiteIsDrawnRarelyAndNeverForTheTail(t *testing.T) {
+	pool := newPoolWithRates(1000, 1000, 0, 50)
+	request := TargetRequest{Request: Request{Count: 1, Length: 1000}, RemainingTime: time.Hour}
+	counts := countTargets(t, pool, request)
+	require.InDelta(t, 330, counts[formatSite(2)], 60, "a site without a rate counts as fast")
+	require.InDelta(t, 16, counts[formatSite(3)], 15)
+	request.RemainingTime = 10 * time.Second
+	require.Zero(t, countTargets(t, pool, request)[formatSite(3)])
+}
+
+func TestSiteWithALongOutboundQueueIsLastRatherThanARelay(t *testing.T) {
+	pool := newPoolWithRates(1000, 1000, 1000)
+	pool.RecordLoad(testTime, exnode.Depot{Site: formatSite(0)}, &pb.DepotLoad{OutboundBytes: 10_000})
+	require.Zero(t, countTargets(t, pool, TargetRequest{Request: Request{Count: 2, Length: 1000}})[formatSite(0)])
+	require.InDelta(t, 333, countTargets(t, pool, TargetRequest{Request: Request{Count: 1, Length: 1000}})[formatSite(0)], 60)
+}
+
+func TestClientsUseTheSameDepotUntilItIsSaturated(t *testing.T) {
+	candidates := buildCandidates(1000, 5)
+	pools := []*Pool{newSeededPool(candidates), newSeededPool(slices.Concat(candidates[2:], candidates[:2]))}
+	isUsed := map[exnode.DepotID]bool{}
+	for range len(candidates) + 1 {
+		var targets []Target
+		for _, pool := range pools {
+			pool.OrderDepots(testTime)
+			target, err := pool.ChooseTarget(testTime, TargetRequest{Request: Request{Count: 1, Length: 1}})
+			require.NoError(t, err)
+			pool.RecordLoad(testTime, target.Depot, &pb.DepotLoad{Saturated: true})
+			targets = append(targets, target)
+		}
+		if len(isUsed) == len(candidates) {
+			require.Nil(t, targets[0].MaxQueuedBytes, "a site whose depots are all saturated must not refuse")
+		} else {
+			require.Equal(t, targets[0], targets[1])
+			require.NotContains(t, isUsed, targets[0].ID)
+			isUsed[targets[0].ID] = true
+		}
+	}
+}
+
+func TestLoadMeterReportsQueuesRateAndSaturation(t *testing.T) {
+	meter, fill := NewLoadMeter(), Fill{Size: 100e6, IsRelay: true}
+	meter.RecordFill(testTime, fill, fill.Size, 0, 1)
+	now := testTime.Add(time.Second)
+	meter.RecordFill(now, fill, -90e6, 90e6, 0)
+	load := meter.GetLoad(now)
+	require.EqualValues(t, 10e6, load.GetQueuedBytes())
+	require.EqualValues(t, 90e6, load.GetLinkRate())
+	require.True(t, meter.Admits(now, Fill{}, new(int64(10e6))))
+	require.False(t, meter.Admits(now, fill, new(int64(10e6))), "the first relay has yet to be sent")
+	meter.RecordSent(now, fill.Size, 0)
+	require.True(t, meter.Admits(now, fill, new(int64(10e6))))
+
+	meter.AddWaits(now, 1)
+	now = now.Add(2 * time.Second)
+	require.False(t, meter.Admits(now, Fill{}, new(int64(10e6))))
+	require.True(t, meter.Admits(now, Fill{}, nil))
+	require.Zero(t, meter.GetLoad(now.Add(2*linkRateRetention)).GetLinkRate())
+}
+
+func TestSlowSiteIsUsedWhenItIsNeeded(t *testing.T) {
+	pool := newPoolWithRates(1000, 1000, 1000, 1)
+	require.Contains(t, chooseSites(t, pool, Request{Count: 4, Length: 1}), formatSite(3))
+	require.Contains(t, chooseSites(t, pool, Request{Count: 3, Length: 1, PinnedSites: []exnode.Site{formatSite(3)}}), formatSite(3))
+	require.Contains(t, chooseSites(t, pool, Request{Count: 3, Length: 1, WriterSite: formatSite(3)}), formatSite(3))
+}

@@ -1,0 +1,178 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/statistics"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/depotclient"
+	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// outcome is what a hop did for one extent.
+type outcome struct {
+	err       error // nil if the replica is sealed
+	digest    exnode.Digest
+	readBytes int64
+	dataErr   error // from the extent's Data
+	// sources are those of a pull, and sourceErrs is as in [depotclient.FillResult].
+	sources    []exnode.Replica
+	sourceErrs []error
+}
+
+// startHop starts the request of a hop that has its method and target. It requires s.mutex.
+func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
+	h.extents, h.startedAt, h.progressedAt = slices.Clone(b.extents), now, now
+	h.isLocal = h.method != methodPull && h.target.Site == s.config.WriterSite
+	h.ctx, h.cancel = context.WithCancel(s.ctx)
+	for _, extent := range h.extents {
+		seed := exnode.NewKeySeed()
+		h.replicas = append(h.replicas, Replica{Depot: s.known[h.target.ID], Seed: seed, Key: seed.DeriveManageKey(s.config.Epoch, extent.job.Path, extent.Offset)})
+	}
+	s.leases.startRefreshing(h.replicas)
+	s.pool.StartTransfer(h.target.ID, b.byteCount)
+	// A silent hop is replaced long before this timeout, which can therefore allow for a busy path.
+	stallTimeout := wait.ComputeBackoff(max(s.health.GetStallTimeout(), depotclient.DefaultStallTimeout), b.failureCount, link.MaxStallTimeout)
+	var run func() []outcome
+	if h.method == methodStore {
+		h.isDuplicate = b.byteCount <= maxDirectBytes && len(b.listSites()) > 0
+		run = s.prepareStore(b, h, stallTimeout)
+	} else {
+		run = s.prepareFill(b, h, stallTimeout)
+	}
+	b.hops = append(b.hops, h)
+	s.goroutines.Go(func() {
+		outcomes := run()
+		s.update(func() { s.finishHop(b, h, outcomes) })
+	})
+}
+
+// prepareStore requires s.mutex, and returns a function that must run without it.
+func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
+	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
+	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
+	request.OnProgress = func(progress depotclient.HopProgress) {
+		stream.Advance(0, progress.ReceivedBytes)
+		s.update(func() { s.recordProgress(b, h, progress.ReceivedBytes) })
+	}
+	bodies := newBodyReaders(h.extents, outcomes)
+	for index, extent := range h.extents {
+		keys := []exnode.WriteKey{h.replicas[index].Key.WriteKey()}
+		request.Items = append(request.Items, depotclient.StoreItem{Keys: keys, Length: extent.Length, Body: &bodies[index], ExpectedDigest: extent.Digest})
+	}
+	return func() []outcome {
+		// The call's error is that of h.ctx or of a body, and the results are complete even then.
+		results, _ := s.config.Depots.Store(h.ctx, request)
+		for index, result := range results {
+			outcomes[index].err, outcomes[index].digest = result.Hops[0].Err, result.Digest
+		}
+		stream.Finish(outcomes[0].err == nil)
+		return outcomes
+	}
+}
+
+// prepareFill requires s.mutex, and returns a function that must run without it.
+func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
+	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, MaxQueuedBytes: h.target.MaxQueuedBytes, IsLocal: h.isLocal}
+	request.StallTimeout, request.IsRelay = stallTimeout, len(b.listSites())+1 < s.countRequiredSites(b)
+	if h.method == methodPull && h.upstream == nil {
+		request.IdleTimeout = min(stallTimeout, s.config.Timeout)
+	}
+	request.OnLoad = func(load *pb.DepotLoad) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.pool.RecordLoad(time.Now(), h.target.Depot, load)
+	}
+	request.OnProgress = func(receivedBytes int64) {
+		s.update(func() {
+			if !h.isReadable {
+				h.isReadable, b.refusedAt = true, time.Time{}
+				s.answerTime = statistics.UpdateMovingAverage(s.answerTime, time.Since(h.startedAt))
+			}
+			s.recordProgress(b, h, receivedBytes)
+		})
+	}
+	request.Items = s.listFillItems(b, h)
+	return func() []outcome {
+		results, err := s.config.Depots.Fill(h.ctx, request)
+		if err != nil {
+			results = slices.Repeat([]depotclient.FillResult{{Err: err}}, len(request.Items))
+		}
+		outcomes := make([]outcome, len(results))
+		for index, item := range request.Items {
+			outcomes[index] = outcome{err: results[index].Err, digest: item.Digest, sources: item.Sources, sourceErrs: results[index].SourceErrs}
+		}
+		if h.method == methodWrite {
+			s.waitForWrites(h, outcomes[0].err == nil)
+			if outcomes[0].readBytes = h.writtenBytes; outcomes[0].err != nil {
+				outcomes[0].err = cmp.Or(h.writeErr, outcomes[0].err)
+			}
+		}
+		return outcomes
+	}
+}
+
+func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
+	items, upstreamIndex := make([]depotclient.FillItem, len(h.extents)), 0
+	for index, extent := range h.extents {
+		items[index] = depotclient.FillItem{Key: h.replicas[index].Key.WriteKey(), Length: extent.Length, Digest: extent.Digest}
+		switch {
+		case h.method == methodWrite:
+			items[index].Hashes = extent.hashes
+		case h.upstream != nil:
+			upstreamIndex += slices.Index(h.upstream.extents[upstreamIndex:], extent) // the batch may have lost extents since
+			items[index].Sources = []exnode.Replica{h.upstream.replicas[upstreamIndex].toSource()}
+		default:
+			if items[index].Sources = s.listSources(b, extent); len(items[index].Sources) == 0 {
+				items[index].Sources = extent.Sources
+			}
+		}
+	}
+	return items
+}
+
+// startStream counts a request in which the client sends byteCount bytes. It requires s.mutex.
+func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
+	s.streamCount++
+	s.flow.Charge(byteCount)
+	return s.flow.StartStream([]exnode.Depot{h.target.Depot}, byteCount)
+}
+
+// recordProgress takes a report of the depot of h. It requires s.mutex.
+func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
+	h.answeredAt, receivedBytes = time.Now(), min(receivedBytes, b.byteCount)
+	if receivedBytes <= h.receivedBytes {
+		return
+	}
+	if h.method == methodPull {
+		s.flow.RecordPulledBytes(h.target.Site, receivedBytes-h.receivedBytes)
+	}
+	h.receivedBytes, h.progressedAt = receivedBytes, h.answeredAt
+	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
+		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
+		b.sentBytes = receivedBytes
+	}
+	// The extents are as far as their replica with the kth most bytes.
+	byReplica := slices.Repeat([]int64{b.byteCount}, len(b.extents[0].Sites))
+	for _, other := range b.hops {
+		byReplica = append(byReplica, other.receivedBytes)
+	}
+	byReplica = append(byReplica, make([]int64, s.config.Policy.MinReplicas)...)
+	slices.Sort(byReplica)
+	byReplica = byReplica[len(byReplica)-s.config.Policy.MinReplicas:]
+	var storedBytes int64
+	for _, byteCount := range byReplica {
+		storedBytes += byteCount
+	}
+	if storedBytes > b.storedBytes {
+		b.storedBytes, b.idleTime, s.idleTime = storedBytes, 0, 0
+	}
+	for _, extent := range b.extents {
+		extent.reportProgress(extent.Length * byReplica[0] / b.byteCount)
+	}
+}

@@ -1,0 +1,85 @@
+package replicate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/link"
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+var errNoBytes = errors.New("no bytes reach the depots")
+
+// The methods in this file require s.mutex.
+
+// checkIdleBatches adds a tick to the batches in which nothing moves, fails those that have timed out, and unblocks the others.
+func (s *Scheduler) checkIdleBatches(now time.Time) {
+	s.blockedErr = nil
+	isIdle := len(s.batches) > 0
+	for _, b := range s.batches {
+		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool { return now.Sub(h.progressedAt) < link.BaseStallTimeout })
+		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.hasFreeStream()
+		if isMoving || isWaitingForStream || s.splitBatch(b, now) {
+			isIdle = false
+		} else if b.idleTime += tickInterval; b.idleTime > s.config.Timeout {
+			s.failBatch(b)
+		}
+		if b.blockedErr != nil {
+			s.unblockBatch(b)
+		}
+	}
+	if isIdle {
+		s.idleTime += tickInterval
+	}
+}
+
+func (s *Scheduler) failBatch(b *batch) {
+	cause := cmp.Or(b.blockedErr, b.lastErr, errNoBytes)
+	for _, extent := range b.extents {
+		if extent.Data != nil || !errors.Is(cause, errSourcesUnreachable) {
+			s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("no progress for %v with replicas at %d of %d sites: %w",
+				s.config.Timeout, len(extent.Sites), s.config.Policy.MinReplicas, cause)))
+		} else if extent.hasFailedPull || b.blockedErr != nil {
+			s.markMissing(extent)
+		}
+	}
+}
+
+func (s *Scheduler) unblockBatch(b *batch) {
+	for _, extent := range b.extents {
+		if extent.job.FailFast {
+			s.failJob(extent.job, connect.NewError(connect.CodeResourceExhausted, b.blockedErr))
+		}
+	}
+	s.blockedErr, b.blockedErr = b.blockedErr, nil
+}
+
+// splitBatch divides a batch of which only a part can go on, because of its sources or of the depots' space. It reports whether it did.
+func (s *Scheduler) splitBatch(b *batch, now time.Time) bool {
+	var parts [2][]*Extent
+	switch {
+	case len(b.hops) > 0 || len(b.extents) < 2:
+		return false
+	case b.hasPartlyFailed():
+		parts[0] = slices.DeleteFunc(slices.Clone(b.extents), func(extent *Extent) bool { return extent.hasFailedPull })
+		parts[1] = slices.DeleteFunc(b.extents, func(extent *Extent) bool { return !extent.hasFailedPull })
+	case errors.Is(b.blockedErr, placement.ErrTooFewSites) && !s.canPlace(b, now) && s.canPlace(b.newPart(b.extents[:1]), now):
+		parts[0], parts[1] = b.extents[:len(b.extents)/2], b.extents[len(b.extents)/2:]
+	default:
+		return false
+	}
+	s.batches = append(s.batches, b.newPart(parts[1]))
+	*b = *b.newPart(parts[0])
+	s.goodput.Record(now, 0, 1)
+	return true
+}
+
+func (s *Scheduler) canPlace(b *batch, now time.Time) bool {
+	_, err := s.chooseTarget(b, now)
+	return err == nil
+}

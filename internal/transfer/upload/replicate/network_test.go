@@ -1,0 +1,138 @@
+package replicate
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	networkStep = 25 * time.Millisecond
+	// initialWindowBytes is what the connections of one transfer move in its first round trip.
+	initialWindowBytes = 256 << 10
+)
+
+// siteLink is the link of a site, with the same rate in each direction.
+type siteLink struct {
+	rate  float64       // bytes per second
+	delay time.Duration // added to what the site sends
+}
+
+// fluidFlow is one transfer. The network's mutex guards movedBytes.
+type fluidFlow struct {
+	from, to   exnode.Site
+	size       float64
+	maxRate    float64
+	startsAt   time.Time
+	getLimit   func() float64 // of movedBytes: what the source has; may be nil
+	onBytes    func(byteCount int64)
+	movedBytes float64
+	done       chan struct{}
+}
+
+// fluidNetwork shares the links among flows in the max-min fair way. A site without a link has no limit.
+type fluidNetwork struct {
+	links map[exnode.Site]siteLink
+
+	mutex sync.Mutex // also held during the callbacks of flows
+	flows []*fluidFlow
+	timer *time.Timer
+}
+
+func (n *fluidNetwork) getRoundTrip(from, to exnode.Site) time.Duration {
+	if from == to {
+		return 0
+	}
+	return n.links[from].delay + n.links[to].delay
+}
+
+func (n *fluidNetwork) startFlow(flow *fluidFlow) (stop func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if flow.done, n.flows = make(chan struct{}), append(n.flows, flow); n.timer == nil {
+		n.timer = time.AfterFunc(networkStep, n.advanceFlows)
+	}
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.flows = slices.DeleteFunc(n.flows, func(other *fluidFlow) bool { return other == flow })
+	}
+}
+
+// computeDemand returns the bytes that flow could move in one step on idle links.
+func (n *fluidNetwork) computeDemand(flow *fluidFlow) float64 {
+	age, rate, limit := time.Since(flow.startsAt).Seconds(), flow.maxRate, flow.size
+	if age < 0 {
+		return 0
+	}
+	if roundTrip := n.getRoundTrip(flow.from, flow.to).Seconds(); roundTrip > 0 {
+		rate = min(rate, initialWindowBytes*math.Exp2(age/roundTrip)/roundTrip)
+	}
+	if flow.getLimit != nil {
+		limit = min(limit, flow.getLimit())
+	}
+	return max(0, min(rate*networkStep.Seconds(), limit-flow.movedBytes))
+}
+
+type linkDirection struct {
+	site      exnode.Site
+	isInbound bool
+}
+
+func (n *fluidNetwork) listLinks(flow *fluidFlow) []linkDirection {
+	return slices.DeleteFunc([]linkDirection{{flow.from, false}, {flow.to, true}}, func(link linkDirection) bool {
+		return flow.from == flow.to || n.links[link.site].rate == 0
+	})
+}
+
+// shareLinks raises the shares of all flows together, until each meets its demand or a full link.
+func (n *fluidNetwork) shareLinks() []float64 {
+	shares, demands, used := make([]float64, len(n.flows)), make([]float64, len(n.flows)), map[linkDirection]float64{}
+	paths := make([][]linkDirection, len(n.flows))
+	var rising []int
+	for index, flow := range n.flows {
+		demands[index], paths[index], rising = n.computeDemand(flow), n.listLinks(flow), append(rising, index)
+	}
+	for len(rising) > 0 {
+		counts, room := map[linkDirection]float64{}, map[linkDirection]float64{}
+		for _, index := range rising {
+			for _, link := range paths[index] {
+				counts[link]++
+				room[link] = n.links[link.site].rate*networkStep.Seconds() - used[link]
+			}
+		}
+		rising = slices.DeleteFunc(rising, func(index int) bool {
+			added := demands[index] - shares[index]
+			for _, link := range paths[index] {
+				added = max(0, min(added, room[link]/counts[link]))
+			}
+			for _, link := range paths[index] {
+				used[link] += added
+			}
+			shares[index] += added
+			return added <= shares[index]/1000 || shares[index] >= demands[index]
+		})
+	}
+	return shares
+}
+
+func (n *fluidNetwork) advanceFlows() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for index, share := range n.shareLinks() {
+		if flow := n.flows[index]; share > 0 {
+			before := int64(flow.movedBytes)
+			if flow.movedBytes += share; flow.movedBytes > flow.size-0.001 {
+				flow.movedBytes = flow.size
+				defer close(flow.done)
+			}
+			flow.onBytes(int64(flow.movedBytes) - before)
+		}
+	}
+	if n.timer = nil; len(n.flows) > 0 {
+		n.timer = time.AfterFunc(networkStep, n.advanceFlows)
+	}
+}

@@ -1,0 +1,171 @@
+package replicate
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/link"
+)
+
+var networkCount = flag.Int("networks", 0, "number of networks of each kind that TestSimulatedNetworks measures")
+
+const megabit = 1e6 / 8
+
+// collaboration is sites and the writers among them. It runs the real schedulers, placement and admission on a fluid network.
+type collaboration struct {
+	links         []siteLink // by site index
+	writerIndexes []int
+	// depotlessIndexes are the sites without depots.
+	depotlessIndexes []int
+}
+
+func formatSite(index int) exnode.Site { return exnode.Site(fmt.Sprint("site-", index)) }
+
+// newFortySites returns the network of docs/performance.md.
+func newFortySites() collaboration {
+	var c collaboration
+	for _, group := range []struct{ count, writerCount, megabits, nearDelay, farDelay int }{{6, 6, 800, 10, 50}, {14, 8, 300, 15, 60}, {14, 5, 100, 20, 80}, {6, 1, 30, 50, 50}} {
+		for index := range group.count {
+			if index < group.writerCount {
+				c.writerIndexes = append(c.writerIndexes, len(c.links))
+			}
+			delay := []int{group.nearDelay, group.farDelay}[index%2]
+			c.links = append(c.links, siteLink{float64(group.megabits) * megabit, time.Duration(delay) * time.Millisecond})
+		}
+	}
+	return c
+}
+
+// drawCollaboration returns 40 sites with links from 10 to 1,000 Mbit/s. Half have a writer, and four no depot.
+func drawCollaboration(seed uint64) collaboration {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := collaboration{writerIndexes: random.Perm(40)[:20], depotlessIndexes: random.Perm(40)[:4]}
+	for range 40 {
+		c.links = append(c.links, siteLink{10 * math.Pow(100, random.Float64()) * megabit, time.Duration(10+random.IntN(70)) * time.Millisecond})
+	}
+	return c
+}
+
+// computeBound returns the least seconds in which each writer can save what its link carries in linkSeconds.
+func (c collaboration) computeBound(linkSeconds float64) float64 {
+	var receivedBytes, totalRate float64
+	for index, link := range c.links {
+		remoteCount := 3.0
+		if !slices.Contains(c.depotlessIndexes, index) {
+			remoteCount, totalRate = 2, totalRate+link.rate
+		}
+		if slices.Contains(c.writerIndexes, index) {
+			receivedBytes += remoteCount * link.rate * linkSeconds
+		}
+	}
+	return max(linkSeconds, receivedBytes/totalRate)
+}
+
+func (c collaboration) newDepots() *fakeDepots {
+	depots := newFakeDepots(len(c.links), 1)
+	depots.network.links = map[exnode.Site]siteLink{}
+	for index, link := range slices.Backward(c.links) {
+		depots.network.links[formatSite(index)], depots.candidates[index].Address = link, string(formatSite(index))
+		if slices.Contains(c.depotlessIndexes, index) {
+			depots.candidates = slices.Delete(depots.candidates, index, index+1)
+		}
+	}
+	return depots
+}
+
+// saveRun saves byteCount bytes from site, in the extents of files of 256 MiB. Their bytes are never read.
+func (f *fakeDepots) saveRun(t *testing.T, site exnode.Site, epoch uint64, byteCount int64, onProgress func(int64)) {
+	var remainingBytes atomic.Int64
+	remainingBytes.Store(byteCount)
+	network := link.NewNetwork(t.Context(), link.Config{
+		Site: site, ProbeDepot: f.probeDepot, MaxProbeBackoff: testTimeout / 4, MaxStreams: 64,
+		MeasureRoundTrip: func(_ context.Context, address string) (time.Duration, error) {
+			return max(100*time.Microsecond, f.network.getRoundTrip(site, exnode.Site(address))), nil
+		},
+	})
+	scheduler := Start(t.Context(), Config{
+		Depots: fakeClient{f, site}, Candidates: f.candidates, Network: network, Policy: exnode.Policy{MinReplicas: 3}, WriterSite: site,
+		Epoch: epoch, Timeout: testTimeout, GetRemainingBytes: remainingBytes.Load, OnSent: func(int64, int64) {},
+	})
+	defer scheduler.Close()
+	var jobs sync.WaitGroup
+	for offset := int64(0); offset < byteCount; {
+		fileSize, length := min(256<<20, byteCount-offset>>28<<28), int64(16<<20)
+		for length > 4<<20 && length*length > fileSize<<20 {
+			length /= 2
+		}
+		extent := &Extent{Offset: offset, Length: min(length, byteCount-offset), Digest: exnode.Digest{1}, Data: bytes.NewReader(nil), hashes: exnode.BlockHashes{1}}
+		if extent.Length <= MaxBatchBytes {
+			extent.Digest, extent.hashes, extent.Data = exnode.Digest{}, nil, readerAtFunc(func(buffer []byte, _ int64) (int, error) { clear(buffer); return len(buffer), nil })
+		}
+		job := &Job{Extents: []*Extent{extent}, OnProgress: onProgress}
+		scheduler.Submit(job)
+		jobs.Go(func() {
+			assert.NoError(t, scheduler.Wait(t.Context(), job))
+			scheduler.Release(job)
+			remainingBytes.Add(-extent.Length)
+		})
+		offset += extent.Length
+	}
+	jobs.Wait()
+}
+
+// runWriters returns the bound as a share of the time until the last writer has finished.
+func (c collaboration) runWriters(t *testing.T, depots *fakeDepots, seed uint64, linkSeconds float64) float64 {
+	startedAt := time.Now()
+	var writers sync.WaitGroup
+	for _, index := range c.writerIndexes {
+		writers.Go(func() {
+			depots.saveRun(t, formatSite(index), seed<<8+uint64(index), int64(c.links[index].rate*linkSeconds), nil)
+		})
+	}
+	writers.Wait()
+	return c.computeBound(linkSeconds) / time.Since(startedAt).Seconds()
+}
+
+// The times are simulated, so they do not depend on the machine.
+func TestWritersUseMostOfAllLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := collaboration{writerIndexes: []int{0, 1, 4, 7}}
+		for _, megabits := range []float64{400, 400, 400, 400, 100, 100, 100, 100, 20, 20} {
+			c.links = append(c.links, siteLink{megabits * megabit, 40 * time.Millisecond})
+		}
+		require.Greater(t, c.runWriters(t, c.newDepots(), 1, 60), 0.7)
+	})
+}
+
+// TestSimulatedNetworks prints its figures with -v.
+func TestSimulatedNetworks(t *testing.T) {
+	if *networkCount == 0 {
+		t.Skip("needs -networks")
+	}
+	for seed := range uint64(*networkCount) {
+		lone := newFortySites()
+		lone.writerIndexes = []int{6}
+		for name, c := range map[string]collaboration{"forty": newFortySites(), "drawn": drawCollaboration(seed), "lone": lone} {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					depots := c.newDepots()
+					first, second, long := c.runWriters(t, depots, seed, 10), c.runWriters(t, depots, seed, 10), c.runWriters(t, depots, seed, 60)
+					t.Logf("%s: share of the bound: %.3f on a new cluster, %.3f again, %.3f for long runs", name, first, second, long)
+					require.Greater(t, long, 0.7)
+				})
+			})
+		}
+	}
+}

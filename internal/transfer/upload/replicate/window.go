@@ -1,0 +1,113 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/internal/placement"
+)
+
+// Few batches are open at a time: followers cannot read them yet, and an interrupt loses them.
+const (
+	// The open batches have windowSeconds of work left for the writer's link, and at least the minimums.
+	windowSeconds                    = 1.5
+	minWindowBytes, minWindowBatches = 16 << 20, 2
+	// The later hops may lag by maxLagFactor windows.
+	maxLagFactor = 4
+	// maxIdleBatches bounds the batches, and so the connections, that wait for depots while they use no stream.
+	maxIdleBatches = 64
+	// A batch that is not full waits batchingDelay for each open batch after the first, so that extents that arrive one by one share requests.
+	batchingDelay = time.Millisecond
+	// maxWideAreaUnit lets one extent use many connections, each of which is slow on a long or lossy path.
+	maxWideAreaUnit      = 1 << 20
+	minWideAreaRoundTrip = 2 * time.Millisecond
+)
+
+// The methods in this file require s.mutex.
+
+// chooseUnit returns the most bytes that one request of this client should carry.
+func (s *Scheduler) chooseUnit() int64 {
+	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
+	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip {
+		return min(unit, maxWideAreaUnit)
+	}
+	return unit
+}
+
+// openBatch takes the next batch from the queue. It returns nil if there is none, or no room for one.
+func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
+	for len(s.queue) > 0 && s.queue[0].hasEnded() {
+		s.queue = s.queue[1:]
+	}
+	if len(s.queue) == 0 || !s.hasIdleStreams(unit) || !s.hasRoomInWindow() {
+		return nil
+	}
+	extentCount, byteCount := measureBatch(s.queue, unit)
+	isFull := extentCount < len(s.queue) || extentCount == MaxBatchExtents || 2*byteCount > unit
+	if dueAt := s.openedAt.Add(time.Duration(len(s.batches)-1) * batchingDelay); !isFull && now.Before(dueAt) {
+		s.dispatchAt(dueAt)
+		return nil
+	}
+	b := &batch{
+		extents: slices.Clone(s.queue[:extentCount]), byteCount: byteCount, isRanged: byteCount > unit,
+		idleTime: min(s.idleTime, now.Sub(s.queue[extentCount-1].job.submittedAt)),
+	}
+	clear(s.queue[:extentCount])
+	s.queue, s.batches, s.openedAt = s.queue[extentCount:], append(s.batches, b), now
+	s.goodput.Record(now, 0, 1)
+	return b
+}
+
+// hasIdleStreams reports whether the open batches would soon leave some of the client's streams without work.
+func (s *Scheduler) hasIdleStreams(unit int64) bool {
+	limit, requestCount := s.flow.GetLimit(), s.streamCount
+	for _, b := range s.batches {
+		var unsentBytes int64
+		if b.hasData() && len(b.hops)+len(b.extents[0].Sites) == 0 {
+			unsentBytes = b.byteCount
+		}
+		for _, h := range b.hops {
+			for _, unsent := range h.unsent {
+				unsentBytes += unsent.end - unsent.start
+			}
+		}
+		if !b.isRanged && unsentBytes > 0 && !s.hasFreeStream() {
+			return false // the next batch can be larger if it is formed later
+		}
+		requestCount += min(int((unsentBytes+unit-1)/unit), (limit+1)/2)
+	}
+	return requestCount < 2*limit && len(s.batches) < limit+maxIdleBatches
+}
+
+// hasRoomInWindow reports whether the pulls from the writer's site may soon leave its link idle.
+func (s *Scheduler) hasRoomInWindow() bool {
+	windowBytes := max(s.getLinkRate()*windowSeconds, minWindowBytes)
+	var unsentBytes, unstoredBytes float64
+	var unsentCount int
+	for _, b := range s.batches {
+		unstoredBytes += float64(b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas))
+		if dueBytes := s.countDueBytes(b); dueBytes > 0 {
+			unsentBytes, unsentCount = unsentBytes+dueBytes, unsentCount+1
+		}
+	}
+	return (unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
+		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
+}
+
+// countDueBytes returns the bytes of b that other sites could pull from the writer's within placement.QueueTime.
+func (s *Scheduler) countDueBytes(b *batch) float64 {
+	dueBytes := float64(b.byteCount - b.sentBytes)
+	if index := slices.IndexFunc(b.hops, func(h *hop) bool { return h.isCounted() && !h.isLocal }); index >= 0 {
+		if first := b.hops[index]; first.method != methodPull {
+			return 0 // the stream limit paces it
+		} else if rate := s.pool.GetLinkRate(first.target.Site); rate > 0 {
+			return min(dueBytes, rate*placement.QueueTime.Seconds())
+		}
+	}
+	return dueBytes
+}
+
+// getLinkRate returns the bytes per second that the writer's link is known to carry, or zero.
+func (s *Scheduler) getLinkRate() float64 {
+	return max(s.goodput.GetRate(), s.pool.GetLinkRate(s.config.WriterSite))
+}
