@@ -181,8 +181,15 @@ func (t *transaction) beginCommand(command *pb.Command) error {
 		return errUnknownCommand
 	case t.isFormat1Command:
 		t.access, t.format1Space = t.NewAccess(nil), cmp.Or(command.GetOpenUpload().GetFormat1Space(), command.GetUpdateUpload().GetFormat1Space())
-	case t.commandFormat == 0:
-		return t.beginFormat2()
+		return nil
+	}
+	if t.predatesFormat(2) {
+		if err := t.beginFormat2(); err != nil {
+			return err
+		}
+	}
+	if t.predatesFormat(3) && command.GetFormat() >= 3 {
+		return t.beginFormat3()
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ var migrationBatchSize = 8192
 
 // beginMigration is the first step. From here on, a release that reads only format 1 refuses the catalog.
 func (t *transaction) beginMigration() error {
-	t.format = FormatVersion
+	t.format = 2
 	t.deleteRange(rowstore.WithPrefix(newKey(tableFormat1LastMove)))
 	// The accounts are built anew: here for the pending files, and in later steps for the others.
 	t.deleteRange(rowstore.WithPrefix(newKey(tableUsage)))
@@ -160,7 +160,7 @@ func (s *Store) stopMigration() {
 // It marks what the resumable uploads of format 1, which are those of put and import, have left
 // unfinished, and keeps the directories that users have shared open to them.
 func (t *transaction) beginFormat2() error {
-	t.commandFormat = FormatVersion
+	t.commandFormat = 2
 	for upload, err := range t.ScanUploads() {
 		if err == nil {
 			err = t.adoptFormat1Upload(upload)

@@ -14,7 +14,7 @@ import (
 )
 
 // FormatVersion identifies the layout of keys and records, and the effect of commands.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // Revision is the log index of a command. Every exNode that the command
 // changes takes it as its version.
@@ -81,7 +81,7 @@ type state struct {
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
-	format          uint32 // of the rows; it is 1 only until the first step of the migration
+	format          uint32 // of the rows; beginMigration raises it to 2, and beginFormat3 to 3
 	commandFormat   uint32 // that of the last applied command; zero stands for 1
 	isMigrating     bool
 	migrationCursor string // the sort key of the last entry that has been migrated
@@ -101,6 +101,10 @@ func (s *state) Counters() Counters { return s.counters }
 
 // Depots returns the depot table, which stays valid after its view is closed.
 func (s *state) Depots() *DepotTable { return s.depots }
+
+// predatesFormat reports whether the command that is being applied, or the last one that a view
+// includes, has a format below the given one. Such a command must keep the effect that it had in its release.
+func (s *state) predatesFormat(format uint32) bool { return s.commandFormat < format }
 
 func (s *state) encodeRecord() *pb.StateRecord {
 	return &pb.StateRecord{
@@ -123,7 +127,7 @@ func (s *state) encodeRecord() *pb.StateRecord {
 
 // loadState reads r.state from r.rows.
 func (r *reader) loadState() error {
-	r.state = state{settings: DefaultSettings, depots: newDepotTable(), format: FormatVersion}
+	r.state = state{settings: DefaultSettings, depots: newDepotTable(), format: 2}
 	record, found, err := rowstore.Get(&r.rows, newKey(tableState), rowstore.DecodeMessage[pb.StateRecord])
 	if !found {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,15 +17,16 @@ import (
 // a 4-byte CRC-32C of all payloads so far, and a payload of length-prefixed
 // keys and values in key order. An empty chunk ends the snapshot.
 const (
-	snapshotMagic = "depotfs catalog snapshot 2\n"
-	// format1SnapshotMagic starts a snapshot with the same chunks, whose rows have format 1.
-	format1SnapshotMagic = "depotfs catalog snapshot 1\n"
-	chunkHeaderSize      = 8
-	targetChunkLength    = 1 << 20
-	maxChunkLength       = 256 << 20
+	snapshotMagic     = "depotfs catalog snapshot 3\n"
+	chunkHeaderSize   = 8
+	targetChunkLength = 1 << 20
+	maxChunkLength    = 256 << 20
 )
 
 var (
+	// Earlier versions have the same chunks. The state record names the format of their rows.
+	readableMagics = []string{snapshotMagic, "depotfs catalog snapshot 2\n", "depotfs catalog snapshot 1\n"}
+
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	allKeys    = Range{Start: []byte{0}, End: []byte{0xff}}
 )
@@ -91,7 +93,7 @@ func ReadSnapshot(source io.Reader, visit func(rowKey, value []byte) error) erro
 	if _, err := io.ReadFull(chunks.source, magic); err != nil {
 		return fmt.Errorf("read snapshot header: %w", err)
 	}
-	if string(magic) != snapshotMagic && string(magic) != format1SnapshotMagic {
+	if !slices.Contains(readableMagics, string(magic)) {
 		return fmt.Errorf("snapshot starts with %q, expected %q", magic, snapshotMagic)
 	}
 	for {
