@@ -4,24 +4,37 @@ import (
 	"context"
 	"math"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // DamagedFilePage is consecutive files of all those that have extents below k, ranked by lost and then by under-replicated extents.
 type DamagedFilePage struct {
 	// Files have a description in parentheses as their Path if they are in the trash or in a directory that the caller may not search.
-	Files      []DamagedFile
-	TotalFiles int64
+	Files []DamagedFile
+	// PrecedingFiles counts those that are ranked before Files.
+	PrecedingFiles, TotalFiles int64
 	// IsPartial means that the damage is still being counted, so that TotalFiles is a lower bound.
 	IsPartial bool
 }
 
-// ListDamagedFiles returns up to limit files, or the manager's maximum, after skipping offset. Repair changes the ranking between calls.
-func (c *Client) ListDamagedFiles(ctx context.Context, offset, limit int) (DamagedFilePage, error) {
-	response, err := c.maintenance.ListDamagedFiles(ctx, &pb.ListDamagedFilesRequest{Offset: uint64(max(offset, 0)), Limit: uint32(min(max(limit, 0), math.MaxInt32))})
-	page := DamagedFilePage{TotalFiles: response.GetTotalFiles(), IsPartial: response.GetIsPartial()}
-	for _, file := range response.GetFiles() {
-		page.Files = append(page.Files, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents()})
+// HasNext reports whether more files are ranked after the page.
+func (p DamagedFilePage) HasNext() bool { return p.PrecedingFiles+int64(len(p.Files)) < p.TotalFiles }
+
+// ListDamagedFiles returns up to limit files, or the manager's maximum. after is the last file of the previous
+// page, or zero for the first. A file that is partly repaired between two calls may be on both pages.
+func (c *Client) ListDamagedFiles(ctx context.Context, after DamagedFile, limit int) (DamagedFilePage, error) {
+	request := &pb.ListDamagedFilesRequest{Limit: uint32(min(max(limit, 0), math.MaxInt32))}
+	if after != (DamagedFile{}) {
+		request.After = &pb.DamagedFile{ContentId: uint64(after.Content), UnderReplicatedExtents: after.UnderReplicatedExtents, LostExtents: after.LostExtents}
 	}
-	return page, classifyError(err)
+	response, err := c.maintenance.ListDamagedFiles(ctx, request)
+	return DamagedFilePage{decodeDamagedFiles(response.GetFiles()), response.GetPrecedingFiles(), response.GetTotalFiles(), response.GetIsPartial()}, classifyError(err)
+}
+
+func decodeDamagedFiles(messages []*pb.DamagedFile) (files []DamagedFile) {
+	for _, file := range messages {
+		files = append(files, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents(), exnode.ContentID(file.GetContentId())})
+	}
+	return files
 }

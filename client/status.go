@@ -82,6 +82,7 @@ type DamagedFile struct {
 	Path                   string
 	UnderReplicatedExtents int64
 	LostExtents            int64
+	Content                exnode.ContentID
 }
 
 // GetStatus summarises the cluster from the catalog and the directory, without
@@ -110,6 +111,7 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		UnderReplicatedExtents: response.GetUnderReplicatedExtents(),
 		LostExtents:            response.GetLostExtents(),
 		RepairBacklogBytes:     response.GetRepairBacklogBytes(),
+		DamagedFiles:           decodeDamagedFiles(response.GetDamagedFiles()),
 		DamagedFileCount:       response.GetDamagedFileCount(),
 		DamageAge:              time.Duration(response.GetDamageAgeNanos()),
 		DamageIsPartial:        response.GetDamageIsPartial(),
@@ -118,9 +120,6 @@ func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 		LapsedLeases:           response.GetLapsedLeases(),
 		MinLeaseRemaining:      time.Duration(response.GetMinLeaseRemainingNanos()),
 		Stale:                  err != nil,
-	}
-	for _, file := range response.GetDamagedFiles() {
-		status.DamagedFiles = append(status.DamagedFiles, DamagedFile{string(file.GetPath()), file.GetUnderReplicatedExtents(), file.GetLostExtents()})
 	}
 	return status, classifyError(err)
 }

@@ -110,6 +110,10 @@ type damagedFileReport struct {
 	LostExtents            int64  `json:"lost_extents"`
 }
 
+func newDamagedFileReport(file client.DamagedFile) damagedFileReport {
+	return damagedFileReport{file.Path, file.UnderReplicatedExtents, file.LostExtents}
+}
+
 func newStatusReport(status client.ClusterStatus, group client.ManagerGroup) statusReport {
 	report := statusReport{
 		Files:                    status.Files,
@@ -142,7 +146,7 @@ func newStatusReport(status client.ClusterStatus, group client.ManagerGroup) sta
 		report.RepairDelays = append(report.RepairDelays, repairDelayReport(delay))
 	}
 	for _, file := range status.DamagedFiles {
-		report.DamagedFiles = append(report.DamagedFiles, damagedFileReport(file))
+		report.DamagedFiles = append(report.DamagedFiles, newDamagedFileReport(file))
 	}
 	return report
 }

@@ -6,20 +6,25 @@ import (
 	"math"
 
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
 )
 
 // printDamagedFiles lists every file that has extents below k, the worst first.
 func (a *app) printDamagedFiles(ctx context.Context, c *client.Client) error {
 	var reports []damagedFileReport
+	var last client.DamagedFile
+	isReported := map[exnode.ContentID]bool{}
 	for {
-		page, err := c.ListDamagedFiles(ctx, len(reports), math.MaxInt)
+		page, err := c.ListDamagedFiles(ctx, last, math.MaxInt)
 		if err != nil {
 			return err
 		}
-		for _, file := range page.Files {
-			reports = append(reports, damagedFileReport(file))
+		for _, last = range page.Files {
+			if !isReported[last.Content] {
+				reports, isReported[last.Content] = append(reports, newDamagedFileReport(last)), true
+			}
 		}
-		if int64(len(reports)) < page.TotalFiles {
+		if page.HasNext() {
 			continue
 		}
 		err = printRows(a, reports, []any{"LOST", "BELOW K", "PATH"}, func(file damagedFileReport) []any {

@@ -87,3 +87,28 @@ func TestDashboardShowsEachManagerAsTheyFail(t *testing.T) {
 	b.waitUntilVisible("main > .banner.critical")
 	require.Contains(t, b.getText("main"), "The managers do not answer")
 }
+
+func TestDashboardKeepsRefreshingWhileAManagerIsSilent(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, MaxLease: time.Hour})
+	_, url := startDashboard(t, c.User)
+	b := startBrowser(t)
+	c.Pause(c.Managers()[2])
+	b.openURL(url)
+	// The page's clock moves past the least interval, and stops short of ten times its load time.
+	evaluateScript[bool](b, `{ const later = Date.now() + 5000; Date.now = () => later; true }`)
+	b.waitForRefresh()
+}
+
+func TestDashboardFindsNamesBelowAnUnusualDirectory(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{Sites: 3, MaxLease: time.Hour})
+	c.MustRun("put", "-", "/a\xff\nb/Plot_7")
+	_, url := startDashboard(t, c.User)
+	b := startBrowser(t)
+	b.openURL(url + "files")
+	b.followLink("#directory td a")
+	query := evaluateScript[string](b, `document.forms[0].find.value = "plot", new URLSearchParams(new FormData(document.forms[0])).toString()`)
+	b.openURL(url + "files?" + query)
+	require.Equal(t, "Plot_7", b.getText("#directory td a"))
+}

@@ -48,21 +48,31 @@ type extentMap struct {
 // lostRange is consecutive extents that have no readable replica, and whose unreachable replicas are on the same depots.
 type lostRange struct {
 	Offset, Length int64
-	// Depots would each make the range readable by returning within TimeLeft, before its leases end.
-	Depots   []exnode.Depot
-	TimeLeft time.Duration // zero if no lease is known
+	// Depots are unreachable. Each would make the range readable by returning within TimeLeft, before its leases end.
+	Depots []exnode.Depot
+	// TimeLeft is zero if no replica is known to have a lease left. Depots have then probably dropped theirs.
+	TimeLeft time.Duration
 }
 
 func (m *extentMap) addLostExtent(extent exnode.Extent) {
 	lost := lostRange{Offset: extent.Offset, Length: extent.Length}
+	var lapsed []exnode.Depot
 	for _, replica := range extent.Replicas {
-		if replica.State == exnode.StateUnreachable || replica.State == exnode.StateUnknown {
+		switch {
+		case replica.State != exnode.StateUnreachable && replica.State != exnode.StateUnknown:
+		case replica.LeaseRemaining == 0:
+			lapsed = append(lapsed, replica.Depot)
+		default:
 			lost.Depots, lost.TimeLeft = append(lost.Depots, replica.Depot), selectShorterLease(lost.TimeLeft, replica.LeaseRemaining)
 		}
 	}
+	if lost.TimeLeft == 0 {
+		lost.Depots = lapsed
+	}
 	slices.SortFunc(lost.Depots, func(a, b exnode.Depot) int { return cmp.Compare(a.Address, b.Address) })
 	if count := len(m.LostRanges); count > 0 {
-		if last := &m.LostRanges[count-1]; last.Offset+last.Length == lost.Offset && slices.Equal(last.Depots, lost.Depots) {
+		last := &m.LostRanges[count-1]
+		if last.Offset+last.Length == lost.Offset && slices.Equal(last.Depots, lost.Depots) && (last.TimeLeft == 0) == (lost.TimeLeft == 0) {
 			last.Length, last.TimeLeft = last.Length+lost.Length, selectShorterLease(last.TimeLeft, lost.TimeLeft)
 			return
 		}

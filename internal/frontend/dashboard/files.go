@@ -15,7 +15,11 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-const directoryPageSize = 200
+const (
+	directoryPageSize = 200
+	// maxSearchedEntries bounds the work for one page of Find.
+	maxSearchedEntries = 20_000
+)
 
 type breadcrumb struct{ Name, Path string }
 
@@ -43,9 +47,9 @@ type directoryModel struct {
 	// After and NextAfter are the names that this page and the next one start
 	// after. They are empty on the first and the last page respectively.
 	After, NextAfter string
-	// Find is the text that the page starts at, and HasNoMatch says that no name starts with it.
+	// Find selects the names that contain it, in any letter case.
 	Find       string
-	HasNoMatch bool
+	Unfinished []exnode.UnfinishedMark
 	// HasUnmarkedDamage means that too many files are below k for every one to be marked.
 	HasUnmarkedDamage bool
 }
@@ -57,8 +61,10 @@ type fileModel struct {
 }
 
 func (h *pageHandler) loadPath(request *http.Request) (page, error) {
-	remotePath := cmp.Or(request.FormValue("path"), "/")
-	if text := request.FormValue("find"); text != "" {
+	// A browser alters line ends and invalid UTF-8 in a form's fields, so Find sends its directory escaped.
+	formDirectory, _ := url.QueryUnescape(request.FormValue("in")) // anything else selects the root
+	remotePath, text := cmp.Or(formDirectory, request.FormValue("path"), "/"), request.FormValue("find")
+	if text != "" {
 		if !path.IsAbs(text) {
 			text = path.Join(remotePath, text)
 		}
@@ -67,41 +73,49 @@ func (h *pageHandler) loadPath(request *http.Request) (page, error) {
 		} else if !errors.Is(err, client.ErrNotFound) {
 			return page{}, err
 		}
-		// The text may be the start of a name, in the directory that it leads to.
-		text = path.Clean(text)
-		return h.loadDirectory(request, path.Dir(text), path.Base(text))
+		// The text may be part of a name, in the directory that it leads to.
+		remotePath, text = path.Dir(path.Clean(text)), path.Base(text)
 	}
 	entry, err := h.cluster.Stat(request.Context(), remotePath)
 	if err != nil {
 		return page{}, err
 	}
 	if entry.Type == exnode.TypeDirectory {
-		return h.loadDirectory(request, entry.Path, "")
+		return h.loadDirectory(request, entry, text)
 	}
 	return h.loadFile(request, entry)
 }
 
-func (h *pageHandler) loadDirectory(request *http.Request, directory, namePrefix string) (page, error) {
-	model := directoryModel{Path: directory, Breadcrumbs: listBreadcrumbs(directory), After: request.FormValue("after"), Find: namePrefix}
-	prefix, options := exnode.DirectoryPrefix(directory), client.ListOptions{PageSize: directoryPageSize + 1}
-	if start := cmp.Or(namePrefix, model.After); start != "" {
-		options.StartAfter = prefix + start
+func (h *pageHandler) loadDirectory(request *http.Request, directory client.Entry, text string) (page, error) {
+	model := directoryModel{
+		Path: directory.Path, Breadcrumbs: listBreadcrumbs(directory.Path), Unfinished: directory.Tree.Unfinished, After: request.FormValue("after"), Find: text,
 	}
-	for entry, err := range h.cluster.List(request.Context(), directory, options) {
+	prefix, options := exnode.DirectoryPrefix(directory.Path), client.ListOptions{}
+	if text == "" {
+		options.PageSize = directoryPageSize + 1
+	}
+	if model.After != "" {
+		options.StartAfter = prefix + model.After
+	}
+	var searchedCount int
+	var name string
+	for entry, err := range h.cluster.List(request.Context(), directory.Path, options) {
 		if err != nil {
 			return page{}, err
 		}
-		if len(model.Rows) == directoryPageSize {
-			model.NextAfter = model.Rows[directoryPageSize-1].Name
+		if len(model.Rows) == directoryPageSize || searchedCount == maxSearchedEntries {
+			model.NextAfter = name
 			break
 		}
-		row := directoryRow{File: entry.File, Name: strings.TrimPrefix(entry.Path, prefix)}
+		searchedCount++
+		name = strings.TrimPrefix(entry.Path, prefix)
 		if entry.Type == exnode.TypeDirectory {
-			row.Name += "/"
+			name += "/"
 		}
-		model.Rows = append(model.Rows, row)
+		if strings.Contains(strings.ToLower(name), strings.ToLower(text)) {
+			model.Rows = append(model.Rows, directoryRow{File: entry.File, Name: name})
+		}
 	}
-	model.HasNoMatch = namePrefix != "" && (len(model.Rows) == 0 || !strings.HasPrefix(model.Rows[0].Name, namePrefix))
 	err := h.markDamagedRows(request.Context(), &model)
 	return page{templateName: "directory.html", model: model}, err
 }

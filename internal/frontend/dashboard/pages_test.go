@@ -99,26 +99,31 @@ func TestRepairTotalResetsWhenTheBacklogIsEmpty(t *testing.T) {
 	require.Equal(t, []int64{50, 100, 100, 0, 20}, peaks)
 }
 
-func TestFindOpensTheNamedEntryOrStartsAtItsPrefix(t *testing.T) {
+func TestFindOpensTheNamedEntryOrListsNamesThatContainTheText(t *testing.T) {
 	cluster := fakeCluster{paths: []string{"/chk_1", "/plt_1", "/plt_2"}}
 	for _, text := range []string{"plt_1", "/plt_1"} {
 		response := cluster.sendRequest(http.MethodGet, "http://127.0.0.1/SECRET/files?path=/&find="+text)
 		require.Equal(t, "files?path=%2Fplt_1", response.Header().Get("Location"))
 	}
-	body := cluster.getPage(t, "files?path=/&find=plt", http.StatusOK)
-	require.Equal(t, []string{"files?path=%2fplt_1", "files?path=%2fplt_2"}, findLinks(body, `class="name"`))
-	require.NotContains(t, body, "No name")
+	for _, text := range []string{"plt", "PLT", "lt_"} {
+		body := cluster.getPage(t, "files?in=%252F&find="+text, http.StatusOK)
+		require.Equal(t, []string{"files?path=%2fplt_1", "files?path=%2fplt_2"}, findLinks(body, `class="name"`))
+		require.NotContains(t, body, "No name")
+	}
 	require.Contains(t, cluster.getPage(t, "files?path=/&find=log", http.StatusOK), "No name")
 }
 
 func TestEveryDamagedFileIsListedAndMarked(t *testing.T) {
 	cluster := fakeCluster{paths: []string{"/0", "/healthy"}}
 	for index := range 2*damagedPageSize + 1 {
-		cluster.status.DamagedFiles = append(cluster.status.DamagedFiles, client.DamagedFile{Path: fmt.Sprint("/", index), UnderReplicatedExtents: 1, LostExtents: 1})
+		file := client.DamagedFile{Path: fmt.Sprint("/", index), Content: exnode.ContentID(index + 1), UnderReplicatedExtents: 1, LostExtents: 1}
+		cluster.status.DamagedFiles = append(cluster.status.DamagedFiles, file)
 	}
 	var listed []string
+	repairing := cluster
 	for next := []string{"damaged"}; len(next) > 0; {
-		body := cluster.getPage(t, next[0], http.StatusOK)
+		body := repairing.getPage(t, next[0], http.StatusOK)
+		repairing.status.DamagedFiles = repairing.status.DamagedFiles[10:]
 		listed, next = append(listed, findLinks(body, `class="name"`)...), findLinks(body, `rel="next"`)
 	}
 	require.Len(t, slices.Compact(listed), len(cluster.status.DamagedFiles))
@@ -130,4 +135,19 @@ func TestPagesSayWhyRepairWaitsAndWhichDepotsAreDamaged(t *testing.T) {
 	cluster.status.Repair = client.RepairStatus{UploadRefusal: "the pool is full", Delays: []client.RepairDelay{{Description: "no site has space"}}}
 	require.Regexp(t, `(?s)the pool is full.*no site has space`, cluster.getPage(t, "", http.StatusOK))
 	require.Regexp(t, `(?s)1(\.0)? MiB used .* of 5(\.0)? MiB lent.*7 damaged.*unusable.*its port is closed`, cluster.getPage(t, "site?name=", http.StatusOK))
+}
+
+func TestUnfinishedDirectoryIsMarkedOnItsOwnPage(t *testing.T) {
+	cluster := fakeCluster{marks: []exnode.UnfinishedMark{{Upload: 7, Owner: "mira", State: exnode.UploadInterrupted}}}
+	require.Contains(t, cluster.getPage(t, "files", http.StatusOK), "Unfinished: upload 7 by mira (interrupted)")
+	require.NotContains(t, fakeCluster{}.getPage(t, "files", http.StatusOK), "Unfinished")
+}
+
+func TestLostRangeWithoutALeaseIsNotPromisedToReturn(t *testing.T) {
+	cluster := fakeCluster{paths: []string{"/file"}, extents: []exnode.Extent{newExtent(0, "a")}}
+	replica := &cluster.extents[0].Replicas[0]
+	replica.State, replica.LeaseRemaining = exnode.StateUnreachable, time.Hour
+	require.Contains(t, cluster.getPage(t, "files?path=/file", http.StatusOK), "Readable again")
+	replica.LeaseRemaining = 0
+	require.NotContains(t, cluster.getPage(t, "files?path=/file", http.StatusOK), "Readable again")
 }

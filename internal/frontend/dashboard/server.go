@@ -30,7 +30,7 @@ const (
 // Cluster is the read-only part of [client.Client] that the dashboard uses.
 type Cluster interface {
 	GetStatus(context.Context) (client.ClusterStatus, error)
-	ListDamagedFiles(ctx context.Context, offset, limit int) (client.DamagedFilePage, error)
+	ListDamagedFiles(ctx context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error)
 	GetManagerGroup(context.Context) (client.ManagerGroup, error)
 	ListDepots(context.Context) ([]client.DepotStatus, error)
 	Stat(ctx context.Context, remotePath string) (client.Entry, error)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,7 @@ type fakeCluster struct {
 	err     error // of GetStatus and ListDepots
 	paths   []string
 	extents []exnode.Extent
+	marks   []exnode.UnfinishedMark
 }
 
 func (c fakeCluster) GetStatus(context.Context) (client.ClusterStatus, error) { return c.status, c.err }
@@ -31,9 +33,11 @@ func (c fakeCluster) ListDepots(context.Context) ([]client.DepotStatus, error) {
 	return c.depots, c.err
 }
 
-func (c fakeCluster) ListDamagedFiles(_ context.Context, offset, limit int) (client.DamagedFilePage, error) {
+// ListDamagedFiles expects the files to have equal damage and rising content IDs.
+func (c fakeCluster) ListDamagedFiles(_ context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error) {
 	files := c.status.DamagedFiles
-	return client.DamagedFilePage{Files: files[offset:min(len(files), offset+limit)], TotalFiles: int64(len(files))}, nil
+	start := sort.Search(len(files), func(index int) bool { return files[index].Content > after.Content })
+	return client.DamagedFilePage{Files: files[start:min(len(files), start+limit)], PrecedingFiles: int64(start), TotalFiles: int64(len(files))}, nil
 }
 
 func (fakeCluster) GetManagerGroup(context.Context) (client.ManagerGroup, error) {
@@ -43,7 +47,7 @@ func (fakeCluster) GetManagerGroup(context.Context) (client.ManagerGroup, error)
 func (c fakeCluster) Stat(_ context.Context, remotePath string) (entry client.Entry, err error) {
 	entry.Path, entry.Type, entry.ExtentCount = remotePath, exnode.TypeFile, int64(len(c.extents))
 	if remotePath == "/" {
-		entry.Type = exnode.TypeDirectory
+		entry.Type, entry.Tree.Unfinished = exnode.TypeDirectory, c.marks
 	} else if !slices.Contains(c.paths, remotePath) {
 		err = client.ErrNotFound
 	}

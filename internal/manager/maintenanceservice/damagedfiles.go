@@ -3,9 +3,11 @@ package maintenanceservice
 import (
 	"context"
 	"fmt"
+	"sort"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -28,9 +30,18 @@ func (s *Service) ListDamagedFiles(ctx context.Context, request *pb.ListDamagedF
 	if err != nil {
 		return nil, err
 	}
-	remaining := survey.Ranking[min(request.GetOffset(), uint64(len(survey.Ranking))):]
+	start := findPageStart(survey.Ranking, request.GetAfter())
+	remaining := survey.Ranking[start:]
 	files, err := describeDamagedFiles(ctx, view, remaining[:min(len(remaining), int(request.GetLimit()), maxDamagedFilePage)])
-	return &pb.ListDamagedFilesResponse{Files: files, TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+	return &pb.ListDamagedFilesResponse{Files: files, PrecedingFiles: int64(start), TotalFiles: int64(len(survey.Ranking)), IsPartial: survey.IsPartial}, err
+}
+
+func findPageStart(ranking []reconcile.DamagedContent, after *pb.DamagedFile) int {
+	last := reconcile.DamagedContent{
+		Content: exnode.ContentID(after.GetContentId()),
+		Damage:  reconcile.Damage{UnderReplicatedExtents: after.GetUnderReplicatedExtents(), LostExtents: after.GetLostExtents()},
+	}
+	return sort.Search(len(ranking), func(index int) bool { return after == nil || reconcile.CompareRanks(ranking[index], last) > 0 })
 }
 
 // describeDamagedFiles gives a file its path only if the caller may see that path.
@@ -50,7 +61,9 @@ func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []rec
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, &pb.DamagedFile{Path: []byte(description), UnderReplicatedExtents: damaged.UnderReplicatedExtents, LostExtents: damaged.LostExtents})
+		files = append(files, &pb.DamagedFile{
+			Path: []byte(description), ContentId: uint64(damaged.Content), UnderReplicatedExtents: damaged.UnderReplicatedExtents, LostExtents: damaged.LostExtents,
+		})
 	}
 	return files, nil
 }

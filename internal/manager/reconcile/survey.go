@@ -129,8 +129,11 @@ func rankFiles(files map[exnode.ContentID]Damage) []DamagedContent {
 	for id, damage := range files {
 		ranking = append(ranking, DamagedContent{id, damage})
 	}
-	slices.SortFunc(ranking, func(a, b DamagedContent) int {
-		return cmp.Or(cmp.Compare(b.LostExtents, a.LostExtents), cmp.Compare(b.UnderReplicatedExtents, a.UnderReplicatedExtents), cmp.Compare(a.Content, b.Content))
-	})
+	slices.SortFunc(ranking, CompareRanks)
 	return ranking
+}
+
+// CompareRanks is the order of [Survey.Ranking].
+func CompareRanks(a, b DamagedContent) int {
+	return cmp.Or(cmp.Compare(b.LostExtents, a.LostExtents), cmp.Compare(b.UnderReplicatedExtents, a.UnderReplicatedExtents), cmp.Compare(a.Content, b.Content))
 }

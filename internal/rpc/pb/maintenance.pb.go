@@ -260,6 +260,7 @@ type DamagedFile struct {
 	Path                   []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	UnderReplicatedExtents int64                  `protobuf:"varint,2,opt,name=under_replicated_extents,json=underReplicatedExtents,proto3" json:"under_replicated_extents,omitempty"`
 	LostExtents            int64                  `protobuf:"varint,3,opt,name=lost_extents,json=lostExtents,proto3" json:"lost_extents,omitempty"`
+	ContentId              uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -315,11 +316,20 @@ func (x *DamagedFile) GetLostExtents() int64 {
 	return 0
 }
 
+func (x *DamagedFile) GetContentId() uint64 {
+	if x != nil {
+		return x.ContentId
+	}
+	return 0
+}
+
 // ListDamagedFilesRequest selects a page of the files below k, ranked by lost and then by under-replicated extents.
 type ListDamagedFilesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The page starts after the rank of this file, whose path is ignored. Repair only
+	// lowers a file's rank, so it may repeat a file on a later page, but skips none.
+	After         *DamagedFile `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,13 +364,6 @@ func (*ListDamagedFilesRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_maintenance_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ListDamagedFilesRequest) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
 func (x *ListDamagedFilesRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
@@ -368,13 +371,21 @@ func (x *ListDamagedFilesRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListDamagedFilesRequest) GetAfter() *DamagedFile {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type ListDamagedFilesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*DamagedFile         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	TotalFiles    int64                  `protobuf:"varint,2,opt,name=total_files,json=totalFiles,proto3" json:"total_files,omitempty"`
-	IsPartial     bool                   `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // as GetStatusResponse.damage_is_partial
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Files          []*DamagedFile         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	TotalFiles     int64                  `protobuf:"varint,2,opt,name=total_files,json=totalFiles,proto3" json:"total_files,omitempty"`
+	IsPartial      bool                   `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"` // as GetStatusResponse.damage_is_partial
+	PrecedingFiles int64                  `protobuf:"varint,4,opt,name=preceding_files,json=precedingFiles,proto3" json:"preceding_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListDamagedFilesResponse) Reset() {
@@ -426,6 +437,13 @@ func (x *ListDamagedFilesResponse) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *ListDamagedFilesResponse) GetPrecedingFiles() int64 {
+	if x != nil {
+		return x.PrecedingFiles
+	}
+	return 0
 }
 
 type ListDepotsRequest struct {
@@ -1763,20 +1781,23 @@ const file_depotfs_v1_maintenance_proto_rawDesc = "" +
 	"\x0funusable_depots\x18( \x01(\x03R\x0eunusableDepots\x12(\n" +
 	"\x10damage_age_nanos\x18\x1f \x01(\x03R\x0edamageAgeNanos\x12*\n" +
 	"\x11damage_is_partial\x18  \x01(\bR\x0fdamageIsPartialB\x1c\n" +
-	"\x1a_min_lease_remaining_nanos\"~\n" +
+	"\x1a_min_lease_remaining_nanos\"\x9d\x01\n" +
 	"\vDamagedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x128\n" +
 	"\x18under_replicated_extents\x18\x02 \x01(\x03R\x16underReplicatedExtents\x12!\n" +
-	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\"G\n" +
-	"\x17ListDamagedFilesRequest\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x89\x01\n" +
+	"\flost_extents\x18\x03 \x01(\x03R\vlostExtents\x12\x1d\n" +
+	"\n" +
+	"content_id\x18\x04 \x01(\x04R\tcontentId\"d\n" +
+	"\x17ListDamagedFilesRequest\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
+	"\x05after\x18\x03 \x01(\v2\x17.depotfs.v1.DamagedFileR\x05afterJ\x04\b\x01\x10\x02\"\xb2\x01\n" +
 	"\x18ListDamagedFilesResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.depotfs.v1.DamagedFileR\x05files\x12\x1f\n" +
 	"\vtotal_files\x18\x02 \x01(\x03R\n" +
 	"totalFiles\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"'\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\x12'\n" +
+	"\x0fpreceding_files\x18\x04 \x01(\x03R\x0eprecedingFiles\"'\n" +
 	"\x11ListDepotsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"u\n" +
 	"\x12ListDepotsResponse\x12-\n" +
@@ -1941,52 +1962,53 @@ var file_depotfs_v1_maintenance_proto_depIdxs = []int32{
 	26, // 0: depotfs.v1.GetStatusResponse.settings:type_name -> depotfs.v1.Settings
 	2,  // 1: depotfs.v1.GetStatusResponse.damaged_files:type_name -> depotfs.v1.DamagedFile
 	27, // 2: depotfs.v1.GetStatusResponse.repair:type_name -> depotfs.v1.RepairStatus
-	2,  // 3: depotfs.v1.ListDamagedFilesResponse.files:type_name -> depotfs.v1.DamagedFile
-	28, // 4: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
-	26, // 5: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
-	7,  // 6: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	12, // 7: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	7,  // 8: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	10, // 9: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
-	11, // 10: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
-	29, // 11: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
-	14, // 12: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
-	16, // 13: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	7,  // 14: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	30, // 15: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
-	30, // 16: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
-	7,  // 17: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	16, // 18: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
-	7,  // 19: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
-	7,  // 20: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
-	12, // 21: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
-	21, // 22: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
-	21, // 23: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
-	0,  // 24: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
-	3,  // 25: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
-	5,  // 26: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
-	8,  // 27: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
-	8,  // 28: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
-	13, // 29: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
-	17, // 30: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
-	19, // 31: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
-	22, // 32: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
-	24, // 33: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
-	1,  // 34: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
-	4,  // 35: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
-	6,  // 36: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
-	9,  // 37: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
-	9,  // 38: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
-	15, // 39: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
-	18, // 40: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
-	20, // 41: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
-	23, // 42: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
-	25, // 43: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 3: depotfs.v1.ListDamagedFilesRequest.after:type_name -> depotfs.v1.DamagedFile
+	2,  // 4: depotfs.v1.ListDamagedFilesResponse.files:type_name -> depotfs.v1.DamagedFile
+	28, // 5: depotfs.v1.ListDepotsResponse.depots:type_name -> depotfs.v1.DepotInfo
+	26, // 6: depotfs.v1.ListDepotsResponse.settings:type_name -> depotfs.v1.Settings
+	7,  // 7: depotfs.v1.CheckFilesRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	12, // 8: depotfs.v1.CheckFilesResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	7,  // 9: depotfs.v1.CheckFilesResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	10, // 10: depotfs.v1.CheckFilesResponse.deficient_extents:type_name -> depotfs.v1.DeficientExtent
+	11, // 11: depotfs.v1.CheckFilesResponse.damage:type_name -> depotfs.v1.DepotDamage
+	29, // 12: depotfs.v1.DepotDamage.depot:type_name -> depotfs.v1.Depot
+	14, // 13: depotfs.v1.ReportReplicasRequest.replicas:type_name -> depotfs.v1.SuspectReplica
+	16, // 14: depotfs.v1.ChangePolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	7,  // 15: depotfs.v1.ChangePolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	30, // 16: depotfs.v1.ChangePolicyRequest.cost:type_name -> depotfs.v1.PolicyCost
+	30, // 17: depotfs.v1.ChangePolicyResponse.cost:type_name -> depotfs.v1.PolicyCost
+	7,  // 18: depotfs.v1.ChangePolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	16, // 19: depotfs.v1.WaitForPolicyRequest.change:type_name -> depotfs.v1.PolicyChange
+	7,  // 20: depotfs.v1.WaitForPolicyRequest.cursor:type_name -> depotfs.v1.ExtentCursor
+	7,  // 21: depotfs.v1.WaitForPolicyResponse.next_cursor:type_name -> depotfs.v1.ExtentCursor
+	12, // 22: depotfs.v1.WaitForPolicyResponse.lost_extents:type_name -> depotfs.v1.LostExtent
+	21, // 23: depotfs.v1.SetDrainingRequest.depots:type_name -> depotfs.v1.DepotSelection
+	21, // 24: depotfs.v1.GetDrainProgressRequest.depots:type_name -> depotfs.v1.DepotSelection
+	0,  // 25: depotfs.v1.MaintenanceService.GetStatus:input_type -> depotfs.v1.GetStatusRequest
+	3,  // 26: depotfs.v1.MaintenanceService.ListDamagedFiles:input_type -> depotfs.v1.ListDamagedFilesRequest
+	5,  // 27: depotfs.v1.MaintenanceService.ListDepots:input_type -> depotfs.v1.ListDepotsRequest
+	8,  // 28: depotfs.v1.MaintenanceService.RefreshFiles:input_type -> depotfs.v1.CheckFilesRequest
+	8,  // 29: depotfs.v1.MaintenanceService.VerifyFiles:input_type -> depotfs.v1.CheckFilesRequest
+	13, // 30: depotfs.v1.MaintenanceService.ReportReplicas:input_type -> depotfs.v1.ReportReplicasRequest
+	17, // 31: depotfs.v1.MaintenanceService.ChangePolicy:input_type -> depotfs.v1.ChangePolicyRequest
+	19, // 32: depotfs.v1.MaintenanceService.WaitForPolicy:input_type -> depotfs.v1.WaitForPolicyRequest
+	22, // 33: depotfs.v1.MaintenanceService.SetDraining:input_type -> depotfs.v1.SetDrainingRequest
+	24, // 34: depotfs.v1.MaintenanceService.GetDrainProgress:input_type -> depotfs.v1.GetDrainProgressRequest
+	1,  // 35: depotfs.v1.MaintenanceService.GetStatus:output_type -> depotfs.v1.GetStatusResponse
+	4,  // 36: depotfs.v1.MaintenanceService.ListDamagedFiles:output_type -> depotfs.v1.ListDamagedFilesResponse
+	6,  // 37: depotfs.v1.MaintenanceService.ListDepots:output_type -> depotfs.v1.ListDepotsResponse
+	9,  // 38: depotfs.v1.MaintenanceService.RefreshFiles:output_type -> depotfs.v1.CheckFilesResponse
+	9,  // 39: depotfs.v1.MaintenanceService.VerifyFiles:output_type -> depotfs.v1.CheckFilesResponse
+	15, // 40: depotfs.v1.MaintenanceService.ReportReplicas:output_type -> depotfs.v1.ReportReplicasResponse
+	18, // 41: depotfs.v1.MaintenanceService.ChangePolicy:output_type -> depotfs.v1.ChangePolicyResponse
+	20, // 42: depotfs.v1.MaintenanceService.WaitForPolicy:output_type -> depotfs.v1.WaitForPolicyResponse
+	23, // 43: depotfs.v1.MaintenanceService.SetDraining:output_type -> depotfs.v1.SetDrainingResponse
+	25, // 44: depotfs.v1.MaintenanceService.GetDrainProgress:output_type -> depotfs.v1.GetDrainProgressResponse
+	35, // [35:45] is the sub-list for method output_type
+	25, // [25:35] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_maintenance_proto_init() }
