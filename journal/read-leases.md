@@ -22,6 +22,20 @@ mount of `/` would then delay every writer of the cluster. So a lease covers wha
 `TestTreeCacheShowsEveryAcknowledgedChange` compares the cache with the catalog after each of 150 random changes. With the writer's wait
 removed, it failed at the fifth.
 
+## Concurrent writers, and directories that may only be searched
+
+A second model, `TestCacheHidesNoAcknowledgedCommand`, runs the cache at 80 ms against a real catalog on a fake clock. Three users and an admin
+issue overlapping commands, with ten modes and a changing group. After each acknowledgement, the cache must give an answer that an uncached read
+gave at or after that command. On 19b02c2, 12 of its 24 seeds fail: 8 with only the first fault below left in, and 7 with only the second.
+
+| Fault | Options | Chosen |
+|---|---|---|
+| A change below a directory of mode 711 was not reported, because its name is secret | Name it, which leaks. Have the cache send every path that it holds. Outdate the whole tree that hides it | The last. It costs a reload, and reveals nothing that the parent's tree version does not |
+| A writer waited only for the leases that its own change hit, so `/run/step5/b` was acknowledged while a cache still denied `/run/step5` | Wait for every earlier recall, so that one dead mount stalls all users for 3 s. Treat an unacknowledged path as a leased tree | The second |
+
+**Wrong guess:** that a command which changes nothing needs no wait. `mkdir` of a directory that another writer has just created, or a `chmod` that
+another has just made, succeeds and changes nothing. These two now wait for the earlier recalls above and below their path.
+
 ## How much to load
 
 A miss costs a round trip, in which a listing brings about 4,096 entries. Each miss therefore earns its ancestors that many, and a tree is

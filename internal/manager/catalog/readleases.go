@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -81,7 +82,8 @@ func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, 
 	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
 		return nil
 	}
-	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision()); err != nil {
+	confirmedPath := cmp.Or(string(command.GetMakeDirectory().GetPath()), string(command.GetChangeAccess().GetPath()))
+	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision(), confirmedPath); err != nil {
 		return wrapUnavailable(err)
 	}
 	return nil

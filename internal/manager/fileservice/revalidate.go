@@ -3,11 +3,9 @@ package fileservice
 import (
 	"context"
 	"path"
+	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -77,36 +75,30 @@ func (s *Service) waitForRecall(ctx context.Context, holderID []byte, timeout ti
 }
 
 // listOutdatedScopes returns what changes make a cache of root drop, and stops once that exceeds maxOutdatedScopes.
-// It names nothing in a directory that the caller may not list: whatever hid that directory is a change too.
+// A change that may not be named outdates the whole tree that hides it: the cache may hold a directory below one that it may only search.
 func listOutdatedScopes(access *catalog.Access, root string, changes []catalog.Change) (outdated []*pb.CacheScope) {
 	isListed := map[readlease.Scope]bool{}
 	addScope := func(scopePath string, isTree bool) {
 		if scope := (readlease.Scope{Path: scopePath, IsTree: isTree}); !isListed[scope] {
-			isListed[scope] = true
-			if scopePath == root || !isHidden(access, path.Dir(scopePath)) {
-				outdated = append(outdated, &pb.CacheScope{Path: []byte(scopePath), IsTree: isTree})
-			}
+			isListed[scope], outdated = true, append(outdated, &pb.CacheScope{Path: []byte(scopePath), IsTree: isTree})
 		}
 	}
-	for _, change := range changes {
-		switch isTree := change.AffectsDescendants(); {
-		case len(outdated) > maxOutdatedScopes:
-			return outdated
-		case !change.AffectsEntries():
-		case change.Path == root || isTree && exnode.IsWithin(root, change.Path):
-			addScope(root, isTree)
-		case exnode.IsWithin(change.Path, root):
-			addScope(path.Dir(change.Path), false)
-			if isTree {
-				addScope(change.Path, true)
-			}
+	names := newNameFilter(access, root)
+	for _, change := range slices.Backward(changes) {
+		if len(outdated) > maxOutdatedScopes {
+			break
 		}
+		if !change.AffectsEntries() || !affectsTree(change, root) {
+			continue
+		}
+		visible, isHidden := names.findVisiblePrefix(change.Path)
+		if isTree := isHidden || change.AffectsDescendants(); isTree || visible == root {
+			addScope(visible, isTree)
+		}
+		if !isHidden && visible != root {
+			addScope(path.Dir(visible), false)
+		}
+		names.rewindChange(change)
 	}
 	return outdated
-}
-
-// isHidden is false after a storage failure, because a report that is left out could make a cache wrong.
-func isHidden(access *catalog.Access, directory string) bool {
-	entry, found, err := access.GetEntry(directory)
-	return connect.CodeOf(err) == connect.CodePermissionDenied || err == nil && (!found || !access.MayRead(entry))
 }

@@ -40,6 +40,16 @@ type recall struct {
 	holder   Holder
 	revision uint64
 	deadline time.Time
+	// changed has the paths that the command changed. Until it acknowledges, the holder may deny that they exist, or
+	// that it may search them. That also hides later changes below them, which none of its leases covers.
+	changed map[string]bool
+	// enclosing has those paths and all their ancestors.
+	enclosing map[string]bool
+}
+
+// mayHide reports whether r.changed has entryPath or one of its ancestors.
+func (r recall) mayHide(entryPath string) bool {
+	return r.changed[entryPath] || len(entryPath) > 1 && r.mayHide(path.Dir(entryPath))
 }
 
 // Table is one manager's record of the leases. It is safe for concurrent use, and its zero value is empty.
@@ -114,8 +124,9 @@ func (t *Table) Recall(revision uint64, changes []Change) {
 			}
 		}
 	}
-	visited := map[string]bool{}
+	changed, visited := map[string]bool{}, map[string]bool{}
 	for _, change := range changes {
+		changed[change.Path] = true
 		addHolders(Scope{Path: change.Path})
 		addHolders(Scope{Path: path.Dir(change.Path)})
 		for ancestor := change.Path; !visited[ancestor]; ancestor = path.Dir(ancestor) {
@@ -130,8 +141,13 @@ func (t *Table) Recall(revision uint64, changes []Change) {
 			}
 		}
 	}
+	for _, earlier := range t.recalls {
+		if earlier.deadline.After(affected[earlier.holder]) && slices.ContainsFunc(changes, func(c Change) bool { return earlier.mayHide(c.Path) }) {
+			affected[earlier.holder] = earlier.deadline
+		}
+	}
 	for holder, deadline := range affected {
-		t.recalls = append(t.recalls, recall{holder, revision, deadline})
+		t.recalls = append(t.recalls, recall{holder, revision, deadline, changed, visited})
 	}
 }
 
@@ -148,9 +164,10 @@ func (t *Table) GetOldestRecall(holder Holder) uint64 {
 }
 
 // WaitForHolders returns once no cache can hide the command at a revision, which this manager has applied.
-func (t *Table) WaitForHolders(ctx context.Context, revision uint64) error {
+// confirmedPath, unless empty, is a tree whose state the command's success confirms even if it changed nothing.
+func (t *Table) WaitForHolders(ctx context.Context, revision uint64, confirmedPath string) error {
 	for {
-		remaining, acknowledged := t.getRemainingWait(revision)
+		remaining, acknowledged := t.getRemainingWait(revision, confirmedPath)
 		if remaining <= 0 {
 			return nil
 		}
@@ -163,12 +180,12 @@ func (t *Table) WaitForHolders(ctx context.Context, revision uint64) error {
 	}
 }
 
-func (t *Table) getRemainingWait(revision uint64) (remaining time.Duration, acknowledged <-chan struct{}) {
+func (t *Table) getRemainingWait(revision uint64, confirmedPath string) (remaining time.Duration, acknowledged <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	remaining = time.Until(t.unknownDeadline)
 	for _, r := range t.recalls {
-		if r.revision == revision {
+		if r.revision == revision || r.revision < revision && (r.enclosing[confirmedPath] || r.mayHide(confirmedPath)) {
 			remaining = max(remaining, time.Until(r.deadline))
 		}
 	}

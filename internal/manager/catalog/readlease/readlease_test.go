@@ -12,7 +12,7 @@ var testHolder = Holder{User: "mira", ID: "mount"}
 
 func measureWait(t *testing.T, table *Table, revision uint64) time.Duration {
 	startedAt := time.Now()
-	require.NoError(t, table.WaitForHolders(t.Context(), revision))
+	require.NoError(t, table.WaitForHolders(t.Context(), revision, ""))
 	return time.Since(startedAt)
 }
 
@@ -60,5 +60,17 @@ func TestChangeWaitsForAnAcknowledgementOrTheEndOfTheLease(t *testing.T) {
 
 		table.AssumeUnknownLeases()
 		require.Equal(t, Duration, measureWait(t, &table, 5))
+	})
+}
+
+func TestUnacknowledgedChangeDelaysOnlyTheCommandsBelowIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.Grant(testHolder, []Scope{{Path: "/"}})
+		table.Recall(1, []Change{{Path: "/new"}})
+		table.Recall(2, []Change{{Path: "/other/file"}})
+		table.Recall(3, []Change{{Path: "/new/file"}})
+		require.Zero(t, measureWait(t, &table, 2))
+		require.Equal(t, Duration, measureWait(t, &table, 3))
 	})
 }

@@ -1,0 +1,49 @@
+package fileservice
+
+import (
+	"path"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+)
+
+// nameFilter decides which paths of the change log a caller may be told: those that a recursive listing of root
+// would have shown. The log does not hold past permissions, so a directory's present ones count only back to the
+// last change that replaced the directory or changed its access.
+type nameFilter struct {
+	access     *catalog.Access
+	root       string
+	isListable map[string]bool
+}
+
+func newNameFilter(access *catalog.Access, root string) nameFilter {
+	return nameFilter{access: access, root: root, isListable: map[string]bool{}}
+}
+
+// findVisiblePrefix returns entryPath, or else the outermost directory that hides it. An ancestor of the root becomes the root.
+func (f nameFilter) findVisiblePrefix(entryPath string) (visible string, isHidden bool) {
+	if exnode.IsWithin(f.root, entryPath) {
+		return f.root, false
+	}
+	parent, isHidden := f.findVisiblePrefix(path.Dir(entryPath))
+	if isHidden || !f.mayList(parent) {
+		return parent, true
+	}
+	return entryPath, false
+}
+
+func (f nameFilter) mayList(directory string) bool {
+	if _, isKnown := f.isListable[directory]; !isKnown {
+		entry, found, _ := f.access.GetEntry(directory) // a failed lookup hides the directory's entries
+		f.isListable[directory] = found && entry.IsDirectory() && f.access.MayRead(entry)
+	}
+	return f.isListable[directory]
+}
+
+// rewindChange makes the filter valid for the time before a change that affects the root's tree.
+func (f nameFilter) rewindChange(change catalog.Change) {
+	if change.AffectsEntries() && change.AffectsDescendants() {
+		visible, _ := f.findVisiblePrefix(change.Path)
+		f.isListable[visible] = false
+	}
+}
