@@ -152,7 +152,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 		return nil, err
 	}
 	if result, err = t.executeCommand(command); err == nil {
-		err = s.checkCallerQuota(t)
+		err = cmp.Or(t.settleMarks(), s.checkCallerQuota(t))
 	}
 	if errors.Is(err, rowstore.ErrStorage) || errors.Is(err, errUnknownCommand) {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -38,11 +37,6 @@ func (t *transaction) prepareCommit(path string, commit *pb.FileCommit) (target,
 		err = t.checkUnchangedSince(path, destination.existing, exnode.Version(commit.GetIfOnlyCopyVersion()))
 	}
 	return destination, err
-}
-
-// isOnlyCopy reports whether entry is a file with bytes whose source was to be removed.
-func isOnlyCopy(entry *Entry) bool {
-	return entry != nil && entry.Size > 0 && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
 }
 
 func (t *transaction) checkRequiredDirectory(path string) (err error) {
@@ -86,6 +80,9 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	}
 	entry, existing := Entry{Attributes: commit.GetAttributes()}, destination.existing
 	if !entry.IsFile() {
+		if err := s.preserveOnlyCopy(&destination, commit); err != nil {
+			return err
+		}
 		if entry, err = s.putEntry(destination, entry); err != nil || existing != nil && existing.IsDirectory() {
 			return err
 		}
@@ -98,6 +95,9 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	if err != nil {
 		return err
 	}
+	if commit.GetIsReceipt() {
+		return s.issueReceipt(*existing, content, entry.Attributes.GetSourceFingerprint())
+	}
 	updated := *existing
 	updated.Attributes = proto.CloneOf(entry.Attributes)
 	if !s.mayModify(existing.Owner) {
@@ -107,7 +107,7 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	s.setRetention(&content, s.upload.Policy.Retention, content)
 	s.writeContent(&content)
 	s.updateEntry(*existing, updated)
-	return nil
+	return s.confirmName(s.upload, destination.ancestor, existing.name)
 }
 
 // getReplacedContent returns the content of existing, or the zero value unless it is a regular
@@ -162,6 +162,9 @@ func (t *transaction) commitContent(content *Content, commit *pb.FileCommit, ext
 	if len(prefix) > 0 {
 		t.takeOverPrefix(content, prefix, *destination.existing, replaced)
 		destination.existing, destination.unlinked = nil, destination.existing
+	}
+	if err := t.preserveOnlyCopy(&destination, commit); err != nil {
+		return err
 	}
 	if !commit.GetIsSameContent() {
 		replaced = Content{}

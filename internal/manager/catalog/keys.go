@@ -13,6 +13,7 @@ const (
 	tableTrashPath    = 'C' // former path, trash ID
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableMark         = 'M' // upload, directory -> MarkRecord
+	tableMissing      = 'O' // upload, directory, declared name
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableReadLease    = 'E' // -> time of the last grant

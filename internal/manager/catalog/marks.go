@@ -143,8 +143,9 @@ func (t *transaction) clearMark(id DirectoryID, upload UploadID) error {
 	}
 	if index, isMarked := slices.BinarySearch(directory.directMarks, upload); isMarked {
 		directory.directMarks = slices.Delete(directory.directMarks, index, index+1)
+		err := t.deleteMissingNames(markID{upload, id})
 		t.deleteRow(encodeMarkKey(upload, id))
-		return t.countMark(id, upload, -1)
+		return cmp.Or(err, t.countMark(id, upload, -1))
 	}
 	return nil
 }
@@ -179,7 +180,7 @@ func (t *transaction) copyDirectMarks(source, destination DirectoryID) error {
 	marks, err := t.listDirectMarks(source)
 	for _, mark := range marks {
 		if err == nil {
-			err = t.setMark(destination, mark.Upload, mark.record)
+			err = t.copyMark(markID{mark.Upload, source}, destination)
 		}
 	}
 	return err
@@ -190,6 +191,8 @@ func (t *transaction) clearMarksWithin(upload UploadID, path string) error {
 	for directory, err := range t.scanMarkedDirectories(upload) {
 		if err == nil && (path == "" || directory.path != "" && exnode.IsWithin(directory.path, path)) {
 			err = t.clearMark(directory.id, upload)
+		} else if err == nil {
+			err = t.reviewMarks(directory.id) // it may be marked only for a subdirectory's sake
 		}
 		if err != nil {
 			return err

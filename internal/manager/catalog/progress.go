@@ -1,16 +1,13 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -22,8 +19,12 @@ const sourceIDSize = 16
 func (u Upload) isTree() bool { return u.Kind == pb.UploadKind_UPLOAD_KIND_TREE }
 func (u Upload) isFile() bool { return u.Kind == pb.UploadKind_UPLOAD_KIND_FILE && u.Root != rootPath }
 
+// marksWhenSaving reports whether the upload marks a directory by saving into it, and not by a declaration.
+func (u Upload) marksWhenSaving() bool { return u.isFile() || u.isTree() && !u.SendsDeclarations }
+
 func (u Upload) encodeMark() *pb.MarkRecord {
-	record := &pb.MarkRecord{Owner: u.Owner, OpenTime: int64(u.OpenedAt)}
+	isDeclared := !u.marksWhenSaving()
+	record := &pb.MarkRecord{Owner: u.Owner, OpenTime: int64(u.OpenedAt), IsDeclared: isDeclared, IsClosed: isDeclared, Selection: u.Selection}
 	if u.isFile() {
 		_, name := splitPath(u.Root)
 		record.FileName = []byte(name)
@@ -82,7 +83,7 @@ func (t *transaction) startUpload(upload Upload) error {
 
 // recordPendingFile marks the directory of a file that has been started, and creates it if need be.
 func (s *fileSaver) recordPendingFile(path string) error {
-	if !s.upload.isFile() && !s.upload.isTree() {
+	if !s.upload.marksWhenSaving() {
 		return nil
 	}
 	destination, err := s.findCommitTarget(path, pb.FileType_FILE_TYPE_FILE)
@@ -94,56 +95,21 @@ func (s *fileSaver) recordPendingFile(path string) error {
 
 // recordSavedEntry updates the marks after the upload has saved a new entry or a new content.
 func (s *fileSaver) recordSavedEntry(entry Entry) (err error) {
-	switch {
-	case s.upload.isFile():
-		return s.finishFile(s.upload)
-	case !s.upload.isTree():
-		return nil
-	case !entry.IsDirectory():
-		if entry, err = s.access.getParent(entry); err != nil {
-			return err
+	directory := entry
+	if !entry.IsDirectory() {
+		_, name := splitPath(entry.Path)
+		if directory, err = s.access.getParent(entry); err == nil {
+			err = s.confirmName(s.upload, directory, name)
 		}
 	}
-	return s.markUnfinished(s.upload, entry)
-}
-
-func (s *fileSaver) recordProgress(path string, progress pb.DirectoryProgress) error {
-	if !s.upload.isTree() {
-		return reject(connect.CodeInvalidArgument, "%q has progress %s, but its upload has kind %s", path, progress, s.upload.Kind)
-	}
-	directory, err := s.requireDirectory(path)
 	switch {
-	case err != nil:
-		return err
-	case progress == pb.DirectoryProgress_DIRECTORY_PROGRESS_UNFINISHED:
+	case err == nil && s.upload.isFile():
+		return s.finishFile(s.upload)
+	case err == nil && s.upload.marksWhenSaving():
 		return s.markUnfinished(s.upload, directory)
 	default:
-		s.recordChange(Change{Kind: UploadChanged, Path: path})
-		return s.finishDirectory(s.upload, directory.Directory, directory.Owner)
+		return err
 	}
-}
-
-// finishDirectory clears an upload's mark on one directory. The caller has now saved all of it, so that also
-// goes for the inactive uploads that were the caller's own, or for all of them if owner is the caller.
-// An upload of a selection has not saved all of it, and supersedes only earlier attempts at that selection.
-// The mark of an inactive upload of one file is cleared only if that file has been saved since.
-func (t *transaction) finishDirectory(upload Upload, id DirectoryID, owner string) error {
-	marks, err := t.listDirectMarks(id)
-	for _, mark := range marks {
-		isSuperseded := mark.Owner == t.caller.GetName() || owner == t.caller.GetName()
-		if upload.IsSelection && !bytes.Equal(mark.record.GetSourceId(), upload.encodeMark().GetSourceId()) {
-			isSuperseded = false
-		}
-		if name := string(mark.record.GetFileName()); name != "" && err == nil {
-			var file Entry
-			file, _, err = t.getChild(Entry{Directory: id}, name, false)
-			isSuperseded = file.Revision > Revision(mark.Upload)
-		}
-		if err == nil && (mark.Upload == upload.ID || isSuperseded && mark.State != pb.UploadState_UPLOAD_STATE_ACTIVE) {
-			err = t.clearMark(id, mark.Upload)
-		}
-	}
-	return err
 }
 
 // finishFile clears the marks of a file's upload, and those of earlier attempts to save the same file.
@@ -162,46 +128,18 @@ func (t *transaction) finishFile(upload Upload) error {
 	})
 }
 
-// completeUpload clears the marks of an upload that has saved all of its root.
+// completeUpload updates the marks after an upload has saved all of its root.
 func (t *transaction) completeUpload(upload Upload) error {
-	if upload.isFile() {
-		return t.finishFile(upload)
-	}
-	if !upload.isTree() {
+	switch {
+	case upload.isFile():
+		return cmp.Or(t.confirmPath(upload, upload.Root), t.finishFile(upload))
+	case !upload.isTree():
 		return nil
+	case upload.SendsDeclarations:
+		return t.completeTree(upload)
+	default:
+		return t.completeUndeclaredTree(upload)
 	}
-	for id, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload.ID)), decodeMarkedDirectoryID) {
-		if err == nil {
-			err = t.finishDirectory(upload, id, "")
-		}
-		if err != nil {
-			return err
-		}
-	}
-	root, found, err := t.GetEntry(upload.Root)
-	if !found || !root.IsDirectory() {
-		return err
-	}
-	return cmp.Or(t.finishDirectory(upload, root.Directory, root.Owner), t.clearEarlierAttempts(upload, root))
-}
-
-// clearEarlierAttempts clears the marks that ended uploads of the same source left below root.
-func (t *transaction) clearEarlierAttempts(completed Upload, root Entry) error {
-	directory, err := t.readDirectory(root.Directory)
-	if err != nil || !completed.IsResumable() {
-		return err
-	}
-	sourceID := completed.encodeMark().GetSourceId()
-	for _, id := range slices.Sorted(maps.Keys(directory.summary.marks)) {
-		mark, err := t.getMark(id)
-		if err == nil && mark.State == pb.UploadState_UPLOAD_STATE_ENDED && mark.Owner == completed.Owner && bytes.Equal(mark.record.GetSourceId(), sourceID) {
-			err = t.clearMarksWithin(id, root.Path)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // completeEndedUpload handles a client that had saved everything when its upload was ended, as by a move.
@@ -209,6 +147,8 @@ func (t *transaction) completeEndedUpload(id UploadID) error {
 	mark, err := t.getMark(id)
 	if err != nil || mark.State != pb.UploadState_UPLOAD_STATE_ENDED || mark.Owner != t.caller.GetName() {
 		return err
+	} else if mark.record.GetIsDeclared() {
+		return t.closeAllDirectories(id)
 	}
 	return t.clearMarksWithin(id, "")
 }
@@ -220,7 +160,7 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 		return nil
 	}
 	directory, err := t.readDirectory(root.Directory)
-	if err != nil {
+	if err := cmp.Or(err, t.reviewMarks(root.parent)); err != nil {
 		return err
 	}
 	for upload, err := range t.ScanUploads() {

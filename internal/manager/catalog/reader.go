@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // reader has the queries that a View and a transaction share. A lookup returns
@@ -15,6 +16,8 @@ type reader struct {
 	// Only a transaction has these.
 	changedDirectories map[DirectoryID]*Directory // nil for one that has been deleted
 	storedDirectories  map[DirectoryID]*Directory // those that have been read; changedDirectories takes precedence
+	// editedMarks is used only by a transaction, until settleMarks writes or clears them.
+	editedMarks map[markID]*pb.MarkRecord
 }
 
 // Scan is an iteration over rows. After an error it ends, incomplete.

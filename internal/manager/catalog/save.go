@@ -95,6 +95,15 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	if progress := update.GetProgress(); progress != pb.DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED {
 		return s.recordProgress(path, progress)
 	}
+	if update.GetDeclaration() != nil {
+		if err = s.declareDirectory(path, update); err == nil {
+			result.Version = uint64(s.revision)
+		}
+		return err
+	}
+	if len(update.GetRenamedFrom()) > 0 {
+		return s.renameEntry(string(update.GetRenamedFrom()), path)
+	}
 	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)
 	}

@@ -31,21 +31,23 @@ type UploadID uint64
 
 // Upload is a set of pending files and a reservation of space.
 type Upload struct {
-	ID             UploadID
-	Epoch          uint64 // the revision at which the current client opened or resumed it
-	Owner          string
-	Root           string
-	Source         []byte // identifies the local data; empty if the upload cannot be resumed
-	Policy         exnode.Policy
-	RemainingBytes int64
-	Kind           pb.UploadKind
-	IsSelection    bool // it leaves out what its include patterns do not match
-	OpenedAt       Time
-	LastHeartbeat  Time
-	Interrupted    bool
-	RootRemoved    bool // since the last heartbeat; it is dropped instead of becoming interrupted
-	IsRepeated     bool // like RootRemoved, for a stream whose owner has opened another upload of its file
-	WriterSite     exnode.Site
+	ID                UploadID
+	Epoch             uint64 // the revision at which the current client opened or resumed it
+	Owner             string
+	Root              string
+	Source            []byte // identifies the local data; empty if the upload cannot be resumed
+	Policy            exnode.Policy
+	RemainingBytes    int64
+	Kind              pb.UploadKind
+	IsSelection       bool // only without SendsDeclarations
+	SendsDeclarations bool
+	Selection         []byte // empty if the source is all of one directory
+	OpenedAt          Time
+	LastHeartbeat     Time
+	Interrupted       bool
+	RootRemoved       bool // since the last heartbeat; it is dropped instead of becoming interrupted
+	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
+	WriterSite        exnode.Site
 }
 
 // IsResumable reports whether another client can continue the upload.
@@ -83,21 +85,23 @@ func encodePendingKey(upload UploadID, path string) key {
 func decodeUpload(suffix, value []byte) (Upload, error) {
 	record, err := rowstore.DecodeMessage[pb.UploadRecord](suffix, value)
 	return Upload{
-		ID:             UploadID(record.GetToken().GetId()),
-		Epoch:          record.GetToken().GetEpoch(),
-		Owner:          record.GetOwner(),
-		Root:           string(record.GetRoot()),
-		Source:         record.GetSource(),
-		Policy:         pbconv.DecodePolicy(record.GetPolicy()),
-		RemainingBytes: record.GetRemainingBytes(),
-		LastHeartbeat:  Time(record.GetHeartbeatTime()),
-		Interrupted:    record.GetInterrupted(),
-		Kind:           record.GetKind(),
-		IsSelection:    record.GetIsSelection(),
-		OpenedAt:       Time(record.GetOpenTime()),
-		RootRemoved:    record.GetRootRemoved(),
-		IsRepeated:     record.GetIsRepeated(),
-		WriterSite:     exnode.Site(record.GetWriterSite()),
+		ID:                UploadID(record.GetToken().GetId()),
+		Epoch:             record.GetToken().GetEpoch(),
+		Owner:             record.GetOwner(),
+		Root:              string(record.GetRoot()),
+		Source:            record.GetSource(),
+		Policy:            pbconv.DecodePolicy(record.GetPolicy()),
+		RemainingBytes:    record.GetRemainingBytes(),
+		LastHeartbeat:     Time(record.GetHeartbeatTime()),
+		Interrupted:       record.GetInterrupted(),
+		Kind:              record.GetKind(),
+		IsSelection:       record.GetIsSelection(),
+		SendsDeclarations: record.GetSendsDeclarations(),
+		Selection:         record.GetSelection(),
+		OpenedAt:          Time(record.GetOpenTime()),
+		RootRemoved:       record.GetRootRemoved(),
+		IsRepeated:        record.GetIsRepeated(),
+		WriterSite:        exnode.Site(record.GetWriterSite()),
 	}, err
 }
 
@@ -107,20 +111,22 @@ func (u Upload) encodeToken() *pb.UploadToken {
 
 func (t *transaction) writeUpload(upload Upload) {
 	t.replaceUploadRow(upload.ID, &pb.UploadRecord{
-		Token:          upload.encodeToken(),
-		Owner:          upload.Owner,
-		Root:           []byte(upload.Root),
-		Source:         upload.Source,
-		Policy:         pbconv.EncodePolicy(upload.Policy),
-		RemainingBytes: upload.RemainingBytes,
-		HeartbeatTime:  int64(upload.LastHeartbeat),
-		Interrupted:    upload.Interrupted,
-		Kind:           upload.Kind,
-		IsSelection:    upload.IsSelection,
-		OpenTime:       int64(upload.OpenedAt),
-		RootRemoved:    upload.RootRemoved,
-		IsRepeated:     upload.IsRepeated,
-		WriterSite:     string(upload.WriterSite),
+		Token:             upload.encodeToken(),
+		Owner:             upload.Owner,
+		Root:              []byte(upload.Root),
+		Source:            upload.Source,
+		Policy:            pbconv.EncodePolicy(upload.Policy),
+		RemainingBytes:    upload.RemainingBytes,
+		HeartbeatTime:     int64(upload.LastHeartbeat),
+		Interrupted:       upload.Interrupted,
+		Kind:              upload.Kind,
+		IsSelection:       upload.IsSelection,
+		SendsDeclarations: upload.SendsDeclarations,
+		Selection:         upload.Selection,
+		OpenTime:          int64(upload.OpenedAt),
+		RootRemoved:       upload.RootRemoved,
+		IsRepeated:        upload.IsRepeated,
+		WriterSite:        string(upload.WriterSite),
 	})
 }
 
@@ -168,6 +174,9 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if length := max(len(request.GetSource()), len(request.GetWriterSite())); length > maxSourceLength {
 		return nil, reject(connect.CodeInvalidArgument, "source or writer_site has %d bytes, the limit is %d", length, maxSourceLength)
 	}
+	if length := len(request.GetSelection()); length > maxSelectionLength {
+		return nil, reject(connect.CodeInvalidArgument, "selection has %d bytes, the limit is %d", length, maxSelectionLength)
+	}
 	if request.GetRequiresNewRoot() {
 		if err := t.checkNewRoot(string(request.GetRoot())); err != nil {
 			return nil, err
@@ -177,6 +186,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 		ID: UploadID(t.revision), Epoch: uint64(t.revision), Owner: t.caller.GetName(), Root: string(request.GetRoot()),
 		Source: request.GetSource(), Policy: policy, RemainingBytes: request.GetRemainingBytes(), LastHeartbeat: t.time,
 		WriterSite: exnode.Site(request.GetWriterSite()), Kind: request.GetKind(), IsSelection: request.GetIsSelection(), OpenedAt: t.time,
+		SendsDeclarations: request.GetSendsDeclarations(), Selection: request.GetSelection(),
 	}
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
@@ -316,6 +326,8 @@ func (t *transaction) expireUploads() error {
 		case err != nil:
 		case silence > interruptTimeout && upload.RootRemoved:
 			err = t.abortRemovedUpload(upload)
+		case silence > interruptTimeout && upload.IsRepeated && upload.isTree():
+			err = t.supersedeUpload(upload.ID)
 		case silence > interruptTimeout && upload.IsRepeated:
 			err = t.abortRepeatedStream(upload)
 		case silence > upload.getDropTimeout(t.settings):

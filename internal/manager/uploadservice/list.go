@@ -14,8 +14,11 @@ func (s *Service) ListUploads(ctx context.Context, request *pb.ListUploadsReques
 		return nil, err
 	}
 	defer view.Close()
-	uploads, err := view.NewAccess(catalog.GetCaller(ctx)).ListUploads(string(request.GetPath()))
-	return &pb.ListUploadsResponse{Uploads: uploads}, err
+	access, response := view.NewAccess(catalog.GetCaller(ctx)), &pb.ListUploadsResponse{}
+	if response.Uploads, err = access.ListUploads(string(request.GetPath())); err == nil && request.GetIncludeMissing() {
+		response.MissingPaths, err = access.ListMissingPaths(string(request.GetPath()))
+	}
+	return response, err
 }
 
 // AbortUploads ends the uploads to a tree, and clears its marks.

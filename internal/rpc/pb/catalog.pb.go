@@ -2531,8 +2531,12 @@ type MarkRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	OpenTime      int64                  `protobuf:"varint,2,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	FileName      []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"` // set if the upload is of one file in the directory
-	SourceId      []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"` // a digest of the upload's source, if it has one
+	FileName      []byte                 `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`              // set if the upload is of one file in the directory
+	SourceId      []byte                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`              // a digest of the upload's source, if it has one
+	IsDeclared    bool                   `protobuf:"varint,5,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`       // unset in a mark of catalog format 2, which counts as open
+	IsClosed      bool                   `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`             // no more is to come than the missing names
+	MissingCount  int64                  `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"` // of the mark's rows in the table of missing names
+	Selection     []byte                 `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2591,6 +2595,34 @@ func (x *MarkRecord) GetFileName() []byte {
 func (x *MarkRecord) GetSourceId() []byte {
 	if x != nil {
 		return x.SourceId
+	}
+	return nil
+}
+
+func (x *MarkRecord) GetIsDeclared() bool {
+	if x != nil {
+		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *MarkRecord) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *MarkRecord) GetMissingCount() int64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *MarkRecord) GetSelection() []byte {
+	if x != nil {
+		return x.Selection
 	}
 	return nil
 }
@@ -2828,23 +2860,25 @@ func (x *ContentRecord) GetAdditions() []*ReplicaAddition {
 }
 
 type UploadRecord struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Token          *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Owner          string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Root           []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Source         []byte                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	Policy         *Policy                `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
-	RemainingBytes int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	HeartbeatTime  int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
-	Interrupted    bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	WriterSite     string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
-	RootRemoved    bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
-	Kind           UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
-	OpenTime       int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
-	IsSelection    bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
-	IsRepeated     bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Token             *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Owner             string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Root              []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Source            []byte                 `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Policy            *Policy                `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	RemainingBytes    int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	HeartbeatTime     int64                  `protobuf:"varint,7,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	Interrupted       bool                   `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	WriterSite        string                 `protobuf:"bytes,9,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	RootRemoved       bool                   `protobuf:"varint,11,opt,name=root_removed,json=rootRemoved,proto3" json:"root_removed,omitempty"`
+	Kind              UploadKind             `protobuf:"varint,12,opt,name=kind,proto3,enum=depotfs.v1.UploadKind" json:"kind,omitempty"`
+	OpenTime          int64                  `protobuf:"varint,13,opt,name=open_time,json=openTime,proto3" json:"open_time,omitempty"`
+	IsSelection       bool                   `protobuf:"varint,14,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
+	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
+	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
@@ -2973,6 +3007,20 @@ func (x *UploadRecord) GetIsRepeated() bool {
 		return x.IsRepeated
 	}
 	return false
+}
+
+func (x *UploadRecord) GetSendsDeclarations() bool {
+	if x != nil {
+		return x.SendsDeclarations
+	}
+	return false
+}
+
+func (x *UploadRecord) GetSelection() []byte {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
 }
 
 type DequeueFreesCommand_Batch struct {
@@ -3604,13 +3652,18 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x15charged_catalog_bytes\x18\a \x01(\x03R\x13chargedCatalogBytes\x1a:\n" +
 	"\x05Marks\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"y\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xfa\x01\n" +
 	"\n" +
 	"MarkRecord\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1b\n" +
 	"\topen_time\x18\x02 \x01(\x03R\bopenTime\x12\x1b\n" +
 	"\tfile_name\x18\x03 \x01(\fR\bfileName\x12\x1b\n" +
-	"\tsource_id\x18\x04 \x01(\fR\bsourceId\"\xc0\x01\n" +
+	"\tsource_id\x18\x04 \x01(\fR\bsourceId\x12\x1f\n" +
+	"\vis_declared\x18\x05 \x01(\bR\n" +
+	"isDeclared\x12\x1b\n" +
+	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12#\n" +
+	"\rmissing_count\x18\a \x01(\x03R\fmissingCount\x12\x1c\n" +
+	"\tselection\x18\b \x01(\fR\tselection\"\xc0\x01\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -3635,7 +3688,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xf4\x03\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xc1\x04\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3652,7 +3705,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\topen_time\x18\r \x01(\x03R\bopenTime\x12!\n" +
 	"\fis_selection\x18\x0e \x01(\bR\visSelection\x12\x1f\n" +
 	"\vis_repeated\x18\x0f \x01(\bR\n" +
-	"isRepeatedJ\x04\b\n" +
+	"isRepeated\x12-\n" +
+	"\x12sends_declarations\x18\x10 \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
+	"\tselection\x18\x11 \x01(\fR\tselectionJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (

@@ -29,8 +29,8 @@ const (
 	UploadKind_UPLOAD_KIND_UNSPECIFIED UploadKind = 0
 	// Root is one file. Its directory is marked while the file has bytes left to save.
 	UploadKind_UPLOAD_KIND_FILE UploadKind = 1
-	// Root is a directory. Each directory that the upload creates or saves into is marked, with
-	// its ancestors up to root. One that it has to create before its commit arrives has mode 0700.
+	// Root is a directory, whose marks follow the upload's declarations. A directory
+	// that it has to create before its commit arrives has mode 0700.
 	// If root or a marked directory is moved or removed, later requests fail with aborted.
 	UploadKind_UPLOAD_KIND_TREE UploadKind = 2
 )
@@ -76,6 +76,60 @@ func (UploadKind) EnumDescriptor() ([]byte, []int) {
 	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{0}
 }
 
+// Expectation says whether more is to come in a directory than has been declared.
+type Expectation int32
+
+const (
+	Expectation_EXPECTATION_UNSPECIFIED Expectation = 0 // as before
+	// The directory stays open until it is closed, or an upload onto the same root completes.
+	Expectation_EXPECTATION_OPEN     Expectation = 1
+	Expectation_EXPECTATION_CLOSED   Expectation = 2 // also for the other uploads that have opened it
+	Expectation_EXPECTATION_VANISHED Expectation = 3 // its source is gone, so it is deleted if nothing is saved or declared in it
+)
+
+// Enum value maps for Expectation.
+var (
+	Expectation_name = map[int32]string{
+		0: "EXPECTATION_UNSPECIFIED",
+		1: "EXPECTATION_OPEN",
+		2: "EXPECTATION_CLOSED",
+		3: "EXPECTATION_VANISHED",
+	}
+	Expectation_value = map[string]int32{
+		"EXPECTATION_UNSPECIFIED": 0,
+		"EXPECTATION_OPEN":        1,
+		"EXPECTATION_CLOSED":      2,
+		"EXPECTATION_VANISHED":    3,
+	}
+)
+
+func (x Expectation) Enum() *Expectation {
+	p := new(Expectation)
+	*p = x
+	return p
+}
+
+func (x Expectation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Expectation) Descriptor() protoreflect.EnumDescriptor {
+	return file_depotfs_v1_upload_proto_enumTypes[1].Descriptor()
+}
+
+func (Expectation) Type() protoreflect.EnumType {
+	return &file_depotfs_v1_upload_proto_enumTypes[1]
+}
+
+func (x Expectation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Expectation.Descriptor instead.
+func (Expectation) EnumDescriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{1}
+}
+
 type DirectoryProgress int32
 
 const (
@@ -113,11 +167,11 @@ func (x DirectoryProgress) String() string {
 }
 
 func (DirectoryProgress) Descriptor() protoreflect.EnumDescriptor {
-	return file_depotfs_v1_upload_proto_enumTypes[1].Descriptor()
+	return file_depotfs_v1_upload_proto_enumTypes[2].Descriptor()
 }
 
 func (DirectoryProgress) Type() protoreflect.EnumType {
-	return &file_depotfs_v1_upload_proto_enumTypes[1]
+	return &file_depotfs_v1_upload_proto_enumTypes[2]
 }
 
 func (x DirectoryProgress) Number() protoreflect.EnumNumber {
@@ -126,7 +180,7 @@ func (x DirectoryProgress) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DirectoryProgress.Descriptor instead.
 func (DirectoryProgress) EnumDescriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{2}
 }
 
 // UploadToken names one client's tenure of an upload. Resuming the upload
@@ -196,8 +250,12 @@ type OpenUploadRequest struct {
 	// Fail with already_exists if root exists, and with failed_precondition if one of its ancestors is
 	// not a directory, as a symlink is not. A client then need not look root up first.
 	RequiresNewRoot bool `protobuf:"varint,8,opt,name=requires_new_root,json=requiresNewRoot,proto3" json:"requires_new_root,omitempty"`
-	// The upload covers only a selection of its tree, so it clears no mark of an upload with another source.
-	IsSelection   bool `protobuf:"varint,9,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"`
+	IsSelection     bool `protobuf:"varint,9,opt,name=is_selection,json=isSelection,proto3" json:"is_selection,omitempty"` // only without sends_declarations
+	// The upload states what it is going to save; see Declaration. It is unset in log entries of catalog format 2.
+	SendsDeclarations bool `protobuf:"varint,10,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
+	// Empty if the source is all of one directory. Otherwise it identifies the patterns and arguments,
+	// and the upload closes only the directories that an upload with the same selection has opened.
+	Selection     []byte `protobuf:"bytes,11,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +351,20 @@ func (x *OpenUploadRequest) GetIsSelection() bool {
 		return x.IsSelection
 	}
 	return false
+}
+
+func (x *OpenUploadRequest) GetSendsDeclarations() bool {
+	if x != nil {
+		return x.SendsDeclarations
+	}
+	return false
+}
+
+func (x *OpenUploadRequest) GetSelection() []byte {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
 }
 
 type OpenUploadResponse struct {
@@ -636,9 +708,13 @@ type FileUpdate struct {
 	// The file's k, if it is above the upload's because the file inherits it from the one that it replaces.
 	MinReplicas uint32 `protobuf:"varint,5,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
 	// The mode that the file will have. Without it, only the owner can read the pending file.
-	PendingMode *uint32 `protobuf:"varint,10,opt,name=pending_mode,json=pendingMode,proto3,oneof" json:"pending_mode,omitempty"`
-	// If set, path is a directory of a tree upload, and the update has nothing else.
-	Progress      DirectoryProgress `protobuf:"varint,11,opt,name=progress,proto3,enum=depotfs.v1.DirectoryProgress" json:"progress,omitempty"`
+	PendingMode *uint32           `protobuf:"varint,10,opt,name=pending_mode,json=pendingMode,proto3,oneof" json:"pending_mode,omitempty"`
+	Progress    DirectoryProgress `protobuf:"varint,11,opt,name=progress,proto3,enum=depotfs.v1.DirectoryProgress" json:"progress,omitempty"` // only without sends_declarations
+	// If set, path is a directory of a tree upload. The update's commit, if any, is applied first.
+	Declaration *Declaration `protobuf:"bytes,12,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// If set, the update only moves the entry at this path, below the upload's root, to path, with its marks.
+	// An entry at path goes to the trash, or to NAME.~VERSION~ if it is or holds a file whose source was removed.
+	RenamedFrom   []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +798,92 @@ func (x *FileUpdate) GetProgress() DirectoryProgress {
 	return DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED
 }
 
+func (x *FileUpdate) GetDeclaration() *Declaration {
+	if x != nil {
+		return x.Declaration
+	}
+	return nil
+}
+
+func (x *FileUpdate) GetRenamedFrom() []byte {
+	if x != nil {
+		return x.RenamedFrom
+	}
+	return nil
+}
+
+// Declaration states what an upload is going to save in one directory. The directory, and its ancestors up to the
+// upload's root, have the upload's mark while a declared name is missing or the directory is open. A name is missing
+// until any upload saves or confirms it. That of a subdirectory ends in "/", and is missing until the subdirectory has a
+// declaration of its own. The name "./" stands for the rest of a list that takes several requests.
+type Declaration struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Names          [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	ConfirmedNames [][]byte               `protobuf:"bytes,2,rep,name=confirmed_names,json=confirmedNames,proto3" json:"confirmed_names,omitempty"` // found to be saved already
+	WithdrawnNames [][]byte               `protobuf:"bytes,3,rep,name=withdrawn_names,json=withdrawnNames,proto3" json:"withdrawn_names,omitempty"` // declared by this upload, and gone from its source
+	Expectation    Expectation            `protobuf:"varint,4,opt,name=expectation,proto3,enum=depotfs.v1.Expectation" json:"expectation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Declaration) Reset() {
+	*x = Declaration{}
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declaration) ProtoMessage() {}
+
+func (x *Declaration) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Declaration) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Declaration) GetConfirmedNames() [][]byte {
+	if x != nil {
+		return x.ConfirmedNames
+	}
+	return nil
+}
+
+func (x *Declaration) GetWithdrawnNames() [][]byte {
+	if x != nil {
+		return x.WithdrawnNames
+	}
+	return nil
+}
+
+func (x *Declaration) GetExpectation() Expectation {
+	if x != nil {
+		return x.Expectation
+	}
+	return Expectation_EXPECTATION_UNSPECIFIED
+}
+
 type StoredExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -734,7 +896,7 @@ type StoredExtent struct {
 
 func (x *StoredExtent) Reset() {
 	*x = StoredExtent{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +908,7 @@ func (x *StoredExtent) String() string {
 func (*StoredExtent) ProtoMessage() {}
 
 func (x *StoredExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[8]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +921,7 @@ func (x *StoredExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtent.ProtoReflect.Descriptor instead.
 func (*StoredExtent) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredExtent) GetOffset() int64 {
@@ -800,7 +962,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +974,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[9]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +987,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredReplica) GetDepotNumber() uint32 {
@@ -864,16 +1026,20 @@ type FileCommit struct {
 	PrefixLength    int64      `protobuf:"varint,9,opt,name=prefix_length,json=prefixLength,proto3" json:"prefix_length,omitempty"`
 	Checksums       *Checksums `protobuf:"bytes,10,opt,name=checksums,proto3" json:"checksums,omitempty"` // of a new content, if the client has computed any
 	// If set, a new content has the mode of the regular file that it replaces, if any, instead of that in attributes.
-	KeepsMode bool `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
-	// As if_version, but only if path has a file that is not empty and whose source was to be removed.
-	IfOnlyCopyVersion *uint64 `protobuf:"varint,12,opt,name=if_only_copy_version,json=ifOnlyCopyVersion,proto3,oneof" json:"if_only_copy_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	KeepsMode         bool    `protobuf:"varint,11,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
+	IfOnlyCopyVersion *uint64 `protobuf:"varint,12,opt,name=if_only_copy_version,json=ifOnlyCopyVersion,proto3,oneof" json:"if_only_copy_version,omitempty"` // only in log entries of catalog format 2
+	// If the commit would replace a file whose source was removed, that file is first renamed to NAME.~VERSION~.
+	PreservesOnlyCopy bool `protobuf:"varint,13,opt,name=preserves_only_copy,json=preservesOnlyCopy,proto3" json:"preserves_only_copy,omitempty"`
+	// With keep_content_id: change only the source fingerprint, which raises no version. The result is the
+	// receipt on which a client removes its source. It is aborted if the file would expire and the upload has no retention.
+	IsReceipt     bool `protobuf:"varint,14,opt,name=is_receipt,json=isReceipt,proto3" json:"is_receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileCommit) Reset() {
 	*x = FileCommit{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1051,7 @@ func (x *FileCommit) String() string {
 func (*FileCommit) ProtoMessage() {}
 
 func (x *FileCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[10]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1064,7 @@ func (x *FileCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCommit.ProtoReflect.Descriptor instead.
 func (*FileCommit) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileCommit) GetAttributes() *Attributes {
@@ -985,6 +1151,20 @@ func (x *FileCommit) GetIfOnlyCopyVersion() uint64 {
 	return 0
 }
 
+func (x *FileCommit) GetPreservesOnlyCopy() bool {
+	if x != nil {
+		return x.PreservesOnlyCopy
+	}
+	return false
+}
+
+func (x *FileCommit) GetIsReceipt() bool {
+	if x != nil {
+		return x.IsReceipt
+	}
+	return false
+}
+
 type SaveFilesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*FileResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one per FileUpdate
@@ -1000,7 +1180,7 @@ type SaveFilesResponse struct {
 
 func (x *SaveFilesResponse) Reset() {
 	*x = SaveFilesResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1192,7 @@ func (x *SaveFilesResponse) String() string {
 func (*SaveFilesResponse) ProtoMessage() {}
 
 func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[11]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1205,7 @@ func (x *SaveFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveFilesResponse.ProtoReflect.Descriptor instead.
 func (*SaveFilesResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SaveFilesResponse) GetResults() []*FileResult {
@@ -1081,7 +1261,7 @@ type FileResult struct {
 
 func (x *FileResult) Reset() {
 	*x = FileResult{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1273,7 @@ func (x *FileResult) String() string {
 func (*FileResult) ProtoMessage() {}
 
 func (x *FileResult) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[12]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1286,7 @@ func (x *FileResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileResult.ProtoReflect.Descriptor instead.
 func (*FileResult) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileResult) GetVersion() uint64 {
@@ -1155,7 +1335,7 @@ type CloseUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *UploadToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	KeepResumable bool                   `protobuf:"varint,2,opt,name=keep_resumable,json=keepResumable,proto3" json:"keep_resumable,omitempty"` // mark it interrupted instead of dropping its pending files
-	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, which finishes every directory that the upload marked
+	Completed     bool                   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`                              // all of root is saved, and no more is to come
 	// Depots on which the client may have left allocations that are neither listed nor freed.
 	// They are searched even if the upload has already ended.
 	OrphanDepotNumbers []uint32 `protobuf:"varint,4,rep,packed,name=orphan_depot_numbers,json=orphanDepotNumbers,proto3" json:"orphan_depot_numbers,omitempty"`
@@ -1165,7 +1345,7 @@ type CloseUploadRequest struct {
 
 func (x *CloseUploadRequest) Reset() {
 	*x = CloseUploadRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1357,7 @@ func (x *CloseUploadRequest) String() string {
 func (*CloseUploadRequest) ProtoMessage() {}
 
 func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[13]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1370,7 @@ func (x *CloseUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadRequest.ProtoReflect.Descriptor instead.
 func (*CloseUploadRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseUploadRequest) GetToken() *UploadToken {
@@ -1229,7 +1409,7 @@ type CloseUploadResponse struct {
 
 func (x *CloseUploadResponse) Reset() {
 	*x = CloseUploadResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1421,7 @@ func (x *CloseUploadResponse) String() string {
 func (*CloseUploadResponse) ProtoMessage() {}
 
 func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[14]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,20 +1434,21 @@ func (x *CloseUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseUploadResponse.ProtoReflect.Descriptor instead.
 func (*CloseUploadResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
 }
 
 // ListUploadsRequest lists the uploads whose root is at or below path, or which have a mark there.
 type ListUploadsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	IncludeMissing bool                   `protobuf:"varint,2,opt,name=include_missing,json=includeMissing,proto3" json:"include_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1460,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[15]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1473,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListUploadsRequest) GetPath() []byte {
@@ -1302,16 +1483,24 @@ func (x *ListUploadsRequest) GetPath() []byte {
 	return nil
 }
 
+func (x *ListUploadsRequest) GetIncludeMissing() bool {
+	if x != nil {
+		return x.IncludeMissing
+	}
+	return false
+}
+
 type ListUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"` // in order of ID
+	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`                               // in order of ID
+	MissingPaths  [][]byte               `protobuf:"bytes,2,rep,name=missing_paths,json=missingPaths,proto3" json:"missing_paths,omitempty"` // a few of the declared entries below path that are not saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1512,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[16]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,12 +1525,19 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*UploadInfo {
 	if x != nil {
 		return x.Uploads
+	}
+	return nil
+}
+
+func (x *ListUploadsResponse) GetMissingPaths() [][]byte {
+	if x != nil {
+		return x.MissingPaths
 	}
 	return nil
 }
@@ -1362,7 +1558,7 @@ type UploadInfo struct {
 
 func (x *UploadInfo) Reset() {
 	*x = UploadInfo{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1570,7 @@ func (x *UploadInfo) String() string {
 func (*UploadInfo) ProtoMessage() {}
 
 func (x *UploadInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[17]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1583,7 @@ func (x *UploadInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadInfo.ProtoReflect.Descriptor instead.
 func (*UploadInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UploadInfo) GetId() uint64 {
@@ -1460,7 +1656,7 @@ type AbortUploadsRequest struct {
 
 func (x *AbortUploadsRequest) Reset() {
 	*x = AbortUploadsRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1668,7 @@ func (x *AbortUploadsRequest) String() string {
 func (*AbortUploadsRequest) ProtoMessage() {}
 
 func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[18]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1681,7 @@ func (x *AbortUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsRequest.ProtoReflect.Descriptor instead.
 func (*AbortUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortUploadsRequest) GetRequestId() []byte {
@@ -1511,7 +1707,7 @@ type AbortUploadsResponse struct {
 
 func (x *AbortUploadsResponse) Reset() {
 	*x = AbortUploadsResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1719,7 @@ func (x *AbortUploadsResponse) String() string {
 func (*AbortUploadsResponse) ProtoMessage() {}
 
 func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[19]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1732,7 @@ func (x *AbortUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUploadsResponse.ProtoReflect.Descriptor instead.
 func (*AbortUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
@@ -1558,7 +1754,7 @@ type ConcatenateRequest struct {
 
 func (x *ConcatenateRequest) Reset() {
 	*x = ConcatenateRequest{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1766,7 @@ func (x *ConcatenateRequest) String() string {
 func (*ConcatenateRequest) ProtoMessage() {}
 
 func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[20]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1779,7 @@ func (x *ConcatenateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConcatenateRequest) GetRequestId() []byte {
@@ -1623,7 +1819,7 @@ type ConcatenateResponse struct {
 
 func (x *ConcatenateResponse) Reset() {
 	*x = ConcatenateResponse{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1831,7 @@ func (x *ConcatenateResponse) String() string {
 func (*ConcatenateResponse) ProtoMessage() {}
 
 func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[21]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1844,7 @@ func (x *ConcatenateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateResponse.ProtoReflect.Descriptor instead.
 func (*ConcatenateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConcatenateResponse) GetVersion() uint64 {
@@ -1668,7 +1864,7 @@ type ConcatenateRequest_Source struct {
 
 func (x *ConcatenateRequest_Source) Reset() {
 	*x = ConcatenateRequest_Source{}
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1876,7 @@ func (x *ConcatenateRequest_Source) String() string {
 func (*ConcatenateRequest_Source) ProtoMessage() {}
 
 func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_upload_proto_msgTypes[22]
+	mi := &file_depotfs_v1_upload_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1889,7 @@ func (x *ConcatenateRequest_Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcatenateRequest_Source.ProtoReflect.Descriptor instead.
 func (*ConcatenateRequest_Source) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{20, 0}
+	return file_depotfs_v1_upload_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ConcatenateRequest_Source) GetPath() []byte {
@@ -1718,7 +1914,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"3\n" +
 	"\vUploadToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xcf\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9c\x03\n" +
 	"\x11OpenUploadRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1730,7 +1926,10 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"writerSite\x12*\n" +
 	"\x04kind\x18\a \x01(\x0e2\x16.depotfs.v1.UploadKindR\x04kind\x12*\n" +
 	"\x11requires_new_root\x18\b \x01(\bR\x0frequiresNewRoot\x12!\n" +
-	"\fis_selection\x18\t \x01(\bR\visSelection\"\xa4\x02\n" +
+	"\fis_selection\x18\t \x01(\bR\visSelection\x12-\n" +
+	"\x12sends_declarations\x18\n" +
+	" \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
+	"\tselection\x18\v \x01(\fR\tselection\"\xa4\x02\n" +
 	"\x12OpenUploadResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12*\n" +
@@ -1756,7 +1955,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xb5\x02\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\x93\x03\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -1766,8 +1965,15 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\fmin_replicas\x18\x05 \x01(\rR\vminReplicas\x12&\n" +
 	"\fpending_mode\x18\n" +
 	" \x01(\rH\x00R\vpendingMode\x88\x01\x01\x129\n" +
-	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogressB\x0f\n" +
-	"\r_pending_mode\"\x8d\x01\n" +
+	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogress\x129\n" +
+	"\vdeclaration\x18\f \x01(\v2\x17.depotfs.v1.DeclarationR\vdeclaration\x12!\n" +
+	"\frenamed_from\x18\r \x01(\fR\vrenamedFromB\x0f\n" +
+	"\r_pending_mode\"\xb0\x01\n" +
+	"\vDeclaration\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
+	"\x0fconfirmed_names\x18\x02 \x03(\fR\x0econfirmedNames\x12'\n" +
+	"\x0fwithdrawn_names\x18\x03 \x03(\fR\x0ewithdrawnNames\x129\n" +
+	"\vexpectation\x18\x04 \x01(\x0e2\x17.depotfs.v1.ExpectationR\vexpectation\"\x8d\x01\n" +
 	"\fStoredExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
@@ -1775,7 +1981,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x19.depotfs.v1.StoredReplicaR\breplicas\"M\n" +
 	"\rStoredReplica\x12!\n" +
 	"\fdepot_number\x18\x01 \x01(\rR\vdepotNumber\x12\x19\n" +
-	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xaa\x04\n" +
+	"\bkey_seed\x18\x02 \x01(\fR\akeySeed\"\xf9\x04\n" +
 	"\n" +
 	"FileCommit\x126\n" +
 	"\n" +
@@ -1794,7 +2000,10 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12\x1d\n" +
 	"\n" +
 	"keeps_mode\x18\v \x01(\bR\tkeepsMode\x124\n" +
-	"\x14if_only_copy_version\x18\f \x01(\x04H\x01R\x11ifOnlyCopyVersion\x88\x01\x01B\r\n" +
+	"\x14if_only_copy_version\x18\f \x01(\x04H\x01R\x11ifOnlyCopyVersion\x88\x01\x01\x12.\n" +
+	"\x13preserves_only_copy\x18\r \x01(\bR\x11preservesOnlyCopy\x12\x1d\n" +
+	"\n" +
+	"is_receipt\x18\x0e \x01(\bR\tisReceiptB\r\n" +
 	"\v_if_versionB\x17\n" +
 	"\x15_if_only_copy_version\"\xe5\x01\n" +
 	"\x11SaveFilesResponse\x120\n" +
@@ -1818,11 +2027,13 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x120\n" +
 	"\x14orphan_depot_numbers\x18\x04 \x03(\rR\x12orphanDepotNumbers\"\x15\n" +
-	"\x13CloseUploadResponse\"(\n" +
+	"\x13CloseUploadResponse\"Q\n" +
 	"\x12ListUploadsRequest\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\"G\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
+	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
-	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\"\xfb\x01\n" +
+	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xfb\x01\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1857,7 +2068,12 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"UploadKind\x12\x1b\n" +
 	"\x17UPLOAD_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10UPLOAD_KIND_FILE\x10\x01\x12\x14\n" +
-	"\x10UPLOAD_KIND_TREE\x10\x02*{\n" +
+	"\x10UPLOAD_KIND_TREE\x10\x02*r\n" +
+	"\vExpectation\x12\x1b\n" +
+	"\x17EXPECTATION_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10EXPECTATION_OPEN\x10\x01\x12\x16\n" +
+	"\x12EXPECTATION_CLOSED\x10\x02\x12\x18\n" +
+	"\x14EXPECTATION_VANISHED\x10\x03*{\n" +
 	"\x11DirectoryProgress\x12\"\n" +
 	"\x1eDIRECTORY_PROGRESS_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dDIRECTORY_PROGRESS_UNFINISHED\x10\x01\x12\x1f\n" +
@@ -1884,90 +2100,94 @@ func file_depotfs_v1_upload_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_upload_proto_rawDescData
 }
 
-var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_depotfs_v1_upload_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_depotfs_v1_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_depotfs_v1_upload_proto_goTypes = []any{
 	(UploadKind)(0),                   // 0: depotfs.v1.UploadKind
-	(DirectoryProgress)(0),            // 1: depotfs.v1.DirectoryProgress
-	(*UploadToken)(nil),               // 2: depotfs.v1.UploadToken
-	(*OpenUploadRequest)(nil),         // 3: depotfs.v1.OpenUploadRequest
-	(*OpenUploadResponse)(nil),        // 4: depotfs.v1.OpenUploadResponse
-	(*UpdateUploadRequest)(nil),       // 5: depotfs.v1.UpdateUploadRequest
-	(*UpdateUploadResponse)(nil),      // 6: depotfs.v1.UpdateUploadResponse
-	(*SaveFilesRequest)(nil),          // 7: depotfs.v1.SaveFilesRequest
-	(*UploadCompletion)(nil),          // 8: depotfs.v1.UploadCompletion
-	(*FileUpdate)(nil),                // 9: depotfs.v1.FileUpdate
-	(*StoredExtent)(nil),              // 10: depotfs.v1.StoredExtent
-	(*StoredReplica)(nil),             // 11: depotfs.v1.StoredReplica
-	(*FileCommit)(nil),                // 12: depotfs.v1.FileCommit
-	(*SaveFilesResponse)(nil),         // 13: depotfs.v1.SaveFilesResponse
-	(*FileResult)(nil),                // 14: depotfs.v1.FileResult
-	(*CloseUploadRequest)(nil),        // 15: depotfs.v1.CloseUploadRequest
-	(*CloseUploadResponse)(nil),       // 16: depotfs.v1.CloseUploadResponse
-	(*ListUploadsRequest)(nil),        // 17: depotfs.v1.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 18: depotfs.v1.ListUploadsResponse
-	(*UploadInfo)(nil),                // 19: depotfs.v1.UploadInfo
-	(*AbortUploadsRequest)(nil),       // 20: depotfs.v1.AbortUploadsRequest
-	(*AbortUploadsResponse)(nil),      // 21: depotfs.v1.AbortUploadsResponse
-	(*ConcatenateRequest)(nil),        // 22: depotfs.v1.ConcatenateRequest
-	(*ConcatenateResponse)(nil),       // 23: depotfs.v1.ConcatenateResponse
-	(*ConcatenateRequest_Source)(nil), // 24: depotfs.v1.ConcatenateRequest.Source
-	(*Policy)(nil),                    // 25: depotfs.v1.Policy
-	(*Settings)(nil),                  // 26: depotfs.v1.Settings
-	(*DepotInfo)(nil),                 // 27: depotfs.v1.DepotInfo
-	(*Attributes)(nil),                // 28: depotfs.v1.Attributes
-	(*Checksums)(nil),                 // 29: depotfs.v1.Checksums
-	(*Depot)(nil),                     // 30: depotfs.v1.Depot
-	(*Extent)(nil),                    // 31: depotfs.v1.Extent
-	(UploadState)(0),                  // 32: depotfs.v1.UploadState
+	(Expectation)(0),                  // 1: depotfs.v1.Expectation
+	(DirectoryProgress)(0),            // 2: depotfs.v1.DirectoryProgress
+	(*UploadToken)(nil),               // 3: depotfs.v1.UploadToken
+	(*OpenUploadRequest)(nil),         // 4: depotfs.v1.OpenUploadRequest
+	(*OpenUploadResponse)(nil),        // 5: depotfs.v1.OpenUploadResponse
+	(*UpdateUploadRequest)(nil),       // 6: depotfs.v1.UpdateUploadRequest
+	(*UpdateUploadResponse)(nil),      // 7: depotfs.v1.UpdateUploadResponse
+	(*SaveFilesRequest)(nil),          // 8: depotfs.v1.SaveFilesRequest
+	(*UploadCompletion)(nil),          // 9: depotfs.v1.UploadCompletion
+	(*FileUpdate)(nil),                // 10: depotfs.v1.FileUpdate
+	(*Declaration)(nil),               // 11: depotfs.v1.Declaration
+	(*StoredExtent)(nil),              // 12: depotfs.v1.StoredExtent
+	(*StoredReplica)(nil),             // 13: depotfs.v1.StoredReplica
+	(*FileCommit)(nil),                // 14: depotfs.v1.FileCommit
+	(*SaveFilesResponse)(nil),         // 15: depotfs.v1.SaveFilesResponse
+	(*FileResult)(nil),                // 16: depotfs.v1.FileResult
+	(*CloseUploadRequest)(nil),        // 17: depotfs.v1.CloseUploadRequest
+	(*CloseUploadResponse)(nil),       // 18: depotfs.v1.CloseUploadResponse
+	(*ListUploadsRequest)(nil),        // 19: depotfs.v1.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 20: depotfs.v1.ListUploadsResponse
+	(*UploadInfo)(nil),                // 21: depotfs.v1.UploadInfo
+	(*AbortUploadsRequest)(nil),       // 22: depotfs.v1.AbortUploadsRequest
+	(*AbortUploadsResponse)(nil),      // 23: depotfs.v1.AbortUploadsResponse
+	(*ConcatenateRequest)(nil),        // 24: depotfs.v1.ConcatenateRequest
+	(*ConcatenateResponse)(nil),       // 25: depotfs.v1.ConcatenateResponse
+	(*ConcatenateRequest_Source)(nil), // 26: depotfs.v1.ConcatenateRequest.Source
+	(*Policy)(nil),                    // 27: depotfs.v1.Policy
+	(*Settings)(nil),                  // 28: depotfs.v1.Settings
+	(*DepotInfo)(nil),                 // 29: depotfs.v1.DepotInfo
+	(*Attributes)(nil),                // 30: depotfs.v1.Attributes
+	(*Checksums)(nil),                 // 31: depotfs.v1.Checksums
+	(*Depot)(nil),                     // 32: depotfs.v1.Depot
+	(*Extent)(nil),                    // 33: depotfs.v1.Extent
+	(UploadState)(0),                  // 34: depotfs.v1.UploadState
 }
 var file_depotfs_v1_upload_proto_depIdxs = []int32{
-	25, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
+	27, // 0: depotfs.v1.OpenUploadRequest.policy:type_name -> depotfs.v1.Policy
 	0,  // 1: depotfs.v1.OpenUploadRequest.kind:type_name -> depotfs.v1.UploadKind
-	2,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
-	25, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
-	26, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
-	27, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	2,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	27, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
-	2,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
-	9,  // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
-	8,  // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
-	10, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
-	12, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
-	1,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
-	11, // 14: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
-	28, // 15: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
-	29, // 16: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
-	14, // 17: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
-	30, // 18: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
-	31, // 19: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
-	25, // 20: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
-	2,  // 21: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
-	19, // 22: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	32, // 23: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
-	19, // 24: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
-	24, // 25: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
-	12, // 26: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
-	3,  // 27: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
-	5,  // 28: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
-	7,  // 29: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
-	15, // 30: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
-	17, // 31: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
-	20, // 32: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
-	22, // 33: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
-	4,  // 34: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
-	6,  // 35: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
-	13, // 36: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
-	16, // 37: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
-	18, // 38: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
-	21, // 39: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
-	23, // 40: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 2: depotfs.v1.OpenUploadResponse.token:type_name -> depotfs.v1.UploadToken
+	27, // 3: depotfs.v1.OpenUploadResponse.policy:type_name -> depotfs.v1.Policy
+	28, // 4: depotfs.v1.OpenUploadResponse.settings:type_name -> depotfs.v1.Settings
+	29, // 5: depotfs.v1.OpenUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	3,  // 6: depotfs.v1.UpdateUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	29, // 7: depotfs.v1.UpdateUploadResponse.depots:type_name -> depotfs.v1.DepotInfo
+	3,  // 8: depotfs.v1.SaveFilesRequest.token:type_name -> depotfs.v1.UploadToken
+	10, // 9: depotfs.v1.SaveFilesRequest.files:type_name -> depotfs.v1.FileUpdate
+	9,  // 10: depotfs.v1.SaveFilesRequest.completion:type_name -> depotfs.v1.UploadCompletion
+	12, // 11: depotfs.v1.FileUpdate.extents:type_name -> depotfs.v1.StoredExtent
+	14, // 12: depotfs.v1.FileUpdate.commit:type_name -> depotfs.v1.FileCommit
+	2,  // 13: depotfs.v1.FileUpdate.progress:type_name -> depotfs.v1.DirectoryProgress
+	11, // 14: depotfs.v1.FileUpdate.declaration:type_name -> depotfs.v1.Declaration
+	1,  // 15: depotfs.v1.Declaration.expectation:type_name -> depotfs.v1.Expectation
+	13, // 16: depotfs.v1.StoredExtent.replicas:type_name -> depotfs.v1.StoredReplica
+	30, // 17: depotfs.v1.FileCommit.attributes:type_name -> depotfs.v1.Attributes
+	31, // 18: depotfs.v1.FileCommit.checksums:type_name -> depotfs.v1.Checksums
+	16, // 19: depotfs.v1.SaveFilesResponse.results:type_name -> depotfs.v1.FileResult
+	32, // 20: depotfs.v1.SaveFilesResponse.depots:type_name -> depotfs.v1.Depot
+	33, // 21: depotfs.v1.FileResult.deficient_extents:type_name -> depotfs.v1.Extent
+	27, // 22: depotfs.v1.FileResult.inherited_policy:type_name -> depotfs.v1.Policy
+	3,  // 23: depotfs.v1.CloseUploadRequest.token:type_name -> depotfs.v1.UploadToken
+	21, // 24: depotfs.v1.ListUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	34, // 25: depotfs.v1.UploadInfo.state:type_name -> depotfs.v1.UploadState
+	21, // 26: depotfs.v1.AbortUploadsResponse.uploads:type_name -> depotfs.v1.UploadInfo
+	26, // 27: depotfs.v1.ConcatenateRequest.sources:type_name -> depotfs.v1.ConcatenateRequest.Source
+	14, // 28: depotfs.v1.ConcatenateRequest.commit:type_name -> depotfs.v1.FileCommit
+	4,  // 29: depotfs.v1.UploadService.OpenUpload:input_type -> depotfs.v1.OpenUploadRequest
+	6,  // 30: depotfs.v1.UploadService.UpdateUpload:input_type -> depotfs.v1.UpdateUploadRequest
+	8,  // 31: depotfs.v1.UploadService.SaveFiles:input_type -> depotfs.v1.SaveFilesRequest
+	17, // 32: depotfs.v1.UploadService.CloseUpload:input_type -> depotfs.v1.CloseUploadRequest
+	19, // 33: depotfs.v1.UploadService.ListUploads:input_type -> depotfs.v1.ListUploadsRequest
+	22, // 34: depotfs.v1.UploadService.AbortUploads:input_type -> depotfs.v1.AbortUploadsRequest
+	24, // 35: depotfs.v1.UploadService.Concatenate:input_type -> depotfs.v1.ConcatenateRequest
+	5,  // 36: depotfs.v1.UploadService.OpenUpload:output_type -> depotfs.v1.OpenUploadResponse
+	7,  // 37: depotfs.v1.UploadService.UpdateUpload:output_type -> depotfs.v1.UpdateUploadResponse
+	15, // 38: depotfs.v1.UploadService.SaveFiles:output_type -> depotfs.v1.SaveFilesResponse
+	18, // 39: depotfs.v1.UploadService.CloseUpload:output_type -> depotfs.v1.CloseUploadResponse
+	20, // 40: depotfs.v1.UploadService.ListUploads:output_type -> depotfs.v1.ListUploadsResponse
+	23, // 41: depotfs.v1.UploadService.AbortUploads:output_type -> depotfs.v1.AbortUploadsResponse
+	25, // 42: depotfs.v1.UploadService.Concatenate:output_type -> depotfs.v1.ConcatenateResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_upload_proto_init() }
@@ -1977,14 +2197,14 @@ func file_depotfs_v1_upload_proto_init() {
 	}
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_msgTypes[7].OneofWrappers = []any{}
-	file_depotfs_v1_upload_proto_msgTypes[10].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_upload_proto_rawDesc), len(file_depotfs_v1_upload_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   23,
+			NumEnums:      3,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -64,7 +64,7 @@ type UploadServiceClient interface {
 	UpdateUpload(context.Context, *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error)
 	// SaveFiles registers extents and commits files, after confirming each replica with its depot.
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
-	// CloseUpload with completed clears the upload's unfinished marks, so its failure is the upload's.
+	// CloseUpload with completed ends what the upload has left open, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
 	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
 	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)
@@ -211,7 +211,7 @@ type UploadServiceHandler interface {
 	UpdateUpload(context.Context, *pb.UpdateUploadRequest) (*pb.UpdateUploadResponse, error)
 	// SaveFiles registers extents and commits files, after confirming each replica with its depot.
 	SaveFiles(context.Context, *pb.SaveFilesRequest) (*pb.SaveFilesResponse, error)
-	// CloseUpload with completed clears the upload's unfinished marks, so its failure is the upload's.
+	// CloseUpload with completed ends what the upload has left open, so its failure is the upload's.
 	CloseUpload(context.Context, *pb.CloseUploadRequest) (*pb.CloseUploadResponse, error)
 	ListUploads(context.Context, *pb.ListUploadsRequest) (*pb.ListUploadsResponse, error)
 	AbortUploads(context.Context, *pb.AbortUploadsRequest) (*pb.AbortUploadsResponse, error)

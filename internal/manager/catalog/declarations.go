@@ -1,0 +1,212 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// This file answers whether a tree is whole. A tree upload's mark on a directory has three possible reasons:
+//
+//  1. A name that the upload has declared there is missing: no upload has saved or confirmed it since.
+//  2. The directory is open: the upload has said that more is to come, and nobody has closed it.
+//  3. A subdirectory has the upload's mark.
+//
+// Commands change only the reasons. settleMarks then clears each mark that has none left.
+
+const (
+	maxSelectionLength = 32
+	// undeclaredRest is the declared name that stands for the names of later requests.
+	undeclaredRest = "./"
+)
+
+// covers reports whether the upload saves all that the upload of a mark would have found in the same source.
+func (u Upload) covers(mark *pb.MarkRecord) bool {
+	return len(u.Selection) == 0 || bytes.Equal(u.Selection, mark.GetSelection())
+}
+
+// declareDirectory applies an update that has a declaration. A new directory is thus never visible without its mark.
+func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
+	declaration := update.GetDeclaration()
+	if err := s.validateDeclaration(path, update); err != nil {
+		return err
+	}
+	if commit := update.GetCommit(); commit != nil {
+		if err := s.commitAttributes(path, commit); err != nil {
+			return err
+		}
+	}
+	directory, err := s.requireDirectory(path)
+	if err != nil {
+		return err
+	}
+	if path != rootPath {
+		parent, err := s.access.getParent(directory)
+		if err != nil {
+			return err
+		} else if err := s.confirmName(s.upload, parent, directory.getSortName()); err != nil {
+			return err
+		}
+	}
+	if !s.access.MayWrite(directory) {
+		return nil // nobody marks someone else's run; each commit reports its own refusal
+	}
+	for _, name := range declaration.GetConfirmedNames() {
+		err = cmp.Or(err, s.confirmName(s.upload, directory, string(name)))
+	}
+	own := markID{s.upload.ID, directory.Directory}
+	for _, name := range declaration.GetWithdrawnNames() {
+		err = cmp.Or(err, s.deleteMissingName(own, string(name)))
+	}
+	if len(declaration.GetNames()) > 0 {
+		err = cmp.Or(err, s.markUnfinished(s.upload, directory), s.addMissingNames(own, declaration.GetNames()))
+	}
+	return cmp.Or(err, s.applyExpectation(directory, declaration.GetExpectation()))
+}
+
+func (s *fileSaver) validateDeclaration(path string, update *pb.FileUpdate) error {
+	if !s.upload.isTree() || !s.upload.SendsDeclarations {
+		return reject(connect.CodeInvalidArgument, "%q has a declaration, but its upload was not opened for a tree with sends_declarations", path)
+	}
+	if commit := update.GetCommit(); len(update.GetExtents()) > 0 || commit != nil && commit.GetAttributes().GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		return reject(connect.CodeInvalidArgument, "%q has a declaration, but is not saved as a directory", path)
+	}
+	for _, name := range update.GetDeclaration().GetNames() {
+		element := strings.TrimSuffix(string(name), "/")
+		if string(name) != undeclaredRest && (element == "" || strings.Contains(element, "/") || ValidatePath(rootPath+element) != nil) {
+			return reject(connect.CodeInvalidArgument, "the declaration of %q has the invalid name %q", path, name)
+		}
+	}
+	return nil
+}
+
+func (s *fileSaver) applyExpectation(directory Entry, expectation pb.Expectation) error {
+	switch expectation {
+	case pb.Expectation_EXPECTATION_OPEN:
+		if err := s.markUnfinished(s.upload, directory); err != nil {
+			return err
+		}
+		record, err := s.editMark(markID{s.upload.ID, directory.Directory})
+		if err == nil {
+			record.IsDeclared, record.IsClosed = true, false
+		}
+		return err
+	case pb.Expectation_EXPECTATION_CLOSED:
+		return s.visitMarks(directory.Directory, func(_ markID, record *pb.MarkRecord) error {
+			record.IsClosed = record.GetIsClosed() || s.mayClose(s.upload, directory, record)
+			return nil
+		})
+	case pb.Expectation_EXPECTATION_VANISHED:
+		return s.deleteVanishedDirectory(directory)
+	default:
+		return nil
+	}
+}
+
+// mayClose reports whether the caller's upload may state that no more is to come for a mark on directory.
+func (t *transaction) mayClose(upload Upload, directory Entry, mark *pb.MarkRecord) bool {
+	return len(mark.GetFileName()) == 0 && upload.covers(mark) && (t.mayModify(mark.GetOwner()) || t.mayModify(directory.Owner))
+}
+
+// deleteVanishedDirectory deletes a directory in which only this upload has expected something, and nothing is saved or missing.
+func (s *fileSaver) deleteVanishedDirectory(directory Entry) error {
+	tree, err := s.readDirectory(directory.Directory)
+	if err != nil || directory.Path == s.upload.Root || len(tree.summary.users) > 0 || !slices.Equal(tree.directMarks, []UploadID{s.upload.ID}) {
+		return err
+	}
+	record, err := s.editMark(markID{s.upload.ID, directory.Directory})
+	if err := cmp.Or(err, s.access.checkRemoveFromParent(directory)); err != nil || record.GetMissingCount() > 0 {
+		return err
+	}
+	return cmp.Or(s.clearMark(directory.Directory, s.upload.ID), s.reviewMarks(directory.parent), s.recordRemoval(directory, ""), s.deleteEntry(directory))
+}
+
+// confirmName records that upload has saved a child of directory, or has found it saved.
+func (t *transaction) confirmName(upload Upload, directory Entry, name string) error {
+	if t.predatesFormat(3) {
+		return nil
+	}
+	return t.visitMarks(directory.Directory, func(id markID, record *pb.MarkRecord) error {
+		switch {
+		case string(record.GetFileName()) == name && name != "" && upload.isTree() && upload.SendsDeclarations:
+			t.recordChange(Change{Kind: UploadChanged, Path: directory.Path})
+			return t.clearMark(id.directory, id.upload)
+		case strings.HasSuffix(name, "/") && (!upload.covers(record) || !t.access.MayWrite(directory)):
+			return nil
+		default:
+			return t.deleteMissingName(id, name)
+		}
+	})
+}
+
+// confirmPath is confirmName for the file at path, if there is one and the caller may write it.
+func (t *transaction) confirmPath(upload Upload, path string) error {
+	file, found, err := t.access.GetEntry(path)
+	if connect.CodeOf(err) == connect.CodePermissionDenied || err == nil && (!found || !t.access.MayWrite(file)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	parent, err := t.access.getParent(file)
+	if err != nil {
+		return err
+	}
+	return t.confirmName(upload, parent, file.name)
+}
+
+// completeTree closes what a successful upload has opened, and what the uploads that it covers have opened from the same root.
+func (t *transaction) completeTree(upload Upload) error {
+	root, found, err := t.GetEntry(upload.Root)
+	if err := cmp.Or(err, t.closeAllDirectories(upload.ID)); err != nil || !found || !root.IsDirectory() {
+		return err
+	}
+	var marksAbove []UploadID
+	if root.Path != rootPath {
+		parent, err := t.getDirectory(root.parent)
+		if err != nil {
+			return err
+		}
+		marksAbove = parent.directMarks
+	}
+	return t.visitMarks(root.Directory, func(id markID, record *pb.MarkRecord) error {
+		if record.GetIsClosed() || slices.Contains(marksAbove, id.upload) || !t.mayClose(upload, root, record) {
+			return nil
+		}
+		other, isOpen, err := t.GetUpload(id.upload)
+		if isOpen && !other.Interrupted { // its client may have just been killed, and a heartbeat takes this back
+			other.IsRepeated = true
+			t.writeUpload(other)
+			return err
+		}
+		return cmp.Or(err, t.supersedeUpload(id.upload))
+	})
+}
+
+// supersedeUpload ends an inactive upload whose root another has completed. Its missing names stay.
+func (t *transaction) supersedeUpload(id UploadID) error {
+	upload, isOpen, err := t.GetUpload(id)
+	if isOpen && err == nil {
+		err = t.abortUpload(upload)
+	}
+	return cmp.Or(err, t.closeAllDirectories(id))
+}
+
+func (t *transaction) closeAllDirectories(upload UploadID) error {
+	for directory, err := range rowstore.ScanRange(&t.rows, rowstore.WithPrefix(encodeMarkPrefix(upload)), decodeMarkedDirectoryID) {
+		if err != nil {
+			return err
+		}
+		record, err := t.editMark(markID{upload, directory})
+		if err != nil {
+			return err
+		}
+		record.IsClosed = true
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// This file stores the reasons for marks. See declarations.go.
+
+const (
+	// missingNameCost is what a missing name costs the owner of its mark, in addition to its length. It is part of the stored format.
+	missingNameCost = 32
+	// maxListedMissingPaths is enough to tell a user what kind of entry is missing.
+	maxListedMissingPaths = 10
+)
+
+// markID names one upload's mark on one directory.
+type markID struct {
+	upload    UploadID
+	directory DirectoryID
+}
+
+func (id markID) encodeMissingKey(name string) key {
+	return newKey(tableMissing).withUint64(uint64(id.upload)).withUint64(uint64(id.directory)).withString(name)
+}
+
+func (r *reader) scanMissingNames(id markID) Scan[[]byte] {
+	prefix := id.encodeMissingKey("")
+	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(prefix), func(suffix, _ []byte) ([]byte, error) {
+		return bytes.Clone(suffix[len(prefix)-1:]), nil
+	})
+}
+
+// editMark returns the transaction's copy of the record of a mark that exists.
+func (t *transaction) editMark(id markID) (*pb.MarkRecord, error) {
+	if record, isEdited := t.editedMarks[id]; isEdited {
+		return record, nil
+	}
+	record, found, err := rowstore.Get(&t.rows, encodeMarkKey(id.upload, id.directory), rowstore.DecodeMessage[pb.MarkRecord])
+	if !found {
+		return &pb.MarkRecord{}, err
+	}
+	if t.editedMarks == nil {
+		t.editedMarks = map[markID]*pb.MarkRecord{}
+	}
+	t.editedMarks[id] = record
+	return record, err
+}
+
+// visitMarks calls visit with the result of editMark for each mark on one directory.
+func (t *transaction) visitMarks(id DirectoryID, visit func(markID, *pb.MarkRecord) error) error {
+	directory, err := t.getDirectory(id)
+	if err != nil {
+		return err
+	}
+	for _, upload := range slices.Clone(directory.directMarks) {
+		record, err := t.editMark(markID{upload, id})
+		if err == nil {
+			err = visit(markID{upload, id}, record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reviewMarks has settleMarks check the marks of a directory that is about to lose marked descendants.
+func (t *transaction) reviewMarks(id DirectoryID) error {
+	return t.visitMarks(id, func(markID, *pb.MarkRecord) error { return nil })
+}
+
+// countMissingName accounts for one more missing name if sign is 1, or for one less if it is -1.
+func (t *transaction) countMissingName(record *pb.MarkRecord, length int, sign int64) {
+	record.MissingCount += sign
+	t.charges.addToAccount(record.GetOwner(), account{catalogBytes: sign * int64(missingNameCost+length)})
+}
+
+func (t *transaction) isMissing(id markID, name string) (bool, error) {
+	_, found, err := rowstore.Get(&t.rows, id.encodeMissingKey(name), func(_, _ []byte) (struct{}, error) { return struct{}{}, nil })
+	return found, err
+}
+
+func (t *transaction) addMissingNames(id markID, names [][]byte) error {
+	record, err := t.editMark(id)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	hadNames := record.GetMissingCount() > 0
+	record.IsDeclared = true
+	for _, name := range slices.CompactFunc(slices.SortedFunc(slices.Values(names), bytes.Compare), bytes.Equal) {
+		if hadNames {
+			if isMissing, err := t.isMissing(id, string(name)); err != nil {
+				return err
+			} else if isMissing {
+				continue
+			}
+		}
+		t.setRow(id.encodeMissingKey(string(name)), nil)
+		t.countMissingName(record, len(name), 1)
+	}
+	return nil
+}
+
+// deleteMissingName does nothing if the mark does not exist, or does not have the name.
+func (t *transaction) deleteMissingName(id markID, name string) error {
+	record, err := t.editMark(id)
+	if err != nil || record.GetMissingCount() == 0 {
+		return err
+	}
+	isMissing, err := t.isMissing(id, name)
+	if isMissing {
+		t.deleteRow(id.encodeMissingKey(name))
+		t.countMissingName(record, len(name), -1)
+	}
+	return err
+}
+
+// deleteMissingNames prepares for the deletion of a mark's record.
+func (t *transaction) deleteMissingNames(id markID) error {
+	record, err := t.editMark(id)
+	delete(t.editedMarks, id)
+	if err != nil || record.GetMissingCount() == 0 {
+		return err
+	}
+	for name, err := range t.scanMissingNames(id) {
+		if err != nil {
+			return err
+		}
+		t.deleteRow(id.encodeMissingKey(string(name)))
+		t.countMissingName(record, len(name), -1)
+	}
+	return nil
+}
+
+// copyMark adds a mark, with its reasons, to those of destination.
+func (t *transaction) copyMark(id markID, destination DirectoryID) error {
+	original, err := t.editMark(id)
+	names, _, namesErr := Collect(t.scanMissingNames(id), -1)
+	if err := cmp.Or(err, namesErr); err != nil {
+		return err
+	}
+	empty := proto.CloneOf(original)
+	empty.MissingCount = 0
+	if err := t.setMark(destination, id.upload, empty); err != nil {
+		return err
+	}
+	copied, err := t.editMark(markID{id.upload, destination})
+	if err != nil {
+		return err
+	}
+	copied.IsClosed = copied.GetIsClosed() && original.GetIsClosed()
+	return t.addMissingNames(markID{id.upload, destination}, names)
+}
+
+// settleMarks ends a command. It clears each edited mark that has no reason left, and then looks at its parent's. It writes the others.
+func (t *transaction) settleMarks() error {
+	if len(t.editedMarks) == 0 {
+		return nil
+	} else if err := t.propagateChanges(); err != nil {
+		return err
+	}
+	// The summaries stay as they are now, so a chain of n directories takes n steps and not n².
+	clearedBelow := map[markID]int64{}
+	queue := slices.SortedFunc(maps.Keys(t.editedMarks), func(a, b markID) int {
+		return cmp.Or(cmp.Compare(a.upload, b.upload), cmp.Compare(b.directory, a.directory))
+	})
+	for index := 0; index < len(queue); index++ {
+		id := queue[index]
+		record, err := t.editMark(id)
+		directory, directoryErr := t.getDirectory(id.directory)
+		if err := cmp.Or(err, directoryErr); err != nil {
+			return err
+		}
+		markCount := directory.summary.marks[id.upload]
+		if !record.GetIsClosed() || record.GetMissingCount() > 0 || markCount > 1+clearedBelow[id] {
+			continue
+		}
+		top, path, err := t.getDirectoryPath(id.directory)
+		if err := cmp.Or(err, t.clearMark(id.directory, id.upload)); err != nil {
+			return err
+		}
+		if top == rootDirectory {
+			t.recordChange(Change{Kind: UploadChanged, Path: path})
+		}
+		if parent := (markID{id.upload, directory.parent}); id.directory > lastReservedDirectory {
+			clearedBelow[parent] += markCount
+			queue = append(queue, parent)
+		}
+	}
+	for _, id := range queue {
+		if record, isKept := t.editedMarks[id]; isKept {
+			t.setMessage(encodeMarkKey(id.upload, id.directory), record)
+			delete(t.editedMarks, id)
+		}
+	}
+	return nil
+}
+
+// ListMissingPaths returns a few of the declared entries below a directory that are not saved, from the directories that the caller may list.
+func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
+	marks, err := a.ListMarksAt(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, mark := range marks {
+		for directory, err := range a.reader.scanMarkedDirectories(mark.Upload) {
+			if err != nil || len(paths) == maxListedMissingPaths {
+				return paths, err
+			} else if directory.path == "" || !exnode.IsWithin(directory.path, path) {
+				continue
+			}
+			if entry, found, _ := a.GetEntry(directory.path); !found || !a.MayRead(entry) {
+				continue
+			}
+			names, _, err := Collect(a.reader.scanMissingNames(markID{mark.Upload, directory.id}), maxListedMissingPaths-len(paths))
+			if err != nil {
+				return nil, err
+			}
+			for _, name := range names {
+				paths = append(paths, []byte(joinPath(directory.path, strings.TrimPrefix(string(name), undeclaredRest))))
+			}
+		}
+	}
+	return paths, nil
+}

@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// An only copy is a saved file whose source has been removed. A receipt makes it one. An upload that
+// would replace it moves it to NAME.~VERSION~ in the same command, so no race between clients can lose it.
+
+// maxSearchedEntries bounds the search of a tree for only copies. A larger tree is taken to hold one.
+const maxSearchedEntries = 1 << 13
+
+func isOnlyCopy(entry *Entry) bool {
+	return entry != nil && entry.Size > 0 && fingerprint.IsMarkedForRemoval(entry.Attributes.GetSourceFingerprint())
+}
+
+// issueReceipt stores the fingerprint of a file that is known to have the expected content. Readers see no change.
+func (s *fileSaver) issueReceipt(file Entry, content Content, sourceFingerprint []byte) error {
+	if content.ExpiresAt != 0 && s.upload.Policy.Retention == 0 {
+		return reject(connect.CodeAborted, "%q has been given a retention", file.Path)
+	}
+	summary := &s.getTreeChange(file.parent).summary
+	summary.addEntry(file, -1)
+	file.Attributes = proto.CloneOf(file.Attributes)
+	file.Attributes.SourceFingerprint = sourceFingerprint
+	summary.addEntry(file, 1)
+	s.setEntryRow(file)
+	return nil
+}
+
+// preserveOnlyCopy makes destination unused if it has an only copy that commit must not replace.
+func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommit) error {
+	if !commit.GetPreservesOnlyCopy() || !isOnlyCopy(destination.existing) {
+		return nil
+	}
+	err := t.moveToNumberedName(*destination.existing)
+	destination.existing, destination.unlinked = nil, destination.existing
+	return err
+}
+
+// moveToNumberedName writes nothing if it is rejected.
+func (t *transaction) moveToNumberedName(entry Entry) error {
+	for version := uint64(entry.Revision); ; version++ {
+		path := fingerprint.FormatNumberedName(entry.Path, version)
+		numbered, err := t.findTarget(path)
+		if err := cmp.Or(ValidatePath(path), err, t.access.checkRemoveFromParent(entry)); err != nil {
+			return err
+		} else if numbered.existing != nil {
+			continue
+		} else if err := t.checkPathLengths(entry, path); err != nil {
+			return err
+		}
+		return cmp.Or(t.recordRemoval(entry, path), t.attachEntry(entry, numbered))
+	}
+}
+
+// renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload, and merges nothing.
+func (s *fileSaver) renameEntry(oldPath, newPath string) error {
+	if err := ValidatePath(oldPath); err != nil {
+		return err
+	} else if !exnode.IsWithin(oldPath, s.upload.Root) || exnode.IsWithin(newPath, oldPath) || exnode.IsWithin(oldPath, newPath) {
+		return reject(connect.CodeInvalidArgument, "cannot rename %q to %q in the upload of %q", oldPath, newPath, s.upload.Root)
+	}
+	source, err := s.access.RequireEntry(oldPath)
+	if err != nil {
+		return err
+	}
+	destination, err := s.findTarget(newPath)
+	if err := cmp.Or(err, s.checkDetachable(source), s.checkPathLengths(source, newPath)); err != nil {
+		return err
+	}
+	if destination.existing != nil {
+		if err := s.displaceEntry(*destination.existing); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(source, destination))
+}
+
+// checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.
+func (s *fileSaver) checkDetachable(entry Entry) error {
+	if err := cmp.Or(s.propagateChanges(), s.access.checkRemoveFromParent(entry), s.access.checkNotShared(entry, "move")); err != nil || !entry.IsDirectory() {
+		return err
+	}
+	marks, err := s.access.ListMarksAt(entry.Path)
+	if slices.ContainsFunc(marks, func(mark Mark) bool {
+		return mark.State == pb.UploadState_UPLOAD_STATE_ACTIVE && mark.Owner != s.upload.Owner
+	}) {
+		return reject(connect.CodeFailedPrecondition, "another user is saving into %q", entry.Path)
+	}
+	return err
+}
+
+// displaceEntry takes an entry out of the way of a rename. It writes nothing if it is rejected.
+func (s *fileSaver) displaceEntry(entry Entry) error {
+	if err := cmp.Or(s.checkDetachable(entry), s.reviewMarks(entry.parent)); err != nil {
+		return err
+	}
+	if isPreserved, err := s.mayHoldOnlyCopy(entry); err != nil {
+		return err
+	} else if isPreserved {
+		return s.moveToNumberedName(entry)
+	} else if err := s.access.checkRemoveDescendants(entry); err != nil {
+		return err
+	}
+	return s.moveToTrash(entry, true)
+}
+
+func (r *reader) mayHoldOnlyCopy(root Entry) (bool, error) {
+	if !root.IsDirectory() {
+		return isOnlyCopy(&root), nil
+	}
+	entryCount := 0
+	for entry, err := range r.ScanDescendants(root, Walk{Descend: func(Entry) (bool, error) { return true, nil }}) {
+		if entryCount++; err != nil || entryCount > maxSearchedEntries || isOnlyCopy(&entry) {
+			return true, err
+		}
+	}
+	return false, nil
+}
