@@ -96,6 +96,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newImportCommand(),
 		a.newMountCommand(),
 		a.newGatewayCommand(),
+		a.newAgentCommand(),
 	)
 	addCommandGroup(root, "Files",
 		a.newListCommand(),

@@ -16,7 +16,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
         os.environ.pop(name, None)
     os.environ["HOME"] = str(home)
     subprocess.run(["depotfs", "cluster", "up", "--sites", "3", "--depots-per-site", "1"], check=True)
-    # Batch nodes often have these, and they must not divert requests from the private gateway.
+    # Batch nodes often have these, and they must have no effect.
     os.environ.update(http_proxy="http://127.0.0.1:9", AWS_ENDPOINT_URL="http://127.0.0.1:9")
     yield
     subprocess.run(["depotfs", "cluster", "down"], check=True)

@@ -1,26 +1,21 @@
-"""The file system and the life of its gateway."""
+"""What the file system guarantees beyond a local one, which test_drawn_operations.py compares it with."""
 
+import errno
+import json
 import multiprocessing
 import os
-import signal
-import stat
+import pickle
 import subprocess
 import sys
-import time
-from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import fsspec
 import pytest
+from support import ProgressHook, run_depotfs, wait_until
 
 from depotfs import DepotFileSystem
-
-
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def test_another_writers_change_is_seen_at_once(run_url: str) -> None:
@@ -53,17 +48,6 @@ def test_unfinished_run_is_read_but_not_copied_as_whole(run_url: str, tmp_path: 
     filesystem.get(path, str(tmp_path / "whole"), recursive=True)
 
 
-def test_file_replaced_while_open_is_never_mixed(run_url: str) -> None:
-    filesystem = fsspec.filesystem("depotfs")
-    filesystem.pipe(f"{run_url}/data", bytes(3 << 20))
-    with filesystem.open(f"{run_url}/data") as remote:
-        assert remote.read(1) == b"\0"
-        filesystem.pipe(f"{run_url}/data", b"\1" * (3 << 20))
-        remote.seek(5 << 19)
-        with pytest.raises(OSError, match="If-Match"):
-            remote.read(1)
-
-
 def test_missing_file_raises_file_not_found(run_url: str) -> None:
     with pytest.raises(FileNotFoundError):
         fsspec.filesystem("depotfs").cat_file(f"{run_url}/missing")
@@ -86,31 +70,142 @@ def test_open_file_works_in_a_forked_child_and_then_in_its_parent(run_url: str) 
         assert remote.read() == expected
 
 
-def test_gateway_is_private_and_restarts_after_a_kill(run_url: str) -> None:
-    filesystem = DepotFileSystem(skip_instance_cache=True)
-    directory = Path(filesystem._gateway._socket_path).parent
-    assert stat.S_IMODE(directory.stat().st_mode) == 0o700
-    filesystem._gateway._process.terminate()
-    filesystem._gateway._process.wait()
-    filesystem.pipe(f"{run_url}/data", b"saved")
-    assert filesystem.cat(f"{run_url}/data") == b"saved"
+def test_file_replaced_while_open_is_never_mixed(run_url: str) -> None:
+    filesystem = fsspec.filesystem("depotfs")
+    filesystem.pipe(f"{run_url}/data", bytes(3 << 20))
+    with filesystem.open(f"{run_url}/data") as original:
+        assert original.read(1) == b"\0"
+        pickled = pickle.dumps(original)
+        filesystem.pipe(f"{run_url}/data", b"\1" * (3 << 20))
+        for remote in (pickle.loads(pickled), original):
+            remote.seek(5 << 19)
+            try:
+                assert remote.read(1) == b"\0"
+            except OSError as error:
+                assert error.errno == errno.ESTALE
 
 
-def test_gateway_stops_when_python_is_killed() -> None:
-    program = "import depotfs; fs = depotfs.DepotFileSystem(); print(fs._gateway._socket_path, flush=True); input()"
-    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as python:
-        assert python.stdout is not None
-        socket_path = Path(python.stdout.readline().decode().strip())
-        assert socket_path.is_socket()
-        python.send_signal(signal.SIGKILL)
-    wait_until(lambda: not socket_path.parent.exists())
+def test_file_replaced_during_get_file_is_never_mixed(run_url: str, tmp_path: Path) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs://") + "/data"
+    filesystem.pipe(path, bytes(12 << 20))
+    replace_file = ProgressHook(lambda: run_depotfs("put", "-", path, input=b"\1" * (12 << 20)))
+    try:
+        # With these options s3fs divides a file of this size among several requests.
+        filesystem.get_file(path, str(tmp_path / "data"), callback=replace_file, chunksize=1 << 20, max_concurrency=2)
+        assert set((tmp_path / "data").read_bytes()) == {0}
+    except OSError as error:
+        assert (error.errno, os.listdir(tmp_path)) == (errno.ESTALE, [])
+    assert filesystem.cat_file(path, -1) == b"\1"
 
 
-def test_large_read_bypasses_the_block_cache(run_url: str) -> None:
-    content = os.urandom(3 << 20)
-    with fsspec.open(f"{run_url}/large", "wb") as output:
+def test_open_file_follows_a_move(run_url: str) -> None:
+    filesystem = fsspec.filesystem("depotfs")
+    filesystem.pipe(f"{run_url}/a", b"content")
+    with filesystem.open(f"{run_url}/a") as remote:
+        filesystem.mv(f"{run_url}/a", f"{run_url}/b")
+        assert remote.read() == b"content"
+
+
+def test_one_of_several_exclusive_creations_succeeds(run_url: str) -> None:
+    filesystem = fsspec.filesystem("depotfs")
+    outputs = [filesystem.open(f"{run_url}/lock", "xb") for _ in range(8)]
+    for index, output in enumerate(outputs):
+        output.write(bytes([index]))
+    with ThreadPoolExecutor(len(outputs)) as pool:
+        errors = [closing.exception() for closing in [pool.submit(output.close) for output in outputs]]
+    assert [type(error) for error in errors if error] == [FileExistsError] * 7
+    assert filesystem.cat(f"{run_url}/lock") == bytes([errors.index(None)])
+
+
+def test_removed_tree_is_restored_from_the_trash_whole(run_url: str) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs:///")
+    expected = {f"{path}/tree/a": b"a", f"{path}/tree/sub/b": b"b"}
+    filesystem.pipe(expected)
+    filesystem.rm(f"{path}/tree", recursive=True)
+    run_depotfs("trash", "restore", f"/{path}/tree")
+    assert filesystem.cat(filesystem.find(path)) == expected
+
+
+@pytest.mark.parametrize("size", [10, 3 << 20])
+def test_transaction_saves_files_only_if_it_succeeds(run_url: str, size: int) -> None:
+    filesystem, content = DepotFileSystem(default_block_size=1 << 20), os.urandom(size)
+    with pytest.raises(KeyError), filesystem.transaction, filesystem.open(f"{run_url}/discarded", "wb") as output:
         output.write(content)
-    with fsspec.open(f"{run_url}/large") as remote:
-        assert remote.read(10) == content[:10]
-        assert remote.read(4 << 20) == content[10:]
-        assert remote.cache.miss_count == 1
+        raise KeyError
+    with filesystem.transaction:
+        with filesystem.open(f"{run_url}/saved", "wb") as output:
+            output.write(content)
+        assert filesystem.ls(run_url) == []
+    assert list(filesystem.cat(f"{run_url}/*").values()) == [content]
+
+
+def test_large_write_that_is_refused_names_the_cause(run_url: str) -> None:
+    filesystem = fsspec.filesystem("depotfs")
+    with pytest.raises(OSError, match="the limit is 255"):
+        filesystem.pipe(f"{run_url}/{'n' * 256}", bytes(16 << 20))
+
+
+def test_another_users_files_are_protected(run_url: str, tmp_path: Path) -> None:
+    owner, path, config = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs:///"), tmp_path / "config.json"
+    owner.pipe({f"{path}/public/a": b"public", f"{path}/private/a": b"private"})
+    assert owner.cat(f"{path}/private/a") == b"private"
+    run_depotfs("chmod", "-R", "755", f"/{path}")
+    run_depotfs("chmod", "700", f"/{path}/private")
+    token = json.loads(run_depotfs("user", "add", "guest", "--site", "site-01", "--json"))["token"]
+    run_depotfs("login", token, "--config", config)
+    guest = DepotFileSystem(config=config)
+    for refused in (
+        lambda: guest.rm(f"{path}/public/a"),
+        lambda: guest.mv(f"{path}/public/a", f"{path}/public/b"),
+        lambda: guest.pipe(f"{path}/public/a", b""),
+        lambda: guest.cat(f"{path}/private/a"),
+        lambda: guest.isfile(f"{path}/private/a"),
+        lambda: guest.ls(f"{path}/private"),
+        lambda: guest.find(path),
+        lambda: guest.find(path, maxdepth=2),
+        lambda: list(guest.walk(path)),
+    ):
+        with pytest.raises(PermissionError):
+            refused()
+    assert guest.cat(f"{path}/*/a") == {f"{path}/public/a": b"public"}
+
+
+def test_recursive_get_follows_symlinks_and_reports_a_cycle(run_url: str, tmp_path: Path) -> None:
+    filesystem, path, source = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs://"), tmp_path / "source"
+    (source / "plt1").mkdir(parents=True)
+    (source / "plt1" / "Header").write_text("header")
+    (source / "latest").symlink_to("plt1")
+    (source / "dangling").symlink_to("absent")
+    run_depotfs("put", source, path)
+    filesystem.get(path, str(tmp_path / "copy"), recursive=True)
+    assert (tmp_path / "copy" / "latest" / "Header").read_text() == "header"
+    (source / "cycle").symlink_to(".")
+    run_depotfs("put", source, path)
+    with pytest.raises(OSError, match="too many levels"):
+        filesystem.get(path, str(tmp_path / "endless"), recursive=True)
+
+
+def test_patterns_select_what_is_moved_and_removed(run_url: str) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/{name}": b"" for name in ("a/x1", "a/x2", "a/x[1]", "b/x2", "b/sub/y")})
+    filesystem.rm(f"{path}/a/x[1]")
+    with pytest.raises(FileExistsError):
+        filesystem.mv(f"{path}/*/x2", f"{path}/c")
+    filesystem.mv(f"{path}/a/x*", f"{path}/c")
+    filesystem.rm(f"{path}/b/**", recursive=True)
+    assert filesystem.find(path) == [f"{path}/c/x1", f"{path}/c/x2"]
+
+
+@pytest.mark.parametrize("options", [{"client_kwargs": {"region_name": "us-east-1"}}, {"use_listings_cache": True}])
+def test_options_of_s3fs_are_accepted(run_url: str, options: dict[str, Any]) -> None:
+    assert not DepotFileSystem(**options).exists(f"{run_url}/absent")
+
+
+def test_missing_aws_profile_has_no_effect(run_url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_PROFILE", "absent")
+    assert not DepotFileSystem(skip_instance_cache=True).exists(f"{run_url}/absent")
+
+
+def test_misspelled_option_is_refused() -> None:
+    with pytest.raises(TypeError, match="confg"):
+        DepotFileSystem(confg="other.json")

@@ -8,6 +8,7 @@ import fsspec
 import h5py
 import numpy
 import pandas
+import pyarrow.dataset
 import pytest
 import xarray
 import zarr
@@ -58,3 +59,19 @@ def test_dask_workers_read_chunks(run_url: str, scheduler: str) -> None:
     dask.array.from_array(DENSITY, chunks=(12, 128, 256)).to_zarr(f"{run_url}/density.zarr")
     actual = dask.array.from_zarr(f"{run_url}/density.zarr").compute(scheduler=scheduler, num_workers=2)
     numpy.testing.assert_array_equal(actual, DENSITY)
+
+
+def test_zarr_reads_a_chunk_that_is_a_symlink(tmp_path: Path, run_url: str) -> None:
+    zarr.create_array(tmp_path / "linked.zarr", data=numpy.arange(1, 9), chunks=(4,))
+    (tmp_path / "linked.zarr/c/1").rename(tmp_path / "chunk")
+    (tmp_path / "linked.zarr/c/1").symlink_to("../../chunk")
+    put_file(tmp_path, run_url)
+    numpy.testing.assert_array_equal(zarr.open_array(f"{run_url}/linked.zarr", mode="r")[:], numpy.arange(1, 9))
+
+
+@pytest.mark.parametrize("prefix", ["depotfs://", "depotfs:///"])
+def test_pyarrow_dataset_at_an_absolute_or_relative_path(run_url: str, prefix: str) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix(prefix)
+    expected = pyarrow.table({"step": range(100)})
+    pyarrow.dataset.write_dataset(expected, f"{path}/table", format="parquet", filesystem=filesystem)
+    assert pyarrow.dataset.dataset(f"{path}/table", filesystem=filesystem).to_table() == expected

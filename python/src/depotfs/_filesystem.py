@@ -1,99 +1,377 @@
-"""The fsspec file system: s3fs, pointed at a private gateway."""
+"""The fsspec file system."""
 
 import asyncio
+import base64
+import errno
 import os
+import posixpath
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from concurrent.futures import Future
+from contextlib import suppress
+from datetime import UTC, datetime
+from glob import has_magic
+from pathlib import PurePosixPath
 from typing import Any
 
-from fsspec.asyn import get_loop
-from fsspec.caching import BlockCache, register_cache
-from s3fs import S3FileSystem
+from fsspec.asyn import AsyncFileSystem, get_loop, sync_wrapper
+from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.utils import stringify_path
 
-from depotfs._gateway import ACCESS_KEY, Gateway
+from depotfs._agent import Agent
+from depotfs._client import Client, to_absolute_path
+from depotfs._file import FileReader, FileWriter
+from depotfs._local import download_file, upload_file
 
-# s3fs reads 50 MiB ahead, which makes each seek of h5py or astropy cost seconds over a wide-area link.
-READ_BLOCK_SIZE = 1 << 20
+Entry = dict[str, Any]
+
+# Each concurrent request takes a thread and up to two file descriptors.
+DEFAULT_BATCH_SIZE = 64
+WRITE_MODES = {"overwrite": "wb", "create": "xb"}
+# Options of s3fs and of fsspec's listings cache. They are accepted, and have no meaning here.
+IGNORED_OPTIONS = frozenset(
+    """anon cache_regions client_kwargs config_kwargs default_fill_cache endpoint_url fixed_upload_size key
+    listings_expiry_time local_expiry_check max_concurrency max_paths password profile requester_pays
+    s3_additional_kwargs secret session token use_listings_cache use_ssl username version_aware""".split()  # noqa: SIM905
+)
 
 
-class SmallReadCache(BlockCache):
-    """Caches blocks for small reads. A large read is one request, instead of one for each block in turn."""
+class DepotFileSystem(AsyncFileSystem):
+    """The files of a depotfs cluster.
 
-    name = "depotfs"
-
-    def _fetch(self, start: int | None, end: int | None) -> Any:
-        start, end = start or 0, self.size if end is None else min(end, self.size)
-        return self.fetcher(start, end) if end - start >= self.blocksize // 2 else super()._fetch(start, end)
-
-
-register_cache(SmallReadCache)
-
-
-class DepotFileSystem(S3FileSystem):
-    """The files of a depotfs cluster. ``depotfs:///runs/42/a.h5`` and ``depotfs://runs/42/a.h5`` are the same file.
+    ``depotfs:///runs/a``, ``depotfs://runs/a``, ``/runs/a`` and ``runs/a`` are the same file. Names in results start
+    with a slash only if the argument did, as pyarrow requires.
 
     Args:
         config: The client configuration. By default it is the one that the ``depotfs`` program uses.
         executable: The ``depotfs`` program.
         partial: Do not mark unfinished directories. By default each lists a file named ``!UNFINISHED`` that cannot be
             read, so that a recursive copy of a part of a run raises an error.
-        **kwargs: Passed to ``s3fs.S3FileSystem``.
+        default_block_size: The ``block_size`` of ``open``.
+        default_cache_type: The ``cache_type`` of ``open``.
+        **kwargs: Passed to ``fsspec.asyn.AsyncFileSystem``.
     """
 
     protocol = "depotfs"
-    root_marker = ""
 
     def __init__(
         self,
         config: str | os.PathLike[str] | None = None,
         executable: str = "depotfs",
         partial: bool = False,
+        default_block_size: int | None = None,
+        default_cache_type: str = "readahead",
         **kwargs: Any,
     ) -> None:
-        self._gateway = Gateway(executable, config, partial)
-        # A cached listing would hide what a colleague has just saved.
-        kwargs.setdefault("use_listings_cache", False)
-        super().__init__(
-            key=ACCESS_KEY,
-            secret=self._gateway.secret_key,
-            endpoint_url="http://127.0.0.1",
-            client_kwargs={"region_name": "us-east-1"},
-            config_kwargs={
-                # Without idle connections, a forked child inherits nothing that it could break for its parent.
-                "connector_args": {
-                    "socket_factory": self._gateway.create_socket,
-                    "force_close": True,
-                    "keepalive_timeout": None,
-                },
-                "max_pool_connections": 256,
-                "proxies": {},
-                "s3": {"addressing_style": "path"},
-                # The gateway verifies every byte, and the socket does not leave this machine.
-                "request_checksum_calculation": "when_required",
-                "response_checksum_validation": "when_required",
-            },
-            **kwargs,
-        )
+        if unknown := kwargs.keys() - IGNORED_OPTIONS - {"asynchronous", "loop", "batch_size"}:
+            raise TypeError(f"unknown storage options: {', '.join(sorted(unknown))}")
+        super().__init__(**kwargs | {"batch_size": kwargs.get("batch_size") or DEFAULT_BATCH_SIZE})
+        self.client = Client(Agent(executable, config), bool(partial))
+        self.default_block_size, self.default_cache_type = default_block_size, default_cache_type
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
-        stripped = super()._strip_protocol(path)
-        return stripped.lstrip("/") if isinstance(stripped, str) else stripped
-
-    @staticmethod
-    def _get_kwargs_from_urls(_url: str) -> dict[str, Any]:
-        return {}
+        if isinstance(path, list):
+            return [cls._strip_protocol(element) for element in path]
+        stripped = super()._strip_protocol(path).lstrip("/")
+        return "/" + stripped if stringify_path(path).startswith("/") else stripped
 
     @property
     def loop(self) -> asyncio.AbstractEventLoop | None:
-        """The event loop of this process. A forked child gets a new one, and a new S3 client on it."""
+        """The event loop of this process. A forked child gets a new one."""
         self._pid: int
         if self._pid != os.getpid():
-            self._pid, self._loop = os.getpid(), None if self.asynchronous else get_loop()
-            self._s3 = self.session = None
-            self._set_session_lock = asyncio.Lock()
+            self._loop, self._pid = None if self.asynchronous else get_loop(), os.getpid()
         return self._loop
 
-    def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **kwargs: Any) -> Any:
-        if mode == "rb" and block_size is None:
-            block_size = READ_BLOCK_SIZE
-            kwargs["cache_type"] = kwargs.get("cache_type") or SmallReadCache.name
-        return super()._open(path, mode=mode, block_size=block_size, **kwargs)
+    async def _call(self, operation: str, path: str, **arguments: Any) -> Any:
+        is_idempotent = operation not in ("move", "remove") and not arguments.get("exclusive")
+        call = self.client.call if is_idempotent else self.client.call_once
+        return await run_in_thread(lambda: call(operation, self._strip_protocol(path), **arguments))
+
+    # Names. Only a missing path reads as absent: the inherited methods would also hide an outage or a refusal.
+
+    async def _info(self, path: str, **_: Any) -> Entry:
+        entry = decode_entry(self._strip_protocol(path), await self._call("stat", path))
+        return entry | await self._call("stat", path, follow=True) if entry["islink"] else entry
+
+    async def _get_type(self, path: str, follow: bool) -> str | None:
+        try:
+            return str((await self._call("stat", path, follow=follow))["type"])
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.ELOOP):
+                return None
+            raise
+
+    async def _exists(self, path: str, **_: Any) -> bool:
+        return await self._get_type(path, follow=True) is not None
+
+    async def _lexists(self, path: str, **_: Any) -> bool:
+        return await self._get_type(path, follow=False) is not None
+
+    async def _isfile(self, path: str) -> bool:
+        return await self._get_type(path, follow=True) == "file"
+
+    async def _isdir(self, path: str) -> bool:
+        return await self._get_type(path, follow=True) == "directory"
+
+    async def _islink(self, path: str) -> bool:
+        return await self._get_type(path, follow=False) == "symlink"
+
+    async def _modified(self, path: str, **_: Any) -> datetime:
+        return datetime.fromtimestamp((await self._info(path))["mtime"], UTC)
+
+    async def _list_entries(self, path: str, recursive: bool = False) -> list[Entry]:
+        """Return the entry at ``path``, and then those below it."""
+
+        async def describe_target(link: Entry) -> None:
+            # Only a link to a file takes the type of its target, so that no walk follows a link.
+            try:
+                target = await self._call("stat", link["name"], follow=True)
+                link.update(target if target["type"] == "file" else {})
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.EACCES, errno.ELOOP):
+                    raise
+
+        root = self._strip_protocol(path)
+        entries = [decode_entry(root, reply) for reply in await self._call("list", root, recursive=recursive)]
+        await gather_results(describe_target, [entry for entry in entries if entry["islink"]])
+        return entries
+
+    async def _ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
+        root, *children = await self._list_entries(path)
+        entries = sorted(children, key=lambda entry: entry["name"]) if root["type"] == "directory" else [root]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    async def _find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        prefix: str = "",
+        skip_unreadable: bool = False,
+        **_: Any,
+    ) -> Any:
+        async def list_children(directory: Entry) -> list[Entry]:
+            with suppress(*[PermissionError] if skip_unreadable else []):
+                return (await self._list_entries(directory["name"]))[1:]
+            return []
+
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth is {maxdepth}, expected at least 1")
+        try:
+            root, *level = await self._list_entries(path, recursive=maxdepth is None)
+        except FileNotFoundError:
+            return {} if detail else []
+        level = [entry for entry in level if entry["name"].startswith(posixpath.join(root["name"], prefix))]
+        entries = [root, *level] if root["name"] else [*level]
+        for _depth in range(1, maxdepth or 1):
+            listings = await gather_results(list_children, [entry for entry in level if entry["type"] == "directory"])
+            if not (level := [entry for listing in listings for entry in listing]):
+                break
+            entries += level
+        found = {entry["name"]: entry for entry in entries if withdirs or entry["type"] != "directory"}
+        return dict(sorted(found.items())) if detail else sorted(found)
+
+    async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        # As in a shell, another user's private directory does not fail "/runs/*/plot.h5".
+        return await super()._glob(stringify_path(path), maxdepth, skip_unreadable=True, **kwargs)
+
+    async def _walk(self, path: str, *args: Any, **kwargs: Any) -> AsyncIterator[Any]:
+        def raise_unless_missing(error: OSError) -> None:
+            if not isinstance(error, FileNotFoundError):
+                raise error
+
+        async for level in super()._walk(path, *args, **{"on_error": raise_unless_missing} | kwargs):
+            yield level
+
+    async def _du(self, path: str, total: bool = True, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        entries = await self._find(path, maxdepth, detail=True, **kwargs)
+        sizes = {name: entry["size"] for name, entry in entries.items()}
+        return sum(sizes.values()) if total else sizes
+
+    async def _match_paths(self, patterns: Any, maxdepth: int | None = None) -> list[str]:
+        """Expand one glob pattern or several. The name of an existing entry is never taken for a pattern."""
+        paths: list[str] = []
+        for pattern in self._strip_protocol([patterns] if is_single_path(patterns) else list(patterns)):
+            is_pattern = has_magic(pattern) and not await self._lexists(pattern)
+            paths += await self._glob(pattern, maxdepth) if is_pattern else [pattern]
+        if patterns and not paths:
+            raise FileNotFoundError(errno.ENOENT, "Nothing matches", patterns)
+        return paths
+
+    async def _expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> Any:
+        paths = await self._match_paths(path, maxdepth)
+        if recursive and paths:
+            if maxdepth is not None and is_single_path(path) and paths != [self._strip_protocol(path)]:
+                maxdepth -= 1  # the pattern has taken one level
+            trees = await gather_results(lambda root: self._expand_tree(root, maxdepth), paths)
+            if not (paths := [name for tree in trees for name in tree]):
+                raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+        return sorted(set(paths))
+
+    async def _expand_tree(self, root: str, maxdepth: int | None) -> list[str]:
+        """Return what a copy of ``root`` needs. Links are followed, dangling ones are skipped, and a cycle is ELOOP."""
+        try:
+            await self._info(root)
+        except FileNotFoundError:
+            return []
+        names = [root]
+        entries = await self._find(root, maxdepth, withdirs=True, detail=True) if maxdepth != 0 else {}
+        for name, entry in entries.items():
+            if entry["type"] != "other":
+                names.append(name)
+            elif name != root:
+                depth = len(PurePosixPath(name).relative_to(root).parts)
+                names += await self._expand_tree(name, maxdepth and maxdepth - depth)
+        return names
+
+    # Contents
+
+    def _open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        autocommit: bool = True,
+        cache_options: dict[str, Any] | None = None,
+        cache_type: str | None = None,
+        **_: Any,
+    ) -> FileReader | FileWriter:
+        path, block_size = self._strip_protocol(path), block_size or self.default_block_size
+        if mode == "rb":
+            cache_type = cache_type or self.default_cache_type
+            options = {"block_size": block_size, "cache_type": cache_type, "cache_options": cache_options}
+            return FileReader(self, self.client.open_file(path), options)
+        if mode == "xb":  # the catalog checks again, atomically, when the file is closed
+            with suppress(FileNotFoundError):
+                self.client.call("stat", path)
+                raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        return FileWriter(self, path, mode, block_size=block_size, autocommit=autocommit)
+
+    async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> Any:
+        path = self._strip_protocol(path)
+        expected_range = (start, end - start) if start and end and 0 < start < end < 1 << 62 else ()
+        return await run_in_thread(
+            lambda: self.client.read_range(self.client.open_file(path, *expected_range), start, end)
+        )
+
+    async def _pipe_file(self, path: str, value: Any, mode: str = "overwrite", **_: Any) -> None:
+        data = value if isinstance(value, bytes) else memoryview(value).tobytes()
+        await run_in_thread(lambda: self.client.write_bytes(self._strip_protocol(path), WRITE_MODES[mode], data))
+
+    async def _get_file(self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **_: Any) -> None:
+        await run_in_thread(lambda: download_file(self.client, self._strip_protocol(rpath), lpath, callback))
+
+    async def _put_file(
+        self, lpath: str, rpath: str, callback: Callback = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
+    ) -> None:
+        path = self._strip_protocol(rpath)
+        await run_in_thread(lambda: upload_file(self.client, lpath, path, WRITE_MODES[mode], callback))
+
+    async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        await self._call("copy", path1, destination=to_absolute_path(self._strip_protocol(path2)))
+
+    # Changes to the namespace. Each file or tree is moved or removed by one atomic command.
+
+    async def _mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
+        if not create_parents:
+            await self._info(self._parent(path))
+        await self._makedirs(path)
+
+    async def _makedirs(self, path: str, exist_ok: bool = False) -> None:
+        await self._call("mkdir", path, exclusive=not exist_ok)
+
+    async def _rmdir(self, path: str) -> None:
+        await self._call("remove", path, directory=True)
+
+    async def _rm_file(self, path: str, **_: Any) -> None:
+        await self._call("remove", path)
+
+    async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+        paths = await self._match_paths(path)
+        if recursive and maxdepth is not None:
+            raise ValueError(f"maxdepth is {maxdepth}, but a tree is removed whole")
+        paths = select_outermost_paths(paths) if recursive else list(dict.fromkeys(paths))
+        await gather_results(lambda name: self._call("remove", name, recursive=bool(recursive)), paths)
+
+    async def _mv_file(self, path1: str, path2: str, into: bool = False) -> None:
+        await self._call("move", path1, destination=to_absolute_path(self._strip_protocol(path2)), into=into)
+
+    async def _mv(self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None, **_: Any) -> None:
+        """Move ``path1`` to ``path2``, or into it if that is a directory. ``"a/"`` stands for the contents of ``a``."""
+        if maxdepth is not None:
+            raise ValueError(f"maxdepth is {maxdepth}, but a tree is moved whole")
+        if not is_single_path(path2):
+            for source, destination in list(zip([path1] if is_single_path(path1) else path1, path2, strict=True)):
+                await self._mv_file(source, destination)
+            return
+        sources = select_outermost_paths(await self._match_paths(path1))
+        if is_single_path(path1) and sources == [self._strip_protocol(path1)]:
+            moves_contents = stringify_path(path1).endswith("/") and await self._isdir(path1)
+            if moves_contents or not stringify_path(path2).endswith("/"):
+                return await self._mv_file(path1, path2, into=not moves_contents)
+        names = [posixpath.basename(source) for source in sources]
+        if len(set(names)) < len(names):
+            raise FileExistsError(errno.EEXIST, "Several sources would get the same name in", path2)
+        for source, name in zip(sources, names, strict=True):
+            await self._mv_file(source, posixpath.join(self._strip_protocol(path2), name))
+
+    # fsspec derives the other blocking methods from the coroutines itself.
+    lexists = sync_wrapper(_lexists)
+    islink = sync_wrapper(_islink)
+    modified = sync_wrapper(_modified)
+    rmdir = sync_wrapper(_rmdir)
+    mv = sync_wrapper(_mv)
+
+
+def decode_entry(root: str, reply: Entry) -> Entry:
+    def decode_name(encoded: str) -> str:
+        return base64.b64decode(encoded).decode(errors="surrogateescape")
+
+    relative_path = reply.pop("relative_path", None)
+    name = posixpath.join(root, decode_name(relative_path)) if relative_path else root
+    if reply["type"] == "symlink":
+        return reply | {"name": name, "islink": True, "type": "other", "destination": decode_name(reply["destination"])}
+    return reply | {"name": name, "islink": False}
+
+
+def is_single_path(argument: Any) -> bool:
+    return isinstance(argument, str | os.PathLike)
+
+
+def select_outermost_paths(paths: list[str]) -> list[str]:
+    """Drop each path that repeats another, or lies below another."""
+    spellings = {PurePosixPath(posixpath.normpath(to_absolute_path(path))): path for path in paths}
+    return [path for key, path in spellings.items() if not any(parent in spellings for parent in key.parents)]
+
+
+async def gather_results(call: Callable[[Any], Awaitable[Any]], arguments: Iterable[Any]) -> list[Any]:
+    """Run ``call`` concurrently for each argument. An error is raised only once every call has ended."""
+    slots = asyncio.Semaphore(DEFAULT_BATCH_SIZE)
+
+    async def run_call(argument: Any) -> Any:
+        async with slots:
+            return await call(argument)
+
+    results = await asyncio.gather(*map(run_call, arguments), return_exceptions=True)
+    for result in results:
+        if isinstance(result, BaseException):
+            raise result
+    return results
+
+
+async def run_in_thread(call: Callable[[], Any]) -> Any:
+    """Like ``asyncio.to_thread``, whose executor has few threads and refuses work once the main thread has ended."""
+    future: Future[Any] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_call() -> None:
+        try:
+            future.set_result(call())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_call, daemon=True).start()
+    return await asyncio.wrap_future(future)

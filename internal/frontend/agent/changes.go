@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"errors"
+	"io"
+	"path"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+// writeFile saves the body, if that arrives whole. The query's "mode" is that of Python's open.
+func (c *call) writeFile() error {
+	mode := c.query.Get("mode")
+	destination, err := c.resolvePath(c.path, mode != "xb")
+	if err != nil {
+		return err
+	}
+	input, options := c.body, client.PutStreamOptions{}
+	options.SizeHint, _ = strconv.ParseInt(c.query.Get("size"), 10, 64) // zero if it is unknown
+	if mode != "wb" {
+		options.IfVersion = new(exnode.Version)
+	}
+	if mode == "ab" {
+		if file, err := c.Client.Open(c.ctx, destination); err == nil {
+			defer file.Close()
+			input, options.IfVersion = io.MultiReader(file, input), new(file.Entry().Version)
+			options.SizeHint += file.Entry().Size
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return c.explainTypeConflict(err, destination)
+		}
+	}
+	_, err = c.Client.PutStream(c.ctx, input, destination, options)
+	if mode == "xb" && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPrecondition)) {
+		if _, statErr := c.Client.Stat(c.ctx, destination); statErr == nil {
+			return newPathError(c.path, syscall.EEXIST)
+		}
+	}
+	return c.explainTypeConflict(err, destination)
+}
+
+// explainTypeConflict distinguishes a destination that is a directory from one that is, or lies below, a file.
+func (c *call) explainTypeConflict(err error, destination string) error {
+	if !errors.Is(err, client.ErrPrecondition) {
+		return err
+	}
+	if entry, _ := c.Client.Stat(c.ctx, destination); entry.Type == exnode.TypeDirectory {
+		return errnoError{syscall.EISDIR, err}
+	}
+	return errnoError{syscall.ENOTDIR, err}
+}
+
+// copyFile copies from depot to depot. For a directory, it creates an empty one.
+func (c *call) copyFile() error {
+	source, err := c.findEntry(c.path, true, c.Client.Stat)
+	if err != nil {
+		return err
+	}
+	destination, err := c.resolvePath(c.query.Get("destination"), true)
+	if err != nil || destination == source.Path {
+		return err
+	}
+	if source.Type == exnode.TypeDirectory {
+		_, err = c.Client.MakeDirectory(c.ctx, destination, nil)
+	} else if err = c.checkReadable(source); err == nil {
+		source.ModTime, source.SourceFingerprint = time.Now(), nil
+		_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: true})
+	}
+	return c.explainTypeConflict(err, destination)
+}
+
+// moveEntry renames a file, symlink or tree. With "into", a destination that is a directory receives it under its own name.
+func (c *call) moveEntry() error {
+	source, err := c.findEntry(c.path, false, c.Client.Stat)
+	if err != nil {
+		return err
+	}
+	destination, err := c.resolvePath(c.query.Get("destination"), false)
+	if err != nil || destination == source.Path {
+		return err
+	}
+	switch existing, err := c.findTarget(destination); {
+	case err != nil:
+		return err
+	case existing.Type == exnode.TypeDirectory && existing.Path != source.Path && c.query.Has("into"):
+		destination = path.Join(existing.Path, path.Base(source.Path))
+	case existing.Type == exnode.TypeDirectory:
+		destination = existing.Path
+	}
+	if destination == source.Path {
+		return nil
+	}
+	_, err = c.Client.Move(c.ctx, source.Path, destination)
+	return c.explainTypeConflict(err, destination)
+}
+
+// removeEntry moves an entry to the trash. It is unlink(2), or with "directory" rmdir(2), or with "recursive" rm -r.
+func (c *call) removeEntry() error {
+	entry, err := c.findEntry(c.path, false, c.Client.Stat)
+	switch isDirectory := entry.Type == exnode.TypeDirectory; {
+	case err != nil:
+		return err
+	case !isDirectory && c.query.Has("directory"):
+		return newPathError(c.path, syscall.ENOTDIR)
+	case isDirectory && !c.query.Has("directory") && !c.query.Has("recursive"):
+		return newPathError(c.path, syscall.EISDIR)
+	}
+	_, err = c.Client.Remove(c.ctx, entry.Path, client.RemoveOptions{Recursive: c.query.Has("recursive"), ExpectedType: entry.Type})
+	return refineError(err, client.ErrPrecondition, syscall.ENOTEMPTY)
+}
+
+// makeDirectory also creates missing parents. With "exclusive", the directory must be new.
+func (c *call) makeDirectory() error {
+	directory, err := c.resolvePath(c.path, false)
+	if err != nil {
+		return err
+	}
+	_, err = c.Client.Stat(c.ctx, directory)
+	if errors.Is(err, client.ErrNotFound) {
+		if isNew, err := c.Client.MakeDirectory(c.ctx, directory, nil); isNew || err != nil {
+			return refineError(err, client.ErrPrecondition, syscall.ENOTDIR)
+		}
+	} else if err != nil {
+		return err
+	}
+	existing, err := c.findTarget(directory)
+	if err == nil && (c.query.Has("exclusive") || existing.Type != exnode.TypeDirectory) {
+		return newPathError(c.path, syscall.EEXIST)
+	}
+	return err
+}
+
+// findTarget returns the entry that remotePath leads to, or a zero one if it leads to none.
+func (c *call) findTarget(remotePath string) (client.Entry, error) {
+	entry, err := c.findEntry(remotePath, true, c.Client.Stat)
+	if err != nil && (getErrno(err) == syscall.ENOENT || getErrno(err) == syscall.ELOOP) {
+		return client.Entry{}, nil
+	}
+	return entry, err
+}

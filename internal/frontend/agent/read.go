@@ -1,0 +1,94 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"syscall"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/exnode"
+)
+
+// handleFormat has a cluster ID, a content ID and a size. A handle names one version of a file to any
+// agent of the cluster, wherever the file is moved. It grants nothing: the managers check the reader.
+const handleFormat = "v1-%x-%d-%d"
+
+func (c *call) formatHandle(entry client.Entry) string {
+	if entry.Type != exnode.TypeFile {
+		return ""
+	}
+	return fmt.Sprintf(handleFormat, c.ClusterID, uint64(entry.Content), entry.Size)
+}
+
+func (c *call) parseHandle(handle string) (entry client.Entry, _ error) {
+	var clusterID uint64
+	if _, err := fmt.Sscanf(handle, handleFormat, &clusterID, &entry.Content, &entry.Size); err != nil || clusterID != c.ClusterID {
+		return entry, errnoError{syscall.ESTALE, fmt.Errorf("%q: handle %q is not of this cluster", c.path, handle)}
+	}
+	entry.Path, entry.Type = c.path, exnode.TypeFile
+	return entry, nil
+}
+
+func (c *call) parseRange() (offset, length int64, err error) {
+	if _, err := fmt.Sscanf(c.query.Get("range"), "%d,%d", &offset, &length); err != nil {
+		return 0, 0, fmt.Errorf("%w: range %q: %w", client.ErrInvalid, c.query.Get("range"), err)
+	}
+	return offset, length, nil
+}
+
+// openFile describes a file that the caller may read. The range is the one that it expects to read first.
+func (c *call) openFile() error {
+	offset, length, err := c.parseRange()
+	if err != nil {
+		return err
+	}
+	entry, err := c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
+		return c.Client.StatRange(ctx, remotePath, offset, length)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.checkReadable(entry); err != nil {
+		return err
+	}
+	return c.sendJSON(c.describeEntry(entry))
+}
+
+// checkReadable opens the entry, which also leaves its extents in the read cache.
+func (c *call) checkReadable(entry client.Entry) error {
+	if entry.Type == exnode.TypeDirectory {
+		return newPathError(c.path, syscall.EISDIR)
+	}
+	file, err := c.Client.OpenEntry(c.ctx, entry)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// readRange sends a range, which must lie within the file. A failure after the first
+// byte cuts the response short. The caller then asks for the rest, and so gets the error.
+func (c *call) readRange() error {
+	offset, length, err := c.parseRange()
+	if err != nil {
+		return err
+	}
+	entry, err := c.parseHandle(c.query.Get("handle"))
+	if err != nil {
+		return err
+	}
+	file, err := c.Client.OpenEntry(c.ctx, entry)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c.response.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	written, err := file.WriteRange(c.response, offset, length)
+	if err != nil && written > 0 {
+		_ = http.NewResponseController(c.response).Flush() // the caller needs the progress
+		panic(http.ErrAbortHandler)
+	}
+	return refineError(err, client.ErrNotFound, syscall.ESTALE) // zarr would take ENOENT for a chunk of zeros
+}

@@ -1,0 +1,109 @@
+"""Finds or starts the ``depotfs agent`` that does all transfers, and connects to it."""
+
+import errno
+import json
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+import threading
+
+MAX_START_ATTEMPTS = 3
+
+_start_lock = threading.Lock()
+
+
+def _reset_start_lock() -> None:
+    global _start_lock
+    _start_lock = threading.Lock()
+
+
+os.register_at_fork(after_in_child=_reset_start_lock)
+
+
+class Agent:
+    """The Go process that all processes of this user and configuration on the host share.
+
+    It runs while any connection to it is open, so this object holds one on which nothing is sent. Each request has a
+    connection of its own, which makes requests safe in threads and in forked children.
+    """
+
+    _idle_connection: socket.socket | None = None
+
+    def __init__(self, executable: str, config: str | os.PathLike[str] | None) -> None:
+        program = shutil.which(executable)
+        if program is None:
+            raise FileNotFoundError(errno.ENOENT, "The depotfs program is not on the PATH", executable)
+        self._command = [os.path.abspath(program), "agent", "--json"]
+        if config := config or os.environ.get("DEPOTFS_CONFIG"):
+            self._command += ["--config", os.path.abspath(config)]
+        self.socket_path = ""
+        self.connect().close()
+
+    def connect(self) -> socket.socket:
+        """Return a new connection. An agent that has died is started again."""
+        with _start_lock:
+            for _ in range(MAX_START_ATTEMPTS):
+                try:
+                    self._renew_idle_connection()
+                    return open_private_socket(self.socket_path)
+                except (ConnectionError, FileNotFoundError):
+                    self.socket_path = self._start_process()
+        raise OSError(errno.EIO, f"depotfs agent does not accept connections at {self.socket_path}")
+
+    def _renew_idle_connection(self) -> None:
+        if self._idle_connection is None or has_ended(self._idle_connection):
+            self._close_idle_connection()
+            self._idle_connection = open_private_socket(self.socket_path)
+
+    def _close_idle_connection(self) -> None:
+        connection, self._idle_connection = self._idle_connection, None
+        if connection is not None:
+            connection.close()
+
+    __del__ = _close_idle_connection
+
+    def _start_process(self) -> str:
+        """Return the socket's path. The command exits at once if another process has started the agent."""
+        # The shell detaches the agent from this process, and the new session from the Ctrl-C of a notebook cell.
+        with (
+            tempfile.TemporaryFile("w+") as log,
+            subprocess.Popen(
+                ["/bin/sh", "-c", '"$@" &', "sh", *self._command],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                start_new_session=True,
+            ) as shell,
+        ):
+            assert shell.stdout is not None
+            announcement: dict[str, str] = json.loads(shell.stdout.readline() or "{}")
+            if "socket" not in announcement:
+                log.seek(0)
+                raise OSError(f"{self._command[0]} agent did not start: {log.read().strip()}")
+            return announcement["socket"]
+
+
+def open_private_socket(path: str) -> socket.socket:
+    # After a clean-up of /tmp, another user could have created the directory again.
+    if os.lstat(os.path.dirname(path)).st_uid != os.geteuid():
+        raise ConnectionRefusedError(errno.ECONNREFUSED, "The directory belongs to another user", path)
+    connection = socket.socket(socket.AF_UNIX)
+    try:
+        connection.settimeout(None)  # the agent has the timeouts
+        connection.connect(path)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def has_ended(idle_connection: socket.socket) -> bool:
+    try:
+        idle_connection.recv(1, socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return False
+    except ConnectionError:
+        pass
+    return True

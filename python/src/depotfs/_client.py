@@ -1,0 +1,136 @@
+"""The requests to the agent. All of them block. ``internal/frontend/agent`` describes the protocol."""
+
+import errno
+import json
+import os
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from typing import Any
+from urllib.parse import urlencode
+
+from depotfs._agent import Agent
+
+MAX_ATTEMPTS = 3
+TRANSFER_BLOCK_SIZE = 1 << 20
+
+Bytes = bytes | bytearray | memoryview
+
+
+class AgentLostError(OSError):
+    """The agent ended during a request."""
+
+
+def to_absolute_path(path: str) -> str:
+    return "/" + path.lstrip("/")
+
+
+class Request:
+    """One request, whose body is sent in chunks. It has no effect if it is closed before ``finish``.
+
+    An argument that is False is left out of the query.
+    """
+
+    def __init__(self, agent: Agent, operation: str, path: str, **arguments: Any) -> None:
+        self._operation, self._path, self._pid = operation, to_absolute_path(path), os.getpid()
+        present = {name: value for name, value in arguments.items() if value is not False}
+        query = urlencode({"path": self._path, **present}, errors="surrogateescape")
+        self._connection = HTTPConnection("agent")
+        self._connection.auto_open = False
+        self._connection.sock = agent.connect()
+        self._connection.putrequest("POST", f"/v1/{operation}?{query}", skip_accept_encoding=True)
+        self._has_body = operation == "write"
+        if self._has_body:
+            self._connection.putheader("Transfer-Encoding", "chunked")
+        with suppress(ConnectionError):  # reading the response reports it
+            self._connection.endheaders()
+
+    def send_chunk(self, data: Bytes) -> None:
+        if self._pid != os.getpid():
+            raise OSError(errno.EBADF, "Another process has begun to write this file", self._path)
+        if not len(data):
+            return
+        try:
+            for part in (b"%x\r\n" % len(data), data, b"\r\n"):
+                self._connection.send(part)
+        except ConnectionError:
+            self.read_reply()  # raises the reason why the agent has stopped reading
+            raise
+
+    @contextmanager
+    def finish(self) -> Iterator[HTTPResponse]:
+        """End the body, and yield a successful response."""
+        try:
+            if self._has_body:
+                with suppress(ConnectionError):
+                    self._connection.send(b"0\r\n\r\n")
+            with self._connection.getresponse() as response:
+                if response.status != HTTPStatus.OK:
+                    failure = json.load(response)
+                    raise OSError(failure["errno"], failure["message"])
+                yield response
+        except (ConnectionError, HTTPException) as error:
+            message = f"depotfs agent ended during a {self._operation}, whose outcome is unknown"
+            raise AgentLostError(errno.EIO, message, self._path) from error
+        finally:
+            self.close()
+
+    def read_reply(self) -> Any:
+        with self.finish() as response:
+            return json.loads(response.read() or "null")
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+class Client:
+    """Sends requests, and repeats those that are idempotent if the agent is lost."""
+
+    def __init__(self, agent: Agent, partial: bool) -> None:
+        self.agent, self._partial = agent, partial
+
+    def call_once(self, operation: str, path: str, **arguments: Any) -> Any:
+        return Request(self.agent, operation, path, partial=self._partial, **arguments).read_reply()
+
+    def call(self, operation: str, path: str, **arguments: Any) -> Any:
+        return retry_call(lambda: self.call_once(operation, path, **arguments))
+
+    def open_file(self, path: str, offset: int = 0, length: int = 0) -> dict[str, Any]:
+        """Return the entry of the current version. The range is a hint, which saves a request to a manager."""
+        entry: dict[str, Any] = self.call("open", path, range=f"{offset},{length}")
+        return entry | {"name": path, "islink": False}
+
+    def read_blocks(self, entry: dict[str, Any], start: int, end: int, block_size: int) -> Iterator[bytes]:
+        """Yield a range of the version that ``entry`` describes. A response that is cut short is continued."""
+        failure_count = 0
+        while start < end:
+            if failure_count == MAX_ATTEMPTS:
+                raise AgentLostError(errno.EIO, f"depotfs agent ended repeatedly at offset {start}", entry["name"])
+            failure_count += 1
+            request = Request(self.agent, "read", entry["name"], handle=entry["handle"], range=f"{start},{end - start}")
+            with suppress(AgentLostError), request.finish() as response:
+                while block := response.read(block_size):
+                    start, failure_count = start + len(block), 0
+                    yield block
+
+    def read_range(self, entry: dict[str, Any], start: int | None, end: int | None) -> bytes:
+        """Return the bytes that the slice ``[start:end]`` selects."""
+        start, end, _ = slice(start, end).indices(entry["size"])
+        return b"".join(self.read_blocks(entry, start, end, end - start))
+
+    def write_file(self, path: str, mode: str, size: int, blocks: Iterable[Bytes]) -> None:
+        with closing(Request(self.agent, "write", path, mode=mode, size=size)) as request:
+            for block in blocks:
+                request.send_chunk(block)
+            request.read_reply()
+
+    def write_bytes(self, path: str, mode: str, data: Bytes) -> None:
+        retry_call(lambda: self.write_file(path, mode, len(data), [data]), is_idempotent=mode == "wb")
+
+
+def retry_call(call: Callable[[], Any], is_idempotent: bool = True) -> Any:
+    for _ in range(MAX_ATTEMPTS - 1 if is_idempotent else 0):
+        with suppress(AgentLostError):
+            return call()
+    return call()

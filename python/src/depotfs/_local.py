@@ -1,0 +1,65 @@
+"""Transfers between local and remote files."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from fsspec.callbacks import Callback
+from fsspec.utils import isfilelike
+
+from depotfs._client import TRANSFER_BLOCK_SIZE, Client, retry_call
+
+
+def download_file(client: Client, path: str, destination: Any, callback: Callback) -> None:
+    try:
+        entry = client.open_file(path)
+    except IsADirectoryError:
+        os.makedirs(destination, exist_ok=True)
+        return
+    callback.set_size(entry["size"])
+    with open_destination(destination) as output:
+        for block in client.read_blocks(entry, 0, entry["size"], TRANSFER_BLOCK_SIZE):
+            output.write(block)
+            callback.relative_update(len(block))
+
+
+@contextmanager
+def open_destination(destination: Any) -> Iterator[BinaryIO]:
+    """Open a file object, a device or a regular file. A regular file gets its name only once it is complete."""
+    if isfilelike(destination):
+        yield destination
+    elif os.path.exists(destination) and not os.path.isfile(destination):
+        with open(destination, "wb") as output:
+            yield output
+    else:
+        path = Path(destination).resolve()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        temporary_path = path.with_name(f".depotfs-{secrets.token_hex(8)}")
+        try:
+            with temporary_path.open("xb") as output:
+                if path.exists():
+                    temporary_path.chmod(path.stat().st_mode & 0o777)
+                yield output
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+
+def upload_file(client: Client, source: str, path: str, mode: str, callback: Callback) -> None:
+    def read_blocks() -> Iterator[bytes]:
+        with open(source, "rb") as local_file:
+            callback.absolute_update(0)
+            while block := local_file.read(TRANSFER_BLOCK_SIZE):
+                yield block
+                callback.relative_update(len(block))
+
+    if os.path.isdir(source):
+        client.call("mkdir", path)
+        return
+    size = os.path.getsize(source)
+    callback.set_size(size)
+    is_idempotent = mode == "wb" and os.path.isfile(source)  # a pipe cannot be read again
+    retry_call(lambda: client.write_file(path, mode, size, read_blocks()), is_idempotent)

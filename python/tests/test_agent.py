@@ -1,0 +1,91 @@
+"""The life of the shared agent."""
+
+import json
+import os
+import signal
+import socket
+import stat
+import struct
+import subprocess
+import sys
+from contextlib import ExitStack
+from itertools import count
+from pathlib import Path
+
+import pytest
+from support import ProgressHook, wait_until
+
+from depotfs import DepotFileSystem
+
+HOLDER = "import depotfs, sys; depotfs.DepotFileSystem(config=sys.argv[1]).ls('/'); print(flush=True); sys.stdin.read()"
+STREAM_LIMITS = count(100)
+
+
+@pytest.fixture
+def config(tmp_path: Path) -> Path:
+    """A configuration that differs from all others, and so has an agent of its own."""
+    original = Path.home() / ".local/share/depotfs/cluster/admin/config.json"
+    settings = json.loads(original.read_text())
+    settings.update(credentials_file=str(original.parent / settings["credentials_file"]))
+    (tmp_path / "config.json").write_text(json.dumps(settings | {"max_streams": next(STREAM_LIMITS)}))
+    return tmp_path / "config.json"
+
+
+def get_agent_pid(filesystem: DepotFileSystem) -> int:
+    with filesystem.client.agent.connect() as connection:
+        return struct.unpack("3i", connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+
+
+def kill_agent(filesystem: DepotFileSystem) -> None:
+    pid = get_agent_pid(filesystem)
+    assert b"\0agent\0" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    os.kill(pid, signal.SIGKILL)
+
+
+def count_agents(config: Path) -> int:
+    return subprocess.check_output(["ps", "-eww", "-o", "args"], text=True).count(f"agent --json --config {config}")
+
+
+def test_processes_share_one_private_agent_until_the_last_is_killed(config: Path) -> None:
+    with ExitStack() as stack:
+        command = [sys.executable, "-c", HOLDER, config]
+        holders = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for _ in range(6)]
+        for holder in holders:
+            assert stack.enter_context(holder).stdout.readline() == b"\n"
+        filesystem = DepotFileSystem(config=config, skip_instance_cache=True)
+        wait_until(lambda: count_agents(config) == 1)
+        agent_pid, socket_path = get_agent_pid(filesystem), Path(filesystem.client.agent.socket_path)
+        for holder in holders:
+            holder.kill()
+    assert stat.S_IMODE(socket_path.parent.stat().st_mode) == 0o700
+    assert get_agent_pid(filesystem) == agent_pid
+    del filesystem.client
+    wait_until(lambda: count_agents(config) == 0)
+    assert not socket_path.exists()
+
+
+def test_transfers_continue_when_the_agent_is_killed(config: Path, run_url: str, tmp_path: Path) -> None:
+    filesystem, expected = DepotFileSystem(config=config), os.urandom(8 << 20)
+    (tmp_path / "source").write_bytes(expected)
+    filesystem.put_file(tmp_path / "source", f"{run_url}/data", callback=ProgressHook(lambda: kill_agent(filesystem)))
+    with filesystem.open(f"{run_url}/data") as remote:
+        filesystem.get_file(f"{run_url}/data", tmp_path / "copy", callback=ProgressHook(lambda: kill_agent(filesystem)))
+        assert remote.read() == (tmp_path / "copy").read_bytes() == expected
+
+
+def test_streamed_write_saves_nothing_when_the_agent_is_killed(config: Path, run_url: str) -> None:
+    filesystem = DepotFileSystem(config=config)
+    with pytest.raises(OSError, match="agent ended"), filesystem.open(f"{run_url}/data", "wb", 1 << 20) as output:
+        output.write(bytes(2 << 20))
+        kill_agent(filesystem)
+    assert not filesystem.exists(f"{run_url}/data")
+
+
+def test_streamed_write_saves_nothing_when_python_is_killed(config: Path, run_url: str) -> None:
+    program = """import depotfs, os, sys
+output = depotfs.DepotFileSystem(config=sys.argv[1]).open(sys.argv[2], "wb", 1 << 20)
+output.write(bytes(2 << 20))
+os.kill(os.getpid(), 9)"""
+    assert subprocess.call([sys.executable, "-c", program, config, f"{run_url}/data"]) == -signal.SIGKILL
+    wait_until(lambda: count_agents(config) == 0)
+    assert not DepotFileSystem().exists(f"{run_url}/data")
