@@ -82,6 +82,21 @@ func combineBits(letters string) (bits uint32) {
 	return bits
 }
 
+// LimitReplacement returns the mode of a file or directory that had the mode existing, and is saved
+// again from a source with the mode requested. The group and others gain no access.
+func LimitReplacement[Mode ~uint32](requested, existing Mode, isDirectory bool) Mode {
+	allowed := existing
+	if !isDirectory {
+		allowed |= existing & 0o044 >> 2 // an execute bit opens nothing to those who may read
+	}
+	limited := requested &^ (0o077 &^ allowed)
+	// If existing did not come from this source, those who may still read keep the write bit that chmod gave them.
+	if writeBits := existing & (limited & 0o044 >> 1); limited != requested && writeBits != 0 {
+		limited |= writeBits | existing&^0o777
+	}
+	return limited
+}
+
 // Format returns the nine permission letters of mode, such as "rwxrwxrwt".
 func Format(mode fs.FileMode) string {
 	letters := mode.Perm().String()[1:]

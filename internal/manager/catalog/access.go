@@ -6,7 +6,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -28,12 +27,26 @@ const (
 	privateDirectoryMode = 0o700
 )
 
-// Access is the namespace as one caller may use it. It checks owner, group and mode along each
-// path, as POSIX does, with these exceptions. An entry's owner has every right to it, so that a
-// read-only tree can be saved, saved again and removed. But the owner of a sticky directory may merely be the
-// first who saved there. So only an entry's own owner may remove it from one, and checkNotShared applies.
-//
-// An Access is not safe for concurrent use.
+// Right is something that a user may do with an entry. Its value completes "may not" in a refusal.
+type Right string
+
+// The rights. Each implies RightReach.
+const (
+	// RightReach is to look the entry up and see its attributes.
+	RightReach Right = "reach"
+	// RightSearch is to reach the children of a directory.
+	RightSearch Right = "search"
+	// RightRead is to read a file's bytes, or to list a directory.
+	RightRead Right = "read"
+	// RightWrite is to replace a regular file and change its policy, or to add to a directory.
+	RightWrite Right = "write to"
+	// RightUnlink is to take the entry out of its directory.
+	RightUnlink Right = "remove, from a sticky directory,"
+	// RightOwn is to change the entry's group, mode and metadata.
+	RightOwn Right = "change the owner, group, mode or metadata of"
+)
+
+// Access is the namespace as one caller may use it. It is not safe for concurrent use.
 type Access struct {
 	reader  *reader
 	user    string
@@ -46,12 +59,71 @@ type Access struct {
 	directories map[string]Entry // by path; those that a lookup has passed through
 	// lastDirectory caches the last directory's path, since consecutive contents often share it.
 	lastDirectory Entry
+	// lastSearchable is a directory that the caller may search, with all above it. It spares siblings that check.
+	lastSearchable *Entry
 }
 
 // NewAccess returns the access of a caller. A nil caller is the manager itself, which has every right.
 func (r *reader) NewAccess(caller *pb.Caller) *Access {
 	return &Access{reader: r, user: caller.GetName(), isAdmin: caller == nil || caller.GetAdmin(), directories: map[string]Entry{}}
 }
+
+// Permits is the one rule for who may see or change an entry, be it live, pending or in the trash.
+//
+// It checks owner, group and mode along the entry's path, as POSIX does, with the caller's current groups. There are
+// two exceptions. An entry's owner has every right to it, so that a read-only tree can be saved again and removed.
+// And the owner of a sticky directory may merely be the first who saved there, so may not unlink other users' entries.
+func (a *Access) Permits(right Right, entry Entry) bool {
+	if a.findUnsearchableAncestor(entry) != nil {
+		return false
+	}
+	var search permission
+	if entry.IsDirectory() {
+		search = permitSearch
+	}
+	switch right {
+	case RightReach:
+		return true
+	case RightSearch:
+		return a.hasPermission(&entry, permitSearch)
+	case RightRead: // a symlink's mode means nothing
+		return !entry.IsDirectory() && !entry.IsFile() || a.hasPermission(&entry, permitRead|search)
+	case RightWrite:
+		return a.hasPermission(&entry, permitWrite|search)
+	case RightUnlink:
+		return a.hasPermission(entry.above, permitWrite|permitSearch) && (entry.above.Attributes.GetMode()&stickyBit == 0 || a.IsOwner(entry.Owner))
+	case RightOwn:
+		return a.IsOwner(entry.Owner)
+	default:
+		return false
+	}
+}
+
+// Check is Permits with CodePermissionDenied for a refusal, which names the entry that causes it.
+func (a *Access) Check(right Right, entry Entry) error {
+	switch ancestor := a.findUnsearchableAncestor(entry); {
+	case ancestor != nil:
+		return a.refuse(*ancestor, string(RightSearch))
+	case a.Permits(right, entry):
+		return nil
+	case right == RightUnlink && !a.MayWrite(*entry.above):
+		return a.refuse(*entry.above, fmt.Sprintf("remove %q from", entry.Path))
+	default:
+		return a.refuse(entry, string(right))
+	}
+}
+
+// MayRead is Permits for RightRead.
+func (a *Access) MayRead(entry Entry) bool { return a.Permits(RightRead, entry) }
+
+// CheckRead is Check for RightRead.
+func (a *Access) CheckRead(entry Entry) error { return a.Check(RightRead, entry) }
+
+// MayWrite is Permits for RightWrite.
+func (a *Access) MayWrite(entry Entry) bool { return a.Permits(RightWrite, entry) }
+
+// CheckWrite is Check for RightWrite.
+func (a *Access) CheckWrite(entry Entry) error { return a.Check(RightWrite, entry) }
 
 // IsOwner reports whether the caller is the given user or an admin.
 func (a *Access) IsOwner(owner string) bool { return a.isAdmin || a.user == owner }
@@ -64,7 +136,7 @@ func (a *Access) isMember(group string) bool {
 	return slices.Contains(a.groups, group)
 }
 
-func (a *Access) hasPermission(entry Entry, required permission) bool {
+func (a *Access) hasPermission(entry *Entry, required permission) bool {
 	if a.IsOwner(entry.Owner) {
 		return true
 	}
@@ -75,11 +147,17 @@ func (a *Access) hasPermission(entry Entry, required permission) bool {
 	return granted&required == required && a.groupsErr == nil
 }
 
-func (a *Access) checkPermission(entry Entry, required permission, action string) error {
-	if a.hasPermission(entry, required) {
-		return nil
+// findUnsearchableAncestor returns the outermost directory above an entry that the caller may not search, or nil.
+func (a *Access) findUnsearchableAncestor(entry Entry) (outermost *Entry) {
+	for directory := entry.above; directory != nil && directory != a.lastSearchable; directory = directory.above {
+		if !a.hasPermission(directory, permitSearch) && directory.Owner != "" { // see listFormat2Ancestors
+			outermost = directory
+		}
 	}
-	return a.refuse(entry, action)
+	if outermost == nil {
+		a.lastSearchable = entry.above
+	}
+	return outermost
 }
 
 func (a *Access) refuse(entry Entry, action string) error {
@@ -93,46 +171,6 @@ func (a *Access) refuse(entry Entry, action string) error {
 	return reject(connect.CodePermissionDenied, "%s may not %s %q, which belongs to %s and has mode %04o", a.user, action, entry.Path, owner, entry.Attributes.GetMode())
 }
 
-// MayRead reports whether the caller may read a file's bytes, or list a directory with its entries' attributes.
-func (a *Access) MayRead(entry Entry) bool {
-	if entry.IsDirectory() {
-		return a.hasPermission(entry, permitRead|permitSearch)
-	}
-	return !entry.IsFile() || a.hasPermission(entry, permitRead)
-}
-
-// CheckRead is MayRead with CodePermissionDenied for a refusal.
-func (a *Access) CheckRead(entry Entry) error {
-	if a.MayRead(entry) {
-		return nil
-	}
-	return a.refuse(entry, "read")
-}
-
-// MayWrite reports whether the caller may replace a regular file and change its policy, or add to a directory.
-func (a *Access) MayWrite(entry Entry) bool {
-	if entry.IsDirectory() {
-		return a.hasPermission(entry, permitWrite|permitSearch)
-	}
-	return a.hasPermission(entry, permitWrite)
-}
-
-// CheckWrite is MayWrite with CodePermissionDenied for a refusal.
-func (a *Access) CheckWrite(entry Entry) error {
-	if a.MayWrite(entry) {
-		return nil
-	}
-	return a.refuse(entry, "write to")
-}
-
-// checkOwner rejects an action that is reserved to the entry's owner.
-func (a *Access) checkOwner(entry Entry, action string) error {
-	if a.IsOwner(entry.Owner) {
-		return nil
-	}
-	return a.refuse(entry, action)
-}
-
 // checkNotShared reserves an action on an entry to admins if that is a directory with the mode of an implicit
 // parent and holds entries of other users than its owner. They rely on its path and mode as on those of /tmp.
 func (a *Access) checkNotShared(entry Entry, action string) error {
@@ -144,132 +182,4 @@ func (a *Access) checkNotShared(entry Entry, action string) error {
 		return err
 	}
 	return reject(connect.CodePermissionDenied, "%s may not %s %q: it has mode %04o and is shared with other users, so only an admin can", a.user, action, entry.Path, sharedDirectoryMode)
-}
-
-// checkUnlink rejects taking child out of parent.
-func (a *Access) checkUnlink(parent, child Entry) error {
-	if !a.MayWrite(parent) {
-		return a.refuse(parent, fmt.Sprintf("remove %q from", child.Path))
-	}
-	if parent.Attributes.GetMode()&stickyBit != 0 {
-		return a.checkOwner(child, "remove, from a sticky directory,")
-	}
-	return nil
-}
-
-// findDeepestEntry returns the entry at a canonical path, or else that of its
-// longest existing prefix. It fails at a directory that the caller may not search.
-func (a *Access) findDeepestEntry(path string, expectsDirectory bool) (Entry, error) {
-	if path == rootPath {
-		return newRootEntry(rootDirectory), nil
-	}
-	if directory, isCached := a.directories[path]; isCached {
-		return directory, nil
-	}
-	parentPath, name := splitPath(path)
-	parent, err := a.findDeepestEntry(parentPath, true)
-	if err != nil || parent.Path != parentPath || !parent.IsDirectory() {
-		return parent, err
-	}
-	if err := a.checkPermission(parent, permitSearch, "search"); err != nil {
-		return Entry{}, err
-	}
-	child, found, err := a.reader.getChild(parent, name, expectsDirectory)
-	if !found {
-		return parent, err
-	}
-	if child.IsDirectory() {
-		a.directories[path] = child
-	}
-	return child, nil
-}
-
-// GetEntry returns the entry at a canonical path. The root always exists. It
-// fails with CodePermissionDenied if the caller may not search one of the ancestors.
-func (a *Access) GetEntry(path string) (Entry, bool, error) {
-	entry, err := a.findDeepestEntry(path, false)
-	if err != nil || entry.Path != path {
-		return Entry{}, false, err
-	}
-	return entry, true, nil
-}
-
-// RequireEntry is GetEntry for a path from a request. It also fails with
-// CodeInvalidArgument if the path is not canonical, and with CodeNotFound.
-func (a *Access) RequireEntry(path string) (Entry, error) {
-	if err := ValidatePath(path); err != nil {
-		return Entry{}, err
-	}
-	entry, found, err := a.GetEntry(path)
-	if err == nil && !found {
-		err = reject(connect.CodeNotFound, "%q does not exist", path)
-	}
-	return entry, err
-}
-
-// getParent returns the directory of an entry that was looked up by its path.
-func (a *Access) getParent(entry Entry) (Entry, error) {
-	parentPath, _ := splitPath(entry.Path)
-	return a.findDeepestEntry(parentPath, true)
-}
-
-// RequireFile returns the saved or pending file that has a content, if the caller may read it.
-// It fails with CodeNotFound once the file has been replaced or removed.
-func (a *Access) RequireFile(id exnode.ContentID) (File, error) {
-	content, err := a.reader.RequireContent(id)
-	if err != nil {
-		return File{}, err
-	}
-	if content.IsPending() {
-		return File{Content: content}, a.CheckReadPending(content)
-	}
-	entry, err := a.requireEntryOf(content)
-	if err != nil {
-		return File{}, err
-	}
-	return NewFile(entry, content), a.CheckRead(entry)
-}
-
-// requireEntryOf returns the entry of a saved content.
-func (a *Access) requireEntryOf(content Content) (Entry, error) {
-	if cached := a.lastDirectory; cached.Directory == content.directory && a.directories[cached.Path].Directory == cached.Directory {
-		return a.RequireEntry(joinPath(cached.Path, content.name))
-	}
-	path, isLive, err := a.reader.GetContentPath(content)
-	if err != nil {
-		return Entry{}, err
-	}
-	if !isLive {
-		return Entry{}, newRemovedContentError(content.ID)
-	}
-	entry, err := a.RequireEntry(path)
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		// The caller knows only the ID, and the usual message would reveal a path.
-		err = reject(connect.CodePermissionDenied, "%s may not search a directory above content %d", a.user, content.ID)
-	}
-	if err == nil {
-		a.lastDirectory, err = a.getParent(entry)
-	}
-	return entry, err
-}
-
-// CheckReadPending rejects a caller who could not list and read the file if it were saved now.
-// Its commit may keep the mode of the file that it replaces, so the caller must be allowed to read that too.
-func (a *Access) CheckReadPending(content Content) error {
-	if a.IsOwner(content.Owner) {
-		return nil
-	}
-	parent, err := a.getParent(Entry{Path: content.Path})
-	var replaced Entry
-	if err == nil {
-		replaced, _, err = a.GetEntry(content.Path)
-	}
-	if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
-		return err
-	}
-	entry := Entry{Owner: content.Owner, Group: parent.Group, Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, Mode: content.pendingMode}}
-	if err != nil || !a.MayRead(parent) || !a.MayRead(entry) || !a.MayRead(replaced) {
-		return reject(connect.CodePermissionDenied, "%s may not read content %d, which %s is saving", a.user, content.ID, content.Owner)
-	}
-	return nil
 }

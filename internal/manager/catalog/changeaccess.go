@@ -81,8 +81,7 @@ func (t *transaction) checkAccessChange(request *pb.ChangeAccessRequest) error {
 
 // changeEntryAccess writes nothing if it fails with CodePermissionDenied.
 func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessRequest) error {
-	const action = "change the owner, group or mode of"
-	if err := t.access.checkOwner(entry, action); err != nil {
+	if err := t.access.Check(RightOwn, entry); err != nil {
 		return err
 	}
 	updated := entry
@@ -93,10 +92,13 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 	if entry.IsFile() || entry.IsDirectory() {
 		updated.Attributes.Mode = applyModeChanges(entry.Attributes.GetMode(), entry.IsDirectory(), request.GetModeChanges())
 	}
-	if updated.Owner == entry.Owner && updated.Group == entry.Group && updated.Attributes.GetMode() == entry.Attributes.GetMode() {
+	if len(request.GetModeChanges()) > 0 {
+		updated.modePendingFrom = 0
+	}
+	if updated.getProtection() == entry.getProtection() {
 		return nil
 	}
-	if err := t.access.checkNotShared(entry, action); err != nil {
+	if err := t.access.checkNotShared(entry, "change the owner, group or mode of"); err != nil {
 		return err
 	}
 	if entry.IsFile() {

@@ -98,15 +98,12 @@ func (s *fileSaver) commitAttributes(path string, commit *pb.FileCommit) error {
 	if commit.GetIsReceipt() {
 		return s.issueReceipt(*existing, content, entry.Attributes.GetSourceFingerprint())
 	}
-	updated := *existing
-	updated.Attributes = proto.CloneOf(entry.Attributes)
-	if !s.mayModify(existing.Owner) {
-		updated.Attributes.Mode = existing.Attributes.GetMode() // only the owner changes it
-	}
 	content.Version = s.revision
 	s.setRetention(&content, s.upload.Policy.Retention, content)
 	s.writeContent(&content)
-	s.updateEntry(*existing, updated)
+	if _, err := s.updateAttributes(*existing, entry.Attributes); err != nil {
+		return err
+	}
 	return s.confirmName(s.upload, destination.ancestor, existing.name)
 }
 

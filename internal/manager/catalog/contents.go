@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"fmt"
-
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
@@ -90,15 +88,6 @@ func (r *reader) GetContentPath(content Content) (path string, isLive bool, err 
 		return "", false, err
 	}
 	return joinPath(parentPath, content.name), true, err
-}
-
-// DescribeContentPath is GetContentPath for a report, which also covers the contents in the trash.
-func (r *reader) DescribeContentPath(content Content) (string, error) {
-	path, isLive, err := r.GetContentPath(content)
-	if !isLive {
-		path = fmt.Sprintf("(content %d in the trash)", content.ID)
-	}
-	return path, err
 }
 
 // allocateContentID returns an unused ID. IDs keep up with the revision, which

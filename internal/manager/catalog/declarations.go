@@ -121,7 +121,7 @@ func (s *fileSaver) deleteVanishedDirectory(directory Entry) error {
 		return err
 	}
 	record, err := s.editMark(markID{s.upload.ID, directory.Directory})
-	if err := cmp.Or(err, s.access.checkRemoveFromParent(directory)); err != nil || record.GetMissingCount() > 0 {
+	if err := cmp.Or(err, s.access.Check(RightUnlink, directory)); err != nil || record.GetMissingCount() > 0 {
 		return err
 	}
 	return cmp.Or(s.clearMark(directory.Directory, s.upload.ID), s.reviewMarks(directory.parent), s.recordRemoval(directory, ""), s.deleteEntry(directory))

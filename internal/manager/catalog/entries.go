@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
@@ -30,11 +31,19 @@ type Entry struct {
 
 	parent DirectoryID
 	name   string
+	// modePendingFrom is the upload that created the directory and has yet to send its mode, or anyUpload.
+	modePendingFrom UploadID
+
+	// above is the directory through which the entry was reached, or that held it before it went to the trash.
+	// It is nil for the root. Children of a directory point to its self.
+	above, self *Entry
 }
 
 // newRootEntry returns the entry of a directory that has no parent, and so no row.
 func newRootEntry(id DirectoryID) Entry {
-	return Entry{Path: rootPath, Directory: id, Attributes: newDirectoryAttributes(sharedDirectoryMode)}
+	root := &Entry{Path: rootPath, Directory: id, Attributes: newDirectoryAttributes(sharedDirectoryMode)}
+	root.self = root
+	return *root
 }
 
 func newDirectoryAttributes(mode uint32) *pb.Attributes {
@@ -69,6 +78,24 @@ func (e Entry) placeBelow(parent Entry) Entry {
 	e.Path, e.parent = joinPath(parent.Path, e.name), parent.Directory
 	e.LinkRevision = max(e.LinkRevision, parent.LinkRevision)
 	e.Revision = max(e.Revision, e.LinkRevision)
+	return e.withParent(parent.self)
+}
+
+// withParent links the entry to the directories whose permissions apply to it.
+func (e Entry) withParent(parent *Entry) Entry {
+	if e.above = parent; e.IsDirectory() {
+		e.self = new(Entry)
+		*e.self = e
+	}
+	return e
+}
+
+// withMode leaves the attributes of the receiver unchanged.
+func (e Entry) withMode(mode uint32) Entry {
+	if mode != e.Attributes.GetMode() {
+		e.Attributes = proto.CloneOf(e.Attributes)
+		e.Attributes.Mode = mode
+	}
 	return e
 }
 
@@ -115,6 +142,8 @@ func decodeEntryRecord(value []byte) (Entry, error) {
 		Content:      exnode.ContentID(record.GetContentId()),
 		Size:         record.GetSize(),
 		Directory:    DirectoryID(record.GetDirectoryId()),
+
+		modePendingFrom: UploadID(record.GetModePendingFrom()),
 	}, err
 }
 
@@ -129,7 +158,7 @@ func (t *transaction) setEntryRow(entry Entry) {
 		DirectoryId: uint64(entry.Directory),
 	}
 	if entry.IsDirectory() {
-		record.LinkRevision = uint64(entry.LinkRevision)
+		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)
 	}
 	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), record)
 }

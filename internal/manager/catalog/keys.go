@@ -11,6 +11,7 @@ import (
 const (
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID
+	tableTombstone    = 'F' // period, path of a directory that was moved or removed -> EntryRecord
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableMark         = 'M' // upload, directory -> MarkRecord
 	tableMissing      = 'O' // upload, directory, declared name

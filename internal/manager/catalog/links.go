@@ -46,11 +46,10 @@ func (t *transaction) updateEntry(previous, updated Entry) {
 	if !updated.IsDirectory() {
 		return
 	}
+	t.access.updateDirectory(updated)
 	if previous.Attributes.GetMode() == updated.Attributes.GetMode() && previous.Owner == updated.Owner && previous.Group == updated.Group {
-		t.access.directories[updated.Path] = updated
 		return
 	}
-	clear(t.access.directories)
 	t.recordChange(Change{Kind: TreeExposed, Path: updated.Path})
 }
 

@@ -31,14 +31,15 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 		}
 	}
 	totals, err := t.countTree(source)
-	if err := cmp.Or(err, t.access.checkRemoveFromParent(source), t.access.checkNotShared(source, "move")); err != nil {
+	if err := cmp.Or(err, t.access.Check(RightUnlink, source), t.access.checkNotShared(source, "move")); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(t.checkPathLengths(source, destinationPath), t.abortUploadsInto(source)); err != nil {
 		return nil, err
 	}
 	mover := treeMover{transaction: t, replacesFile: !source.IsDirectory()}
-	return &pb.MoveResponse{Entries: totals.CountEntries()}, mover.moveEntry(source, destinationPath)
+	err = mover.moveEntry(source, destinationPath)
+	return &pb.MoveResponse{Entries: totals.CountEntries(), RestrictedEntries: t.restrictedCount}, err
 }
 
 // countTree counts an entry and its descendants.
@@ -76,6 +77,7 @@ type treeMover struct {
 }
 
 func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
+	m.writeTombstone(source)
 	destination, err := m.findTarget(destinationPath)
 	switch existing := destination.existing; {
 	case err != nil:
@@ -88,7 +90,7 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 	case !m.replacesFile:
 		return reject(connect.CodeFailedPrecondition, "%q already exists", destinationPath)
 	default:
-		if err := cmp.Or(m.access.checkUnlink(destination.ancestor, *existing), m.moveToTrash(*existing, true)); err != nil {
+		if err := cmp.Or(m.access.Check(RightUnlink, *existing), m.moveToTrash(*existing, true)); err != nil {
 			return err
 		}
 	}
@@ -98,7 +100,12 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 // attachEntry moves an entry, which may be in the trash, to a target that is unused by now.
 func (t *transaction) attachEntry(entry Entry, destination target) error {
 	_, name := splitPath(destination.path)
-	moved, err := t.relinkEntry(entry, t.createParents(destination, entry.Attributes.GetModTimeSeconds()), name)
+	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
+	entry, err := t.restrictMovedEntry(entry, parent)
+	if err != nil {
+		return err
+	}
+	moved, err := t.relinkEntry(entry, parent, name)
 	if err == nil {
 		t.recordArrival(moved)
 	}
@@ -110,13 +117,15 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 	if err := m.access.CheckRead(source); err != nil {
 		return err
 	}
-	for child, err := range m.scanChildren(source, "") {
+	// The children's names go too, so a class that may search source but not list it counts as excluded.
+	mode := source.Attributes.GetMode()
+	for child, err := range m.scanChildren(source.withMode(mode&^(^mode>>2&0o011)).withParent(source.above), "") {
 		m.mergedCount++
 		if m.mergedCount > maxMergedEntries {
 			return reject(connect.CodeFailedPrecondition, "%q exists, and a move merges at most %d entries into existing directories", destination.Path, maxMergedEntries)
 		}
 		if err == nil {
-			err = m.access.checkUnlink(source, child)
+			err = m.access.Check(RightUnlink, child)
 		}
 		if err == nil {
 			err = m.moveEntry(child, joinPath(destination.Path, child.name))

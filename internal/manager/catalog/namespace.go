@@ -3,12 +3,10 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -18,6 +16,8 @@ type target struct {
 	ancestor Entry  // the parent, or the deepest ancestor that exists
 	existing *Entry // what is at path now, or nil
 	unlinked *Entry // what was at path until this command took over its extents, or nil
+
+	missingParents []Entry // between ancestor and path, as createParents will create them
 }
 
 // findTarget looks up a canonical path. If it is unused, the caller must be allowed to create it.
@@ -34,7 +34,8 @@ func (t *transaction) findTarget(path string) (target, error) {
 	case !t.access.MayWrite(deepest):
 		return target{}, t.access.refuse(deepest, fmt.Sprintf("create %q in", path))
 	default:
-		return target{path: path, ancestor: deepest}, nil
+		missingParents, err := t.planParents(deepest, path)
+		return target{path: path, ancestor: deepest, missingParents: missingParents}, err
 	}
 }
 
@@ -51,8 +52,8 @@ func (t *transaction) findCommitTarget(path string, fileType pb.FileType) (targe
 		err = t.checkFormat1Owner(*existing)
 	case existing.IsFile() && fileType == pb.FileType_FILE_TYPE_FILE:
 		err = t.access.CheckWrite(*existing)
-	case !t.access.IsOwner(existing.Owner):
-		err = t.access.checkUnlink(found.ancestor, *existing) // a symlink's mode means nothing
+	case !t.access.Permits(RightOwn, *existing):
+		err = t.access.Check(RightUnlink, *existing) // a symlink's mode means nothing
 	}
 	return found, err
 }
@@ -64,69 +65,47 @@ func newTypeConflictError(existing Entry) error {
 	return reject(connect.CodeFailedPrecondition, "%q is not a directory; remove it first", existing.Path)
 }
 
-// createParents creates the missing ancestors of a target with the given modification time, and returns its parent.
-func (t *transaction) createParents(destination target, modTimeSeconds int64) Entry {
-	parent := destination.ancestor
-	for {
-		name, _, isAncestor := strings.Cut(strings.TrimPrefix(destination.path, parent.SortKey()), "/")
-		if !isAncestor {
-			return parent
-		}
-		attributes := newDirectoryAttributes(t.chooseParentMode(joinPath(parent.Path, name)))
-		attributes.ModTimeSeconds = modTimeSeconds
-		parent = t.createEntry(parent, name, Entry{Attributes: attributes, Owner: t.caller.GetName(), Group: parent.Group})
-	}
-}
-
-// chooseParentMode returns the mode of a directory that is created because something is put below it.
-func (t *transaction) chooseParentMode(path string) uint32 {
-	switch {
-	case t.isFormat1Command:
-		return format1ParentMode
-	case t.uploadedTree != "" && exnode.IsWithin(path, t.uploadedTree), path == t.privateParent:
-		return privateDirectoryMode
-	default:
-		return sharedDirectoryMode
-	}
-}
-
 // putEntry writes the caller's new entry at the result of findCommitTarget, and returns it. A replaced file
 // goes to the trash. An existing directory stays, and takes the new attributes only from its owner.
 func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	existing := destination.existing
 	if existing != nil && existing.IsDirectory() {
-		return t.updateDirectoryAttributes(*existing, entry.Attributes)
+		return t.updateAttributes(*existing, entry.Attributes)
 	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
 	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
-	if replaced := cmp.Or(existing, destination.unlinked); replaced != nil {
+	replaced := cmp.Or(existing, destination.unlinked)
+	if replaced != nil {
 		entry.Group = replaced.Group
 	}
-	if existing != nil {
-		if err := t.discardReplacedEntry(*existing, entry); err != nil {
-			return Entry{}, err
-		}
+	entry, err := t.restrictSavedEntry(entry, destination.path, parent, replaced)
+	if err == nil && existing != nil {
+		err = t.discardReplacedEntry(*existing, entry)
+	}
+	if err != nil {
+		return Entry{}, err
 	}
 	_, name := splitPath(destination.path)
 	return t.createEntry(parent, name, entry), nil
 }
 
-// updateDirectoryAttributes keeps the mode of a sticky directory that holds other users' entries. Its owner may merely
-// be the first who saved there, and a local directory's mode would lock the others out and expose their entries to removal.
-func (t *transaction) updateDirectoryAttributes(existing Entry, attributes *pb.Attributes) (Entry, error) {
-	if existing.Path == rootPath || !t.mayModify(existing.Owner) {
-		return existing, nil
+// updateAttributes gives an existing file or directory the attributes from a client. Only its owner changes a mode, or anything of a directory.
+func (t *transaction) updateAttributes(existing Entry, attributes *pb.Attributes) (updated Entry, err error) {
+	isModeFixed := existing.Path == rootPath || !t.mayModify(existing.Owner)
+	if existing.IsDirectory() {
+		if isModeFixed {
+			return existing, nil
+		}
+		if isModeFixed, err = t.hasFixedMode(existing); err != nil {
+			return existing, err
+		}
 	}
-	updated := existing
-	updated.Attributes = proto.CloneOf(attributes)
-	if mode := existing.Attributes.GetMode(); mode&stickyBit != 0 && !t.isFormat1Command {
-		directory, err := t.getDirectory(existing.Directory)
-		if err != nil {
-			return Entry{}, err
-		}
-		if directory.summary.hasOtherOwner(existing.Owner) {
-			updated.Attributes.Mode = mode
-		}
+	updated = existing
+	updated.Attributes, updated.modePendingFrom = attributes, 0
+	if isModeFixed {
+		updated = updated.withMode(existing.Attributes.GetMode())
+	} else if updated, err = t.restrictSavedEntry(updated, existing.Path, *existing.above, &existing); err != nil {
+		return existing, err
 	}
 	t.updateEntry(existing, updated)
 	return updated, nil

@@ -51,7 +51,7 @@ func (t *transaction) moveToNumberedName(entry Entry) error {
 	for version := uint64(entry.Revision); ; version++ {
 		path := fingerprint.FormatNumberedName(entry.Path, version)
 		numbered, err := t.findTarget(path)
-		if err := cmp.Or(ValidatePath(path), err, t.access.checkRemoveFromParent(entry)); err != nil {
+		if err := cmp.Or(ValidatePath(path), err, t.access.Check(RightUnlink, entry)); err != nil {
 			return err
 		} else if numbered.existing != nil {
 			continue
@@ -87,7 +87,7 @@ func (s *fileSaver) renameEntry(oldPath, newPath string) error {
 
 // checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.
 func (s *fileSaver) checkDetachable(entry Entry) error {
-	if err := cmp.Or(s.propagateChanges(), s.access.checkRemoveFromParent(entry), s.access.checkNotShared(entry, "move")); err != nil || !entry.IsDirectory() {
+	if err := cmp.Or(s.propagateChanges(), s.access.Check(RightUnlink, entry), s.access.checkNotShared(entry, "move")); err != nil || !entry.IsDirectory() {
 		return err
 	}
 	marks, err := s.access.ListMarksAt(entry.Path)

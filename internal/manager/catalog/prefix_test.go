@@ -34,9 +34,8 @@ func TestAppendTakesOverTheExtentsOfTheReplacedFile(t *testing.T) {
 func TestAppendNeedsAWholeHealthyPrefixOfTheCallersFile(t *testing.T) {
 	s := startSession(t)
 	older := s.mustSaveFile(catalogtest.NewFile("/log", 2))
-	writable := catalogtest.NewFile("/log", 2)
-	writable.Commit.Attributes.Mode = 0o622
-	saved := s.mustSaveFile(writable)
+	saved := s.mustSaveFile(catalogtest.NewFile("/log", 2))
+	require.NoError(t, s.changeAccess(&pb.ChangeAccessRequest{Path: []byte("/log"), ModeChanges: newModeAssignment(0o622)}))
 	inside, overlapping := newAppend(saved, 2, 2), newAppend(saved, 2, 3)
 	inside.Commit.PrefixLength--
 	overlapping.Extents = append(overlapping.Extents, catalogtest.NewExtent(1, 1, 2, 3))

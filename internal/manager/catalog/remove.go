@@ -27,6 +27,7 @@ func (t *transaction) removeTree(request *pb.RemoveRequest) (*pb.RemoveResponse,
 	if err := cmp.Or(err, t.abortUploadsInto(root), t.recordRemoval(root, "")); err != nil {
 		return nil, err
 	}
+	t.writeTombstone(root)
 	if request.GetPurge() {
 		err = t.purgeEntry(root)
 	} else {
@@ -43,19 +44,11 @@ func (a *Access) PlanRemoval(root Entry, request *pb.RemoveRequest) (*pb.RemoveR
 	if err := a.reader.checkRemovalConditions(root, request); err != nil {
 		return nil, err
 	}
-	if err := a.checkRemoveFromParent(root); err != nil {
+	if err := a.Check(RightUnlink, root); err != nil {
 		return nil, err
 	}
 	totals, err := a.reader.countTree(root)
 	return &pb.RemoveResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes}, cmp.Or(err, a.checkRemoveDescendants(root))
-}
-
-func (a *Access) checkRemoveFromParent(entry Entry) error {
-	parent, err := a.getParent(entry)
-	if err != nil {
-		return err
-	}
-	return a.checkUnlink(parent, entry)
 }
 
 func (r *reader) checkRemovalConditions(root Entry, request *pb.RemoveRequest) error {
@@ -94,7 +87,7 @@ func (a *Access) checkRemoveDescendants(root Entry) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(a.checkUnlink(root, child), a.checkRemoveDescendants(child)); err != nil {
+		if err := cmp.Or(a.Check(RightUnlink, child), a.checkRemoveDescendants(child)); err != nil {
 			return err
 		}
 	}

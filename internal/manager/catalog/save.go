@@ -61,13 +61,11 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
-	if upload.isTree() {
-		t.uploadedTree = upload.Root
-	}
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
 		result := &pb.FileResult{}
+		t.saving = savedFile{upload, update.GetClosedBits(), result}
 		if err := saver.saveFile(update, result); errors.Is(err, rowstore.ErrStorage) {
 			return nil, err
 		} else if err != nil {
@@ -174,7 +172,7 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 	}
 	content.Policy = s.upload.getFilePolicy(update)
 	if update.PendingMode != nil {
-		content.pendingMode = update.GetPendingMode() & modeMask
+		content.pendingMode = update.GetPendingMode() & modeMask &^ update.GetClosedBits()
 	}
 	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
 	if err != nil {

@@ -22,14 +22,14 @@ type transaction struct {
 	space    *pb.ClusterSpace // the proposer's estimate, if the command can take depot space
 	writeErr error            // the first failed write, which commit returns
 
-	ownsDepots       bool    // the depot table is already a private copy
-	access           *Access // of the caller
-	isFormat1Command bool    // see format1.go
-	format1Space     *pb.Format1Space
-	uploadedTree     string // the root of the tree upload whose files the command saves, if any
-	// privateParent is a directory that has to be private if a restore creates it again.
-	privateParent string
-	treeChanges   map[DirectoryID]*treeChange
+	ownsDepots        bool    // the depot table is already a private copy
+	access            *Access // of the caller
+	isFormat1Command  bool    // see format1.go
+	format1Space      *pb.Format1Space
+	saving            savedFile
+	restrictedCount   int64            // of the moved or restored entries whose mode became stricter
+	formerDirectories map[string]Entry // caches findFormerDirectory
+	treeChanges       map[DirectoryID]*treeChange
 
 	// commit writes each of these once, however often the command changed it.
 	changedDepotUsage map[DepotNumber]DepotUsage
@@ -47,6 +47,7 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 		reader:            reader{rows: rowstore.Reader{Source: batch}, state: s.state, changedDirectories: map[DirectoryID]*Directory{}, storedDirectories: map[DirectoryID]*Directory{}},
 		batch:             batch,
 		caller:            caller,
+		formerDirectories: map[string]Entry{},
 		treeChanges:       map[DirectoryID]*treeChange{},
 		changedDepotUsage: map[DepotNumber]DepotUsage{},
 		frees:             map[DepotNumber][]byte{},

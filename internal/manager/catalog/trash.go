@@ -32,17 +32,21 @@ func (t *transaction) allocateTrashID() TrashID {
 // policies, and are renewed and repaired like any other.
 type TrashItem struct {
 	ID          TrashID
-	Entry       Entry // its Path is the one that it had
+	Entry       Entry // it has its former path and ancestors, and the revision of its removal
 	RemovedBy   string
 	RemovedAt   Time
 	Overwritten bool
+	// SavedRevision is that of the entry's last change before its removal, or zero if it is unknown.
+	SavedRevision Revision
+}
 
-	privateAncestor string // the outermost directory above the entry that others could not read, if any
+func (s Settings) getTrashRetention() time.Duration {
+	return trashWindows * min(s.RepairWindow, time.Duration(1<<62)/trashWindows)
 }
 
 // GetExpiryTime returns when the item is purged at the latest.
 func (i TrashItem) GetExpiryTime(settings Settings) Time {
-	return i.RemovedAt.Add(trashWindows * min(settings.RepairWindow, time.Duration(1<<62)/trashWindows))
+	return i.RemovedAt.Add(settings.getTrashRetention())
 }
 
 func encodeTrashKey(name string) key { return newKey(tableTrash).withString(name) }
@@ -52,46 +56,37 @@ func encodeTrashPathKey(path, name string) key {
 }
 
 func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
-	privateAncestor, err := findPrivateAncestor(entry.Path, rootPath, t.access.GetEntry)
-	if err != nil {
-		return err
-	}
 	id := t.allocateTrashID()
-	t.setMessage(encodeTrashKey(id.getName()), &pb.TrashRecord{
-		Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten,
-		PrivateAncestor: []byte(privateAncestor),
-	})
+	record := &pb.TrashRecord{Id: uint64(id), Path: []byte(entry.Path), RemovedBy: t.caller.GetName(), RemovalTime: int64(t.time), Overwritten: isOverwritten}
+	if t.predatesFormat(3) {
+		record.PrivateAncestor = []byte(findFormat2PrivateAncestor(entry))
+	} else {
+		record.Ancestors, record.SavedRevision = encodeAncestors(entry.above), uint64(entry.Revision)
+	}
+	t.setMessage(encodeTrashKey(id.getName()), record)
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
-	_, err = t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
+	_, err := t.relinkEntry(entry, newRootEntry(trashDirectory), id.getName())
 	return err
 }
 
-// findPrivateAncestor returns the outermost directory below top and above path that others may not read, or "".
-func findPrivateAncestor(path, top string, getEntry func(path string) (Entry, bool, error)) (outermost string, err error) {
-	const publicBits = uint32(permitRead | permitSearch)
-	for path, _ = splitPath(path); path != top; path, _ = splitPath(path) {
-		directory, found, err := getEntry(path)
-		if err != nil {
-			return "", err
-		}
-		if found && directory.Attributes.GetMode()&publicBits != publicBits {
-			outermost = path
-		}
-	}
-	return outermost, nil
+// selectDescendant returns the part of an item that was at a relative path, which may be empty, below it.
+func (r *reader) selectDescendant(item TrashItem, relativePath string) (_ TrashItem, found bool, err error) {
+	item.Entry, found, err = r.getDescendant(item.Entry, relativePath)
+	return item, found, err
 }
 
-// selectDescendant returns the part of an item that was at a path below it.
-func (r *reader) selectDescendant(item TrashItem, path string) (_ TrashItem, found bool, err error) {
-	root := item.Entry
-	getEntry := func(path string) (Entry, bool, error) {
-		return r.getDescendant(root, strings.TrimPrefix(path[len(root.Path):], "/"))
+// findTrashItemOf returns the part of an item that has a content.
+func (r *reader) findTrashItemOf(content Content) (TrashItem, bool, error) {
+	top, parentPath, err := r.getDirectoryPath(content.directory)
+	if top != trashDirectory {
+		return TrashItem{}, false, err
 	}
-	if item.Entry, found, err = getEntry(path); found && item.privateAncestor == "" {
-		parentPath, _ := splitPath(root.Path)
-		item.privateAncestor, err = findPrivateAncestor(path, parentPath, getEntry)
+	name, relativePath, _ := strings.Cut(joinPath(parentPath, content.name)[1:], "/")
+	item, err := r.requireTrashItem(name)
+	if err != nil {
+		return TrashItem{}, false, err
 	}
-	return item, found, err
+	return r.selectDescendant(item, relativePath)
 }
 
 // forgetTrashItem deletes the records of an item whose entry is leaving the trash.
@@ -108,9 +103,14 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 		err = rowstore.WrapError(fmt.Errorf("trash item %s lacks its record or its entry", name))
 	}
 	entry.Path = string(record.GetPath())
+	ancestors := record.GetAncestors()
+	if len(ancestors) == 0 {
+		ancestors = listFormat2Ancestors(string(record.GetPrivateAncestor()))
+	}
+	entry = entry.withParent(decodeAncestors(entry.Path, ancestors))
 	return TrashItem{
 		ID: TrashID(record.GetId()), Entry: entry, RemovedBy: record.GetRemovedBy(), RemovedAt: Time(record.GetRemovalTime()), Overwritten: record.GetOverwritten(),
-		privateAncestor: string(record.GetPrivateAncestor()),
+		SavedRevision: Revision(record.GetSavedRevision()),
 	}, err
 }
 
@@ -142,7 +142,7 @@ func (r *reader) ScanTrash(path, cursor string) Scan[TrashItem] {
 
 // MayRestore reports whether the caller may see and restore an item.
 func (a *Access) MayRestore(item TrashItem) bool {
-	return a.IsOwner(item.Entry.Owner) || a.user == item.RemovedBy
+	return (a.IsOwner(item.Entry.Owner) || a.user == item.RemovedBy) && (a.Permits(RightReach, item.Entry) || a.reader.predatesFormat(3))
 }
 
 // ScanNestedTrash iterates over the entries that were at a canonical path when one of
@@ -153,7 +153,7 @@ func (a *Access) ScanNestedTrash(path string) Scan[TrashItem] {
 			for item, err := range a.reader.scanTrashKeys(rowstore.WithPrefix(encodeTrashPathKey(ancestor, ""))) {
 				found := false
 				if err == nil {
-					item, found, err = a.reader.selectDescendant(item, path)
+					item, found, err = a.reader.selectDescendant(item, path[len(ancestor)+1:])
 				}
 				if (err != nil || found && a.MayRestore(item)) && !yield(item, err) || err != nil {
 					return
@@ -196,6 +196,9 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if err == nil && destination.existing != nil {
 		err = reject(connect.CodeAlreadyExists, "%q exists; move it away, or restore to another path", destinationPath)
 	}
+	if err == nil && destinationPath != path && !t.predatesFormat(3) {
+		err = t.access.checkNotShared(item.Entry, "restore, to another path,")
+	}
 	totals, countErr := t.countTree(item.Entry)
 	if err := cmp.Or(err, countErr, t.checkPathLengths(item.Entry, destinationPath)); err != nil {
 		return nil, err
@@ -203,13 +206,16 @@ func (t *transaction) restoreTrash(request *pb.RestoreTrashRequest) (*pb.Restore
 	if item.Entry.parent == trashDirectory {
 		t.forgetTrashItem(item)
 	}
-	t.privateParent = item.privateAncestor
+	if t.predatesFormat(3) {
+		item.Entry.above = decodeAncestors(path, listFormat2Ancestors(findFormat2PrivateAncestor(item.Entry)))
+	}
+	reviveParents(destination, item.Entry, int(request.GetDepth()))
 	if err := cmp.Or(t.attachEntry(item.Entry, destination), t.propagateChanges()); err != nil {
 		return nil, err
 	}
 	// Uploads may have been granted the space that the trash occupies.
 	err = t.admitChange(t.space, t.charges.space.live)
-	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes}, err
+	return &pb.RestoreTrashResponse{Entries: totals.CountEntries(), Bytes: totals.Bytes, RestrictedEntries: t.restrictedCount}, err
 }
 
 func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashResponse, error) {
@@ -227,7 +233,13 @@ func (t *transaction) emptyTrash(request *pb.EmptyTrashRequest) (*pb.EmptyTrashR
 	}
 	for _, item := range items {
 		// Whoever overwrote or removed someone else's file may not also take away that owner's last copy.
-		if !t.access.IsOwner(item.Entry.Owner) {
+		if !t.access.IsOwner(item.Entry.Owner) || !t.access.MayRestore(item) {
+			continue
+		}
+		if err := t.access.checkRemoveDescendants(item.Entry); ignoreRefusal(err) != nil {
+			return nil, err
+		} else if err != nil && !t.predatesFormat(3) {
+			response.KeptItems++
 			continue
 		}
 		totals, err := t.countTree(item.Entry)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/filemode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -30,15 +31,19 @@ type modelEntry struct {
 type modelTree map[string]modelEntry
 
 type modelTrashItem struct {
-	root, removedBy string
-	entries         modelTree
+	root, removedBy    string
+	entries, ancestors modelTree
 }
 
-// namespaceModel predicts whether each command succeeds, and its effect.
+// namespaceModel predicts whether each command succeeds, and its effect. Where a private directory
+// or a directory's earlier existence decides a mode, it adopts the catalog's, which exposureModel checks.
 type namespaceModel struct {
 	tree  modelTree
 	trash []modelTrashItem
 	user  string
+
+	observe func(entryPath string) modelEntry // returns the catalog's entry after the command
+	hasLeft map[string]bool                   // the paths from which a tree was moved or removed
 }
 
 // isModelMember describes the only group, "team".
@@ -94,7 +99,21 @@ func (m *namespaceModel) createParents(entryPath string) {
 	if parent := path.Dir(entryPath); !m.exists(parent) {
 		m.createParents(parent)
 		m.tree[parent] = modelEntry{owner: m.user, group: m.tree[path.Dir(parent)].group, mode: 0o1777}
+		for ancestor := parent; ancestor != "/"; ancestor = path.Dir(ancestor) {
+			if observed := m.observe(parent); m.hasLeft[ancestor] && observed.owner != "" {
+				m.tree[parent] = observed
+			}
+		}
 	}
+}
+
+// withTree returns a model of another tree, as user sees it.
+func withTree(user string, parts ...modelTree) *namespaceModel {
+	model := &namespaceModel{user: user, tree: modelTree{}}
+	for _, part := range parts {
+		maps.Copy(model.tree, part)
+	}
+	return model
 }
 
 func (t modelTree) extractSubtree(root string) modelTree {
@@ -108,15 +127,29 @@ func (t modelTree) extractSubtree(root string) modelTree {
 	return subtree
 }
 
-func (m *namespaceModel) insertSubtree(subtree modelTree, root, destination string) {
+// insertSubtree moves a subtree that was at root in former. It fails if that lets its owner in to others' entries.
+func (m *namespaceModel) insertSubtree(subtree, former modelTree, root, destination string) bool {
 	m.createParents(destination)
+	top := subtree[root]
+	isOwnerAdmitted := !withTree(top.owner, former).mayReach(root) && withTree(top.owner, m.tree).mayReach(destination)
 	for entryPath, entry := range subtree {
+		if isOwnerAdmitted && entry.owner != top.owner {
+			return false
+		}
 		m.tree[destination+entryPath[len(root):]] = entry
 	}
+	for ancestor := path.Dir(root); ancestor != "/"; ancestor = path.Dir(ancestor) {
+		if former[ancestor].mode&0o055 != 0o055 {
+			top.mode &= m.observe(destination).mode | 0o1700
+		}
+	}
+	m.tree[destination] = top
+	return true
 }
 
 func (m *namespaceModel) moveToTrash(root string) {
-	m.trash = append(m.trash, modelTrashItem{root, m.user, m.tree.extractSubtree(root)})
+	entries := m.tree.extractSubtree(root)
+	m.trash = append(m.trash, modelTrashItem{root, m.user, entries, maps.Clone(m.tree)})
 }
 
 func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.ContentID) bool {
@@ -126,6 +159,7 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 		return false
 	case exists:
 		m.moveToTrash(filePath)
+		mode = filemode.LimitReplacement(mode, previous.mode, false)
 	default:
 		m.createParents(filePath)
 		previous.group = m.tree[path.Dir(filePath)].group
@@ -134,20 +168,25 @@ func (m *namespaceModel) putFile(filePath string, mode uint32, content exnode.Co
 	return true
 }
 
-func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
+func (m *namespaceModel) mayRemoveDescendants(root string) bool {
 	for entryPath := range m.tree {
-		if exnode.IsWithin(entryPath, root) && (!m.mayUnlink(entryPath) || entryPath != root && !m.hasBits(path.Dir(entryPath), 5)) {
+		if entryPath != root && exnode.IsWithin(entryPath, root) && (!m.mayUnlink(entryPath) || !m.hasBits(path.Dir(entryPath), 5)) {
 			return false
 		}
 	}
+	return true
+}
+
+func (m *namespaceModel) removeTree(root string, shouldPurge bool) bool {
 	switch {
-	case !m.exists(root):
+	case !m.mayUnlink(root) || !m.mayRemoveDescendants(root):
 		return false
 	case shouldPurge:
 		m.tree.extractSubtree(root)
 	default:
 		m.moveToTrash(root)
 	}
+	m.hasLeft[root] = true
 	return true
 }
 
@@ -160,6 +199,7 @@ func (m *namespaceModel) moveTree(source, destination string) bool {
 	if !isMoved {
 		m.tree = before
 	}
+	m.hasLeft[source] = m.hasLeft[source] || isMoved
 	return isMoved
 }
 
@@ -180,19 +220,21 @@ func (m *namespaceModel) moveEntry(source, destination string, replacesFile bool
 	case !m.mayCreate(destination):
 		return false
 	}
-	m.insertSubtree(m.tree.extractSubtree(source), source, destination)
-	return true
+	return m.insertSubtree(m.tree.extractSubtree(source), m.tree, source, destination)
 }
 
 func (m *namespaceModel) restore(root, destination string) bool {
 	for index, item := range slices.Backward(m.trash) {
-		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user {
+		former := withTree(m.user, item.ancestors, item.entries)
+		if entry, found := item.entries[root]; !found || entry.owner != m.user && item.removedBy != m.user || !former.mayReach(root) {
 			continue
 		}
-		if !m.mayCreate(destination) {
+		before := maps.Clone(m.tree)
+		if !m.mayCreate(destination) || destination != root && former.isShared(root) || !m.insertSubtree(former.tree.extractSubtree(root), former.tree, root, destination) {
+			m.tree = before
 			return false
 		}
-		m.insertSubtree(item.entries.extractSubtree(root), root, destination)
+		item.entries.extractSubtree(root)
 		if root == item.root {
 			m.trash = slices.Delete(m.trash, index, index+1)
 		}
@@ -203,7 +245,8 @@ func (m *namespaceModel) restore(root, destination string) bool {
 
 func (m *namespaceModel) emptyTrash(root string) {
 	m.trash = slices.DeleteFunc(m.trash, func(item modelTrashItem) bool {
-		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user
+		former := withTree(m.user, item.ancestors, item.entries)
+		return exnode.IsWithin(item.root, root) && item.entries[item.root].owner == m.user && former.mayReach(item.root) && former.mayRemoveDescendants(item.root)
 	})
 }
 
@@ -246,7 +289,7 @@ func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
 			err = fmt.Errorf("%v", result)
 		}
 	case "move":
-		isExpected, err = m.moveTree(first, second), s.moveTree(first, second)
+		err, isExpected = s.moveTree(first, second), m.moveTree(first, second)
 	case "remove":
 		isExpected, err = m.removeTree(first, false), s.removeTree(first)
 	case "purge":
@@ -258,7 +301,7 @@ func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
 			first = removed[random.IntN(len(removed))]
 		}
 		second = []string{"", second}[random.IntN(2)]
-		isExpected, err = m.restore(first, cmp.Or(second, first)), s.restore(first, second)
+		err, isExpected = s.restore(first, second), m.restore(first, cmp.Or(second, first))
 	case "empty":
 		m.emptyTrash(first)
 		isExpected, err = true, s.emptyTrash(first)
@@ -271,6 +314,13 @@ func (m *namespaceModel) applyToBoth(s session, random *rand.Rand) string {
 		return "refused"
 	}
 	return kind
+}
+
+// readModelEntry returns the zero value for a path that does not exist.
+func (s session) readModelEntry(entryPath string) modelEntry {
+	entry, _, err := s.GetView().GetEntry(entryPath)
+	require.NoError(s.t, err)
+	return modelEntry{entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content}
 }
 
 func (m *namespaceModel) compareWith(s session) {
@@ -327,6 +377,7 @@ func TestTreesTrashAndPermissionsMatchModelOnEveryManager(t *testing.T) {
 			base.addGroup("team", "alice", "bob")
 			sessions := map[string]session{"alice": base.switchUser("alice"), "bob": base.switchUser("bob"), "carol": base.switchUser("carol")}
 			model, history, outcomes := &namespaceModel{tree: modelTree{"/": {mode: 0o1777}}}, versionHistory{}, map[string]int{}
+			model.hasLeft, model.observe = map[string]bool{}, base.readModelEntry
 			for range 300 {
 				model.user = users[random.IntN(len(users))]
 				s := sessions[model.user]

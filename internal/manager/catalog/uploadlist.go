@@ -12,7 +12,7 @@ import (
 )
 
 // ListUploads describes the uploads whose root is at or below a path, or which have a mark
-// there, in order of ID. It omits others' uploads to paths that the caller may not reach.
+// there, in order of ID. It omits others' uploads to paths that the caller may not see.
 func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
 	if err := ValidatePath(path); err != nil {
 		return nil, err
@@ -37,11 +37,13 @@ func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
 	}
 	var visible []*pb.UploadInfo
 	for _, id := range slices.Sorted(maps.Keys(infos)) {
-		_, _, err := a.GetEntry(string(infos[id].GetRoot()))
-		if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
-			return nil, err
+		root, knownPath := string(infos[id].GetRoot()), path
+		if a.reader.predatesFormat(3) {
+			knownPath = root
 		}
-		if err == nil || a.IsOwner(infos[id].GetOwner()) {
+		if isVisible, err := a.MaySeePath(root, knownPath); err != nil {
+			return nil, err
+		} else if isVisible || a.IsOwner(infos[id].GetOwner()) {
 			visible = append(visible, infos[id])
 		}
 	}

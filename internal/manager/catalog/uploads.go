@@ -48,6 +48,8 @@ type Upload struct {
 	RootRemoved       bool // since the last heartbeat; it is dropped instead of becoming interrupted
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
 	WriterSite        exnode.Site
+
+	ancestors []*pb.Ancestor // those of Root that existed when the upload was first opened
 }
 
 // IsResumable reports whether another client can continue the upload.
@@ -102,6 +104,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		RootRemoved:       record.GetRootRemoved(),
 		IsRepeated:        record.GetIsRepeated(),
 		WriterSite:        exnode.Site(record.GetWriterSite()),
+		ancestors:         record.GetAncestors(),
 	}, err
 }
 
@@ -127,6 +130,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		RootRemoved:       upload.RootRemoved,
 		IsRepeated:        upload.IsRepeated,
 		WriterSite:        string(upload.WriterSite),
+		Ancestors:         upload.ancestors,
 	})
 }
 
@@ -191,9 +195,12 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
 	}
+	if upload.ancestors, err = t.readAncestors(upload.Root); err != nil {
+		return nil, err
+	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {
-		upload.ID, upload.OpenedAt = previous.ID, previous.OpenedAt
+		upload.ID, upload.OpenedAt, upload.ancestors = previous.ID, previous.OpenedAt, previous.ancestors
 		t.enqueueOrphans(previous.Epoch)
 		err = t.deleteRegistrations(previous.Epoch)
 	} else if err == nil && upload.isFile() {

@@ -51,6 +51,7 @@ func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashIt
 	file, err := p.addEntry(item.Entry, false)
 	response.Items = append(response.Items, &pb.TrashItem{
 		Id: uint64(item.ID), File: file, RemovedBy: item.RemovedBy, Overwritten: item.Overwritten,
+		SavedRevision: uint64(item.SavedRevision), RemovedRevision: uint64(item.Entry.Revision),
 		AgeNanos: int64(p.view.Time().Sub(item.RemovedAt)), RemainingNanos: int64(max(0, item.GetExpiryTime(p.view.Settings()).Sub(p.view.Time()))),
 	})
 	return err

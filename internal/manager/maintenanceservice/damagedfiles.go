@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sort"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile"
@@ -51,12 +49,7 @@ func describeDamagedFiles(ctx context.Context, view *catalog.View, ranking []rec
 		description := fmt.Sprintf("(content %d, which has been purged)", damaged.Content)
 		content, found, err := view.GetContent(damaged.Content)
 		if found {
-			description, err = view.DescribeContentPath(content)
-		}
-		if err == nil && description[0] == '/' {
-			if _, _, err = access.GetEntry(description); connect.CodeOf(err) == connect.CodePermissionDenied {
-				description, err = fmt.Sprintf("(a file of %s in a private directory)", content.Owner), nil
-			}
+			description, err = access.DescribeContent(content)
 		}
 		if err != nil {
 			return nil, err

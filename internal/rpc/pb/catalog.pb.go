@@ -1329,6 +1329,7 @@ func (x *ExpireFilesCommand) GetContents() []uint64 {
 type PurgeTrashCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"` // items to purge besides, unless they have left the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1369,13 @@ func (x *PurgeTrashCommand) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *PurgeTrashCommand) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 type PurgeTrashResult struct {
@@ -2259,17 +2267,18 @@ func (x *DepotRecord) GetForgotten() bool {
 }
 
 type EntryRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attributes    *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	ContentId     uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	Size          int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	Group         string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	DirectoryId   uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`    // of the entry itself, if it is a directory
-	LinkRevision  uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"` // at which that directory got its path
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Attributes      *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Owner           string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Revision        uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	ContentId       uint64                 `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Size            int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Group           string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	DirectoryId     uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`               // of the entry itself, if it is a directory
+	LinkRevision    uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`            // at which that directory got its path
+	ModePendingFrom uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"` // the upload that has yet to send that directory's mode; all ones stands for any upload
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EntryRecord) Reset() {
@@ -2354,6 +2363,13 @@ func (x *EntryRecord) GetDirectoryId() uint64 {
 func (x *EntryRecord) GetLinkRevision() uint64 {
 	if x != nil {
 		return x.LinkRevision
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetModePendingFrom() uint64 {
+	if x != nil {
+		return x.ModePendingFrom
 	}
 	return 0
 }
@@ -2634,7 +2650,9 @@ type TrashRecord struct {
 	RemovedBy       string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	RemovalTime     int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
 	Overwritten     bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // the outermost directory above path that others could not read, if any
+	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
+	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal
+	SavedRevision   uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2711,6 +2729,81 @@ func (x *TrashRecord) GetPrivateAncestor() []byte {
 	return nil
 }
 
+func (x *TrashRecord) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetSavedRevision() uint64 {
+	if x != nil {
+		return x.SavedRevision
+	}
+	return 0
+}
+
+// Ancestor is a directory above a path. A list of them starts below the root directory.
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Ancestor) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Ancestor) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Ancestor) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
 type ContentRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"` // of a pending content
@@ -2733,7 +2826,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2838,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2851,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -2877,13 +2970,14 @@ type UploadRecord struct {
 	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // those of root that existed when the upload was first opened
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2989,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3002,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3023,6 +3117,13 @@ func (x *UploadRecord) GetSelection() []byte {
 	return nil
 }
 
+func (x *UploadRecord) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 type DequeueFreesCommand_Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotNumber   uint32                 `protobuf:"varint,1,opt,name=depot_number,json=depotNumber,proto3" json:"depot_number,omitempty"`
@@ -3033,7 +3134,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3146,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3191,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3203,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3266,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3278,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3333,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3345,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3397,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3409,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3484,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3496,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,9 +3622,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x14CollectGarbageResult\x12-\n" +
 	"\x12completed_contents\x18\x01 \x01(\rR\x11completedContents\"0\n" +
 	"\x12ExpireFilesCommand\x12\x1a\n" +
-	"\bcontents\x18\x01 \x03(\x04R\bcontents\")\n" +
+	"\bcontents\x18\x01 \x03(\x04R\bcontents\";\n" +
 	"\x11PurgeTrashCommand\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"<\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"<\n" +
 	"\x10PurgeTrashResult\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x17\n" +
@@ -3615,7 +3717,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
-	" \x01(\bR\tforgotten\"\x88\x02\n" +
+	" \x01(\bR\tforgotten\"\xb4\x02\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -3627,7 +3729,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12!\n" +
 	"\fdirectory_id\x18\a \x01(\x04R\vdirectoryId\x12#\n" +
-	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\"\xbe\x02\n" +
+	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\x12*\n" +
+	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xbe\x02\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -3663,7 +3766,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"isDeclared\x12\x1b\n" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12#\n" +
 	"\rmissing_count\x18\a \x01(\x03R\fmissingCount\x12\x1c\n" +
-	"\tselection\x18\b \x01(\fR\tselection\"\xc0\x01\n" +
+	"\tselection\x18\b \x01(\fR\tselection\"\x9b\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
@@ -3671,7 +3774,13 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"removed_by\x18\x03 \x01(\tR\tremovedBy\x12!\n" +
 	"\fremoval_time\x18\x04 \x01(\x03R\vremovalTime\x12 \n" +
 	"\voverwritten\x18\x05 \x01(\bR\voverwritten\x12)\n" +
-	"\x10private_ancestor\x18\x06 \x01(\fR\x0fprivateAncestor\"\xe5\x03\n" +
+	"\x10private_ancestor\x18\x06 \x01(\fR\x0fprivateAncestor\x122\n" +
+	"\tancestors\x18\a \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12%\n" +
+	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\"J\n" +
+	"\bAncestor\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xe5\x03\n" +
 	"\rContentRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3688,7 +3797,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xc1\x04\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xf5\x04\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3707,7 +3816,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vis_repeated\x18\x0f \x01(\bR\n" +
 	"isRepeated\x12-\n" +
 	"\x12sends_declarations\x18\x10 \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
-	"\tselection\x18\x11 \x01(\fR\tselectionJ\x04\b\n" +
+	"\tselection\x18\x11 \x01(\fR\tselection\x122\n" +
+	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestorsJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
@@ -3722,7 +3832,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -3753,67 +3863,68 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Summary)(nil),                   // 26: depotfs.v1.Summary
 	(*MarkRecord)(nil),                // 27: depotfs.v1.MarkRecord
 	(*TrashRecord)(nil),               // 28: depotfs.v1.TrashRecord
-	(*ContentRecord)(nil),             // 29: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 30: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 31: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 32: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),         // 33: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),        // 34: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),              // 35: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),             // 36: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                  // 37: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 38: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 39: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 40: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),       // 41: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),       // 42: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),       // 43: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),         // 44: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),         // 45: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),        // 46: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 47: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 48: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 49: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 50: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 51: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 52: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 53: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 54: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 55: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 56: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 57: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 58: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 59: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 60: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 61: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 62: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 63: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 64: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 65: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 66: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 67: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 68: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 69: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 70: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 71: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 72: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 73: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 74: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 75: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 76: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 77: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 78: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 79: depotfs.v1.Demand
-	(*Depot)(nil),                     // 80: depotfs.v1.Depot
-	(*Attributes)(nil),                // 81: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 82: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 83: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 84: depotfs.v1.UploadKind
+	(*Ancestor)(nil),                  // 29: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),             // 30: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 31: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 32: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 33: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),         // 34: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),        // 35: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),              // 36: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),             // 37: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                  // 38: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 39: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 40: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 41: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),       // 42: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),       // 43: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),       // 44: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),         // 45: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),         // 46: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),        // 47: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 48: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 49: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 50: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 51: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 52: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 53: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 54: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 55: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 56: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 57: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 58: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 59: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 60: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 61: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 62: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 63: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 64: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 65: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 66: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 67: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 68: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 69: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 70: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 71: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 72: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 73: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 74: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 75: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 76: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 77: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),          // 78: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 79: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 80: depotfs.v1.Demand
+	(*Depot)(nil),                     // 81: depotfs.v1.Depot
+	(*Attributes)(nil),                // 82: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 83: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 84: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 85: depotfs.v1.UploadKind
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	37, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	38, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -3821,86 +3932,88 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	38, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	39, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	40, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	41, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	42, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	43, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	44, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	45, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	39, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	40, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	41, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	42, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	43, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	44, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	45, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	46, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	46, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	47, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	47, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	48, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	49, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	50, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	51, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	52, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	53, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	48, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	49, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	50, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	51, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	52, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	53, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	54, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	54, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	55, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	56, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	57, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	58, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	59, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	60, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	55, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	56, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	57, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	58, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	59, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	60, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	61, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
 	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	61, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	62, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	63, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	64, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	65, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	66, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	67, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	68, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	69, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	70, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	71, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	72, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	54, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	62, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	63, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	64, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	65, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	66, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	67, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	68, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	69, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	70, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	71, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	72, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	73, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	55, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	31, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	31, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	32, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	33, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	73, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	32, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	32, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	33, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	34, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	74, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	74, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	75, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	34, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	75, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	76, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	35, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	76, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	77, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
 	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	77, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	78, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	78, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	79, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
 	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	37, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	38, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
 	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	79, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	79, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	80, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	81, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	80, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	80, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	81, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	82, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
 	26, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	35, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	79, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	36, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	82, // 79: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	83, // 80: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 81: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	75, // 82: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	82, // 83: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	84, // 84: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	36, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	80, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	37, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	29, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	83, // 80: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	84, // 81: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 82: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	76, // 83: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	83, // 84: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	85, // 85: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	29, // 86: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -3971,14 +4084,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
-	file_depotfs_v1_catalog_proto_msgTypes[33].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

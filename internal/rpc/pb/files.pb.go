@@ -1329,12 +1329,13 @@ func (x *MoveRequest) GetIfSourceVersion() uint64 {
 }
 
 type MoveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // this and next_cursor are only in results of format 1
-	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Entries           int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	More              bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"` // this and next_cursor are only in results of format 1
+	NextCursor        []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	RestrictedEntries int64                  `protobuf:"varint,4,opt,name=restricted_entries,json=restrictedEntries,proto3" json:"restricted_entries,omitempty"` // those that got a stricter mode, because they left a private directory
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MoveResponse) Reset() {
@@ -1386,6 +1387,13 @@ func (x *MoveResponse) GetNextCursor() []byte {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *MoveResponse) GetRestrictedEntries() int64 {
+	if x != nil {
+		return x.RestrictedEntries
+	}
+	return 0
 }
 
 // RemoveRequest moves a file or a whole tree to the trash, atomically.
@@ -1880,17 +1888,20 @@ func (x *SetChecksumsResponse) GetStoredItems() int64 {
 }
 
 // TrashItem is a file or tree that was removed or overwritten. It is
-// visible to its owner, to the user who removed it, and to admins.
+// visible to its owner and to the user who removed it, if they may
+// search the directories that were above it, and to admins.
 type TrashItem struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	File           *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // brief, with the path that it had
-	RemovedBy      string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	Overwritten    bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
-	AgeNanos       int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	RemainingNanos int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	File            *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // brief, with the path that it had
+	RemovedBy       string                 `protobuf:"bytes,3,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	Overwritten     bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	AgeNanos        int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	RemainingNanos  int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
+	SavedRevision   uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // of the entry's last change before its removal; zero if unknown
+	RemovedRevision uint64                 `protobuf:"varint,8,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashItem) Reset() {
@@ -1961,6 +1972,20 @@ func (x *TrashItem) GetAgeNanos() int64 {
 func (x *TrashItem) GetRemainingNanos() int64 {
 	if x != nil {
 		return x.RemainingNanos
+	}
+	return 0
+}
+
+func (x *TrashItem) GetSavedRevision() uint64 {
+	if x != nil {
+		return x.SavedRevision
+	}
+	return 0
+}
+
+func (x *TrashItem) GetRemovedRevision() uint64 {
+	if x != nil {
+		return x.RemovedRevision
 	}
 	return 0
 }
@@ -2074,11 +2099,14 @@ func (x *ListTrashResponse) GetNextCursor() []byte {
 // RestoreTrashRequest brings back the latest entry that was at path, also from inside a removed
 // tree. It creates missing parents, and fails with already_exists instead of overwriting.
 type RestoreTrashRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Destination   []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"` // empty selects path
-	Id            uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`                  // if set, restore from this item instead of the latest
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestId   []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Path        []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Destination []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"` // empty selects path
+	Id          uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`                  // if set, restore from this item instead of the latest
+	// The entry is this deep in a tree that is restored entry by entry. So many
+	// parents of destination, if missing, get the owner, group and mode of those of path.
+	Depth         uint32 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,12 +2169,20 @@ func (x *RestoreTrashRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *RestoreTrashRequest) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 type RestoreTrashResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Entries           int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Bytes             int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	RestrictedEntries int64                  `protobuf:"varint,3,opt,name=restricted_entries,json=restrictedEntries,proto3" json:"restricted_entries,omitempty"` // as in MoveResponse
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestoreTrashResponse) Reset() {
@@ -2189,6 +2225,13 @@ func (x *RestoreTrashResponse) GetEntries() int64 {
 func (x *RestoreTrashResponse) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *RestoreTrashResponse) GetRestrictedEntries() int64 {
+	if x != nil {
+		return x.RestrictedEntries
 	}
 	return 0
 }
@@ -2259,6 +2302,7 @@ type EmptyTrashResponse struct {
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // if set, repeat the request with it and a new request_id
+	KeptItems     int64                  `protobuf:"varint,4,opt,name=kept_items,json=keptItems,proto3" json:"kept_items,omitempty"`   // the caller's trees that hold entries which the caller may not remove
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2312,6 +2356,13 @@ func (x *EmptyTrashResponse) GetNextCursor() []byte {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *EmptyTrashResponse) GetKeptItems() int64 {
+	if x != nil {
+		return x.KeptItems
+	}
+	return 0
 }
 
 type StatBatchRequest_ByteRange struct {
@@ -2536,12 +2587,13 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12*\n" +
-	"\x11if_source_version\x18\x05 \x01(\x04R\x0fifSourceVersion\"]\n" +
+	"\x11if_source_version\x18\x05 \x01(\x04R\x0fifSourceVersion\"\x8c\x01\n" +
 	"\fMoveResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\x81\x02\n" +
+	"nextCursor\x12-\n" +
+	"\x12restricted_entries\x18\x04 \x01(\x03R\x11restrictedEntries\"\x81\x02\n" +
 	"\rRemoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2591,7 +2643,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x123\n" +
 	"\tchecksums\x18\x02 \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"9\n" +
 	"\x14SetChecksumsResponse\x12!\n" +
-	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\xc8\x01\n" +
+	"\fstored_items\x18\x01 \x01(\x03R\vstoredItems\"\x9a\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12\x1d\n" +
@@ -2599,33 +2651,39 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"removed_by\x18\x03 \x01(\tR\tremovedBy\x12 \n" +
 	"\voverwritten\x18\x04 \x01(\bR\voverwritten\x12\x1b\n" +
 	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\x12'\n" +
-	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\">\n" +
+	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\x12%\n" +
+	"\x0esaved_revision\x18\a \x01(\x04R\rsavedRevision\x12)\n" +
+	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\">\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
 	"\x11ListTrashResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.depotfs.v1.TrashItemR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"z\n" +
+	"nextCursor\"\x90\x01\n" +
 	"\x13RestoreTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12 \n" +
 	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x04R\x02id\"F\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05depth\x18\x05 \x01(\rR\x05depth\"u\n" +
 	"\x14RestoreTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"^\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12-\n" +
+	"\x12restricted_entries\x18\x03 \x01(\x03R\x11restrictedEntries\"^\n" +
 	"\x11EmptyTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"e\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x84\x01\n" +
 	"\x12EmptyTrashResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor2\xaf\t\n" +
+	"nextCursor\x12\x1d\n" +
+	"\n" +
+	"kept_items\x18\x04 \x01(\x03R\tkeptItems2\xaf\t\n" +
 	"\vFileService\x129\n" +
 	"\x04Stat\x12\x17.depotfs.v1.StatRequest\x1a\x18.depotfs.v1.StatResponse\x12H\n" +
 	"\tStatBatch\x12\x1c.depotfs.v1.StatBatchRequest\x1a\x1d.depotfs.v1.StatBatchResponse\x129\n" +

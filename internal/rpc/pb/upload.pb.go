@@ -714,7 +714,10 @@ type FileUpdate struct {
 	Declaration *Declaration `protobuf:"bytes,12,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	// If set, the update only moves the entry at this path, below the upload's root, to path, with its marks.
 	// An entry at path goes to the trash, or to NAME.~VERSION~ if it is or holds a file whose source was removed.
-	RenamedFrom   []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
+	RenamedFrom []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
+	// 0070 and 0007 for the classes of users that may not search one of the source's directories above the entry.
+	// Below a directory that does not take the source's mode, such as another user's, the entry's own mode excludes them.
+	ClosedBits    uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +813,13 @@ func (x *FileUpdate) GetRenamedFrom() []byte {
 		return x.RenamedFrom
 	}
 	return nil
+}
+
+func (x *FileUpdate) GetClosedBits() uint32 {
+	if x != nil {
+		return x.ClosedBits
+	}
+	return 0
 }
 
 // Declaration states what an upload is going to save in one directory. The directory, and its ancestors up to the
@@ -1255,6 +1265,7 @@ type FileResult struct {
 	// If set, the file stays pending because it inherits this policy, whose k is above the update's.
 	// The client adds replicas to deficient_extents, and commits again with that min_replicas.
 	InheritedPolicy *Policy `protobuf:"bytes,6,opt,name=inherited_policy,json=inheritedPolicy,proto3" json:"inherited_policy,omitempty"`
+	Mode            *uint32 `protobuf:"varint,20,opt,name=mode,proto3,oneof" json:"mode,omitempty"` // set if the entry got a stricter mode than the commit's, which would have opened it to more users
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1329,6 +1340,13 @@ func (x *FileResult) GetInheritedPolicy() *Policy {
 		return x.InheritedPolicy
 	}
 	return nil
+}
+
+func (x *FileResult) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
 }
 
 type CloseUploadRequest struct {
@@ -1955,7 +1973,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\x93\x03\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xb4\x03\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -1967,7 +1985,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\rH\x00R\vpendingMode\x88\x01\x01\x129\n" +
 	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogress\x129\n" +
 	"\vdeclaration\x18\f \x01(\v2\x17.depotfs.v1.DeclarationR\vdeclaration\x12!\n" +
-	"\frenamed_from\x18\r \x01(\fR\vrenamedFromB\x0f\n" +
+	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12\x1f\n" +
+	"\vclosed_bits\x18\x14 \x01(\rR\n" +
+	"closedBitsB\x0f\n" +
 	"\r_pending_mode\"\xb0\x01\n" +
 	"\vDeclaration\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12'\n" +
@@ -2011,7 +2031,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x129\n" +
 	"\x19min_lease_remaining_nanos\x18\x03 \x01(\x03R\x16minLeaseRemainingNanos\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
-	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\x89\x02\n" +
+	"\tcompleted\x18\x05 \x01(\bR\tcompleted\"\xab\x02\n" +
 	"\n" +
 	"FileResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2021,7 +2041,9 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage\x12=\n" +
-	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\"\xba\x01\n" +
+	"\x10inherited_policy\x18\x06 \x01(\v2\x12.depotfs.v1.PolicyR\x0finheritedPolicy\x12\x17\n" +
+	"\x04mode\x18\x14 \x01(\rH\x00R\x04mode\x88\x01\x01B\a\n" +
+	"\x05_mode\"\xba\x01\n" +
 	"\x12CloseUploadRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12%\n" +
 	"\x0ekeep_resumable\x18\x02 \x01(\bR\rkeepResumable\x12\x1c\n" +
@@ -2198,6 +2220,7 @@ func file_depotfs_v1_upload_proto_init() {
 	file_depotfs_v1_types_proto_init()
 	file_depotfs_v1_upload_proto_msgTypes[7].OneofWrappers = []any{}
 	file_depotfs_v1_upload_proto_msgTypes[11].OneofWrappers = []any{}
+	file_depotfs_v1_upload_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/base/filemode"
+	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Only chmod and chown open an entry to more users. Every other command that gives an entry a path or a
+// mode passes through this file, which makes the entry's own mode exclude whoever was excluded before.
+
+// anyUpload is the modePendingFrom of a directory that is not private in the source of the upload that created it.
+const anyUpload UploadID = math.MaxUint64
+
+// protection is what decides who may search a directory.
+type protection struct {
+	owner, group    string
+	mode            uint32
+	modePendingFrom UploadID
+}
+
+func (e Entry) getProtection() protection {
+	return protection{e.Owner, e.Group, e.Attributes.GetMode(), e.modePendingFrom}
+}
+
+// getClosedBits returns the bits that an entry with the given group must lack to exclude all whom p excludes.
+func (p protection) getClosedBits(group string) (closedBits uint32) {
+	if p.mode&0o001 == 0 {
+		closedBits |= 0o007
+	}
+	if p.mode&0o010 == 0 && (p.group != "" || closedBits != 0) {
+		closedBits |= 0o070
+	}
+	if closedBits != 0 && group != p.group {
+		return 0o077
+	}
+	return closedBits
+}
+
+func (p protection) isPrivate() bool { return p.getClosedBits(p.group) != 0 }
+
+// listProtections returns the distinct protections of the private ones among a directory and its ancestors.
+func listProtections(directory *Entry) (protections []protection) {
+	for ; directory != nil; directory = directory.above {
+		if next := directory.getProtection(); next.isPrivate() && !slices.Contains(protections, next) {
+			protections = append(protections, next)
+		}
+	}
+	return protections
+}
+
+// getAccessOf returns the access of any user.
+func (t *transaction) getAccessOf(user string) (*Access, error) {
+	if user == t.caller.GetName() {
+		return t.access, nil
+	}
+	principal, _, err := t.GetPrincipal(user)
+	access := t.NewAccess(&pb.Caller{Name: user, Admin: principal.GetRole() == string(identity.RoleAdmin)})
+	access.groups, access.hasGroups = principal.GetGroups(), true
+	return access, err
+}
+
+// isImplied reports whether one of protections excludes all whom former excludes, whoever joins a group later.
+func (t *transaction) isImplied(former protection, protections []protection) (bool, error) {
+	if slices.Contains(protections, former) {
+		return true, nil
+	}
+	directory := Entry{Owner: cmp.Or(former.owner, t.caller.GetName()), Group: former.group, Attributes: newDirectoryAttributes(former.mode)}
+	for _, candidate := range protections {
+		openBits := candidate.mode & 0o011
+		if candidate.group == "" {
+			openBits &= 0o001
+		}
+		if candidate.modePendingFrom == 0 && openBits&former.getClosedBits(candidate.group) == 0 {
+			if owner, err := t.getAccessOf(candidate.owner); err != nil || owner.Permits(RightSearch, directory) {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// restrictEntry returns entry with a mode that, below parent, excludes all whom one of former excludes.
+func (t *transaction) restrictEntry(entry, parent Entry, former []protection) (Entry, error) {
+	if len(former) == 0 || !entry.IsFile() && !entry.IsDirectory() {
+		return entry, nil
+	}
+	mode, protections := entry.Attributes.GetMode(), listProtections(parent.self)
+	for _, next := range former {
+		if isImplied, err := t.isImplied(next, protections); err != nil {
+			return entry, err
+		} else if !isImplied {
+			mode &^= next.getClosedBits(entry.Group)
+		}
+	}
+	return entry.withMode(mode), nil
+}
+
+// restrictMovedEntry is restrictEntry for an entry that is moved or restored into parent.
+func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
+	former := listProtections(entry.above)
+	if len(former) == 0 || t.predatesFormat(3) {
+		return entry, nil
+	}
+	// No mode excludes a directory's own owner from what others have saved in it.
+	owner, err := t.getAccessOf(entry.Owner)
+	if err == nil && entry.IsDirectory() && !owner.Permits(RightReach, entry) && owner.Permits(RightSearch, parent) {
+		var directory *Directory
+		if directory, err = t.getDirectory(entry.Directory); err == nil && directory.summary.hasOtherOwner(entry.Owner) {
+			err = reject(connect.CodePermissionDenied, "%q belongs to %s, who may not reach it, and in %q would open other users' entries to that user; an admin can change its owner",
+				entry.Path, entry.Owner, parent.Path)
+		}
+	}
+	if err != nil {
+		return entry, err
+	}
+	restricted, err := t.restrictEntry(entry, parent, former)
+	if restricted.Attributes.GetMode() != entry.Attributes.GetMode() {
+		t.restrictedCount++
+	}
+	return restricted, err
+}
+
+// savedFile is the update of a SaveFiles command that is being executed. It is zero in any other command.
+type savedFile struct {
+	upload     Upload
+	closedBits uint32
+	result     *pb.FileResult
+}
+
+// restrictSavedEntry is restrictEntry for an entry whose attributes come from a client. It
+// is at path in parent, where it succeeds replaced unless that is nil.
+func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry, replaced *Entry) (Entry, error) {
+	if t.predatesFormat(3) {
+		return entry, nil
+	}
+	upload, requestedMode := t.saving.upload, entry.Attributes.GetMode()
+	if replaced != nil && (entry.IsFile() && replaced.IsFile() || entry.IsDirectory() && replaced.modePendingFrom != upload.ID && replaced.modePendingFrom != anyUpload) {
+		entry = entry.withMode(filemode.LimitReplacement(requestedMode, replaced.Attributes.GetMode(), entry.IsDirectory()))
+	}
+	isParentFixed, err := t.hasFixedMode(parent)
+	if err != nil {
+		return entry, err
+	}
+	var former []protection
+	if (isParentFixed || path == upload.Root) && parent.LinkRevision > Revision(upload.ID) {
+		former = listProtections(decodeAncestors(upload.Root, upload.ancestors)) // they may have been moved or removed
+	}
+	if isParentFixed && t.saving.closedBits != 0 {
+		former = append(former, protection{owner: t.caller.GetName(), group: entry.Group, mode: 0o777 &^ t.saving.closedBits})
+	}
+	entry, err = t.restrictEntry(entry, parent, former)
+	if mode := entry.Attributes.GetMode(); mode != requestedMode && t.saving.result != nil {
+		t.saving.result.Mode = new(mode)
+	}
+	return entry, err
+}
+
+// hasFixedMode reports whether a directory keeps its mode when the caller saves another onto it. Besides another user's,
+// that is a sticky one which holds other users' entries: a new mode would lock them out, or expose their entries to removal.
+func (t *transaction) hasFixedMode(entry Entry) (bool, error) {
+	if entry.Path == rootPath || !t.mayModify(entry.Owner) {
+		return true, nil
+	}
+	if entry.Attributes.GetMode()&stickyBit == 0 || t.isFormat1Command {
+		return false, nil
+	}
+	directory, err := t.getDirectory(entry.Directory)
+	return err == nil && directory.summary.hasOtherOwner(entry.Owner), err
+}
