@@ -11,8 +11,9 @@ const (
 	EntryWritten ChangeKind = iota
 	// EntryRemoved means that the file or tree at Path was removed, moved away or expired.
 	EntryRemoved
-	// TreeExposed means that entries which have no change of their own may have become visible below Path,
-	// or hidden, because a tree was moved there or its directory has a new owner, group or mode.
+	// TreeArrived means that a directory was moved to Path. Its descendants have no changes of their own.
+	TreeArrived
+	// TreeExposed means that entries at or below Path may have become visible or hidden, because an owner, group or mode has changed.
 	TreeExposed
 	// ExtentRegistered means that Extent was registered for the pending file at Path.
 	ExtentRegistered
@@ -25,14 +26,21 @@ const (
 
 // Change is an event that a reader who follows an upload waits for.
 type Change struct {
-	Kind     ChangeKind
-	Revision Revision
-	Path     string
-	Extent   ExtentID
+	Kind ChangeKind
+	// HasNewData describes an EntryWritten that brought a file, a symlink or a tree to Path.
+	HasNewData bool
+	Revision   Revision
+	Path       string
+	Extent     ExtentID
+	Removal    *Removal // set for an EntryRemoved
+}
 
-	// These describe an EntryRemoved.
-	Destination   string // empty unless it was moved
-	WasUnfinished bool
+// Removal describes an entry as it was when it left its path.
+type Removal struct {
+	Destination string // empty unless it was moved
+	// Version is a revision after which nothing in it was saved.
+	Version                    Revision
+	IsDirectory, WasUnfinished bool
 }
 
 // AffectsDescendants reports whether the change may concern entries below Path too.
@@ -41,7 +49,7 @@ func (c Change) AffectsDescendants() bool {
 }
 
 // maxRetainedChanges bounds the memory of the change log. A follower who falls
-// further behind lists the tree again.
+// further behind lists the directories that have changed.
 const maxRetainedChanges = 1 << 18
 
 // changeLog holds the latest changes in memory. Views share its array, of

@@ -23,7 +23,7 @@ type Entry struct {
 	// Revision is that of the last write to the entry, or its LinkRevision if that is later.
 	// A file's version is in its Content.
 	Revision Revision
-	// LinkRevision is the last revision that created or moved a directory on Path, including the entry itself.
+	// LinkRevision is the last revision that created or moved the entry, or a directory on Path.
 	LinkRevision Revision
 	Content      exnode.ContentID // zero unless the entry is a regular file
 	Size         int64
@@ -133,12 +133,16 @@ func decodeEntry(suffix, value []byte) (Entry, error) {
 
 func decodeEntryRecord(value []byte) (Entry, error) {
 	record, err := rowstore.DecodeMessage[pb.EntryRecord](nil, value)
+	linkRevision := record.GetLinkRevision()
+	if linkRevision == 0 && record.GetAttributes().GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		linkRevision = record.GetRevision()
+	}
 	return Entry{
 		Attributes:   record.GetAttributes(),
 		Owner:        record.GetOwner(),
 		Group:        record.GetGroup(),
 		Revision:     Revision(record.GetRevision()),
-		LinkRevision: Revision(record.GetLinkRevision()),
+		LinkRevision: Revision(linkRevision),
 		Content:      exnode.ContentID(record.GetContentId()),
 		Size:         record.GetSize(),
 		Directory:    DirectoryID(record.GetDirectoryId()),
@@ -157,7 +161,7 @@ func (t *transaction) setEntryRow(entry Entry) {
 		Size:        entry.Size,
 		DirectoryId: uint64(entry.Directory),
 	}
-	if entry.IsDirectory() {
+	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)
 	}
 	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), record)

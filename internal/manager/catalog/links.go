@@ -21,13 +21,13 @@ func (t *transaction) removeRow(entry Entry) {
 
 // createEntry adds a new entry to a directory, and returns it as a lookup would. The caller must link a file's content.
 func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry {
-	entry.name, entry.Revision = name, t.revision
+	entry.name, entry.Revision, entry.LinkRevision = name, t.revision, t.revision
 	if entry.IsDirectory() {
-		entry.LinkRevision, entry.Directory = t.revision, t.createDirectoryRecord(parent.Directory, name)
+		entry.Directory = t.createDirectoryRecord(parent.Directory, name)
 	}
 	entry = entry.placeBelow(parent)
 	t.insertRow(entry)
-	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path})
+	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory()})
 	return entry
 }
 
@@ -117,23 +117,23 @@ func (t *transaction) deleteEntry(entry Entry) error {
 // recordRemoval tells followers that a path is about to lose its entry, to destination
 // unless that is empty. Replacing a file is no removal.
 func (t *transaction) recordRemoval(entry Entry, destination string) error {
-	change := Change{Kind: EntryRemoved, Path: entry.Path, Destination: destination}
+	removal := &Removal{Destination: destination, Version: entry.LinkRevision, IsDirectory: entry.IsDirectory()}
 	if entry.IsDirectory() {
 		directory, err := t.readDirectory(entry.Directory)
 		if err != nil {
 			return err
 		}
-		change.WasUnfinished = len(directory.summary.marks) > 0
+		removal.Version, removal.WasUnfinished = max(removal.Version, directory.version), len(directory.summary.marks) > 0
 	}
 	t.getTreeChange(entry.parent).hasRemoval = true
-	t.recordChange(change)
+	t.recordChange(Change{Kind: EntryRemoved, Path: entry.Path, Removal: removal})
 	return nil
 }
 
 // recordArrival tells followers that an entry has been moved to its path.
 func (t *transaction) recordArrival(entry Entry) {
-	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path})
+	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: true})
 	if entry.IsDirectory() {
-		t.recordChange(Change{Kind: TreeExposed, Path: entry.Path})
+		t.recordChange(Change{Kind: TreeArrived, Path: entry.Path})
 	}
 }

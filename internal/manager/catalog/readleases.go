@@ -65,7 +65,7 @@ func (s *Store) updateReadLeases(t *transaction) {
 
 // AffectsEntries reports whether a cached listing may be out of date after the change.
 func (c Change) AffectsEntries() bool {
-	return c.Kind == EntryWritten || c.Kind == EntryRemoved || c.Kind == TreeExposed || c.Kind == MarkerChanged
+	return c.Kind != ExtentRegistered && c.Kind != UploadChanged
 }
 
 // loadReadLeases is called when the state has been read from the database.

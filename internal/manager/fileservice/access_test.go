@@ -22,7 +22,7 @@ func (f fixture) setMode(path string, mode uint32) {
 
 // collectExtentPaths returns the path of each file whose extents, and so read keys, any request reveals.
 func (f fixture) collectExtentPaths(contents map[string]uint64, sinceRevision uint64) map[string]bool {
-	files := f.listChanges("/", sinceRevision, 0).GetFiles()
+	files := f.pollChanges("/", sinceRevision, 0).GetFiles()
 	listed, _ := f.service.List(f.ctx, &pb.ListRequest{Path: []byte("/"), Recursive: true, IncludeExtents: true, SkipLeaseWait: true})
 	pending, _ := f.service.ListPending(f.ctx, &pb.ListPendingRequest{Path: []byte("/")})
 	files = append(append(files, listed.GetFiles()...), pending.GetFiles()...)
@@ -30,7 +30,7 @@ func (f fixture) collectExtentPaths(contents map[string]uint64, sinceRevision ui
 		stat, _ := f.service.Stat(f.ctx, &pb.StatRequest{Path: []byte(path), IncludeExtents: true, SkipLeaseWait: true})
 		root, _ := f.service.List(f.ctx, &pb.ListRequest{Path: []byte(path), IncludeExtents: true, SkipLeaseWait: true})
 		extents, _ := f.service.ListExtents(f.ctx, &pb.ListExtentsRequest{ContentId: content, SkipLeaseWait: true})
-		changes, _ := f.service.ListChanges(f.ctx, &pb.ListChangesRequest{Path: []byte(path), AfterRevision: sinceRevision})
+		changes, _ := f.service.PollChanges(f.ctx, &pb.PollChangesRequest{Path: []byte(path), AfterRevision: sinceRevision})
 		batch, err := f.service.StatBatch(f.ctx, &pb.StatBatchRequest{
 			Paths: [][]byte{[]byte(path), []byte(path)}, IncludeExtents: true, ExtentRanges: []*pb.StatBatchRequest_ByteRange{{Length: 1}},
 		})
@@ -51,7 +51,7 @@ func TestReadKeysGoOnlyToThoseWhoMayRead(t *testing.T) {
 	alice, contents := newFixture(t), map[string]uint64{}
 	alice.saveFile(catalogtest.NewFile("/private/empty", 0))
 	alice.setMode("/private", 0o700)
-	revision := alice.listChanges("/", 0, 0).GetRevision()
+	revision := alice.pollChanges("/", 0, 0).GetRevision()
 	for path, mode := range map[string]uint32{"/open": 0o644, "/closed": 0o640, "/private/open": 0o644, "/private/removed": 0o644} {
 		update := catalogtest.NewFile(path, 1)
 		update.Commit.Attributes.Mode = mode

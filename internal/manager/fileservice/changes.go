@@ -12,8 +12,8 @@ import (
 
 const maxChangeWait = time.Minute
 
-// ListChanges waits for changes in a tree and describes them as they are now.
-func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+// PollChanges waits for changes in a tree and describes them as they are now.
+func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
 	root, after := string(request.GetPath()), catalog.Revision(request.GetAfterRevision())
 	if err := catalog.ValidatePath(root); err != nil {
 		return nil, err
@@ -34,18 +34,10 @@ func (s *Service) ListChanges(ctx context.Context, request *pb.ListChangesReques
 	}
 	page := s.newPage(ctx, view)
 	defer page.view.Close()
-	changes, known := page.view.ListChanges(after)
-	response := &pb.ListChangesResponse{Revision: uint64(page.view.Revision()), ResyncRequired: after == 0 || !known}
-	feed := changeFeed{
-		page: page, root: root, response: response, reportsAllRemovals: request.GetReportAllRemovals(),
-		savedPaths: map[string]bool{}, pendingFiles: map[exnode.ContentID]*pb.File{},
-	}
-	switch err = feed.countUploads(); {
-	case err != nil || after == 0:
-	case !known:
-		err = feed.addUnknownRemovals(after)
-	default:
-		err = feed.addChanges(changes)
+	response := &pb.PollChangesResponse{Revision: uint64(view.Revision())}
+	feed := newChangeFeed(page, root, response)
+	if err = feed.countUploads(); err == nil {
+		err = feed.addChangesAfter(after)
 	}
 	if err != nil {
 		return nil, err

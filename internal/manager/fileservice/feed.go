@@ -4,22 +4,29 @@ import (
 	"path"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// changeFeed builds a ListChanges response, in which each file appears once.
+// changeFeed builds a PollChanges response, in which each file appears once.
 type changeFeed struct {
 	*page
-	root               string
-	response           *pb.ListChangesResponse
-	reportsAllRemovals bool
+	root     string
+	names    nameFilter
+	response *pb.PollChangesResponse
 
 	savedPaths   map[string]bool
 	pendingFiles map[exnode.ContentID]*pb.File // nil for a content that is no longer pending
+	// overflowTree contains all the changes that did not fit in the page. It is empty if there are none.
+	overflowTree string
+}
+
+func newChangeFeed(page *page, root string, response *pb.PollChangesResponse) *changeFeed {
+	return &changeFeed{
+		page: page, root: root, names: newNameFilter(page.access, root), response: response,
+		savedPaths: map[string]bool{}, pendingFiles: map[exnode.ContentID]*pb.File{},
+	}
 }
 
 // countUploads counts the uploads that may still add to the tree, and those that have left it unfinished.
@@ -68,104 +75,73 @@ func (f *changeFeed) mayAddWithoutMark(upload catalog.Upload, rootExists bool) (
 	}
 }
 
-// addUnknownRemovals reports the root as removed if anything may have been taken from it after a revision.
-func (f *changeFeed) addUnknownRemovals(after catalog.Revision) error {
-	entry, found, err := f.access.GetEntry(f.root)
-	var tree catalog.Tree
-	if found && entry.IsDirectory() {
-		tree, err = f.view.GetTree(entry)
+func (f *changeFeed) addChangesAfter(after catalog.Revision) error {
+	changes, isKnown := f.view.ListChanges(after)
+	if after == 0 || !isKnown {
+		f.response.ChangedTrees, f.response.RecheckRequired = [][]byte{[]byte(f.root)}, true
+		return f.addUnknownRemovals(after)
 	}
-	if tree.LastRemoval > after {
-		f.response.RemovedPaths = append(f.response.RemovedPaths, []byte(f.root))
-	}
-	return err
-}
-
-func (f *changeFeed) addChanges(changes []catalog.Change) (err error) {
-	f.addRemovals(changes)
-	for index, change := range changes {
-		if f.isFull() && change.Revision > changes[index-1].Revision {
-			// The uploads at this earlier revision are not known. Reporting one keeps the follower reading.
-			f.response.Revision, f.response.ActiveUploads = uint64(changes[index-1].Revision), max(1, f.response.ActiveUploads)
-			return nil
-		}
-		switch {
-		case f.response.GetResyncRequired():
-			return nil
-		case !affectsTree(change, f.root):
-		case change.Kind == catalog.EntryWritten:
-			err = f.addSavedEntry(change.Path)
-		case change.Kind == catalog.ExtentRegistered:
-			err = f.addPendingExtent(change.Extent)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// addRemovals reports the removals that may have cost the follower something: those of
-// unfinished trees, and of entries that it has not been told of. It also decides on a resync.
-func (f *changeFeed) addRemovals(changes []catalog.Change) {
-	unreported := map[string]bool{} // the written paths, and their ancestors
-	var exposed []string
+	f.response.Removals = listRemovals(f.access, f.root, changes)
 	for _, change := range changes {
 		if !affectsTree(change, f.root) {
 			continue
 		}
-		changed := change.Path
-		if !exnode.IsWithin(changed, f.root) {
-			changed = f.root
-		}
-		switch change.Kind {
-		case catalog.EntryWritten:
-			for ; !unreported[changed]; changed = path.Dir(changed) {
-				unreported[changed] = true
-			}
-		case catalog.TreeExposed:
-			f.response.ResyncRequired, exposed = true, append(exposed, changed)
-		case catalog.EntryRemoved:
-			isRename := change.Destination != "" && exnode.IsWithin(change.Destination, f.root)
-			isUnreported := unreported[changed] || slices.ContainsFunc(exposed, func(tree string) bool { return areNested(tree, changed) })
-			if change.WasUnfinished || !isRename && (isUnreported || f.reportsAllRemovals) {
-				f.addRemovedPath(changed)
-			}
+		if err := f.addChange(change); err != nil {
+			return err
 		}
 	}
-}
-
-// addRemovedPath names only the root if the caller may not list the path's directory.
-func (f *changeFeed) addRemovedPath(removed string) {
-	if parent, found, _ := f.access.GetEntry(path.Dir(removed)); !found || !f.access.MayRead(parent) {
-		removed = f.root
-	}
-	if len(f.response.GetRemovedPaths()) < maxPageFiles {
-		f.response.RemovedPaths = append(f.response.RemovedPaths, []byte(removed))
-	}
-}
-
-// addSavedEntry skips an entry that is gone, or in a directory that the caller may not list.
-func (f *changeFeed) addSavedEntry(savedPath string) error {
-	if f.savedPaths[savedPath] {
+	if f.overflowTree == "" {
 		return nil
 	}
-	f.savedPaths[savedPath] = true
-	entry, found, err := f.access.GetEntry(savedPath)
-	for ancestor := savedPath; found && ancestor != f.root; {
-		var directory catalog.Entry
-		ancestor = path.Dir(ancestor)
-		directory, found, err = f.access.GetEntry(ancestor)
-		found = found && f.access.MayRead(directory)
+	return f.addChangedTree(f.overflowTree)
+}
+
+func (f *changeFeed) addChange(change catalog.Change) error {
+	visible, _ := f.names.findVisiblePrefix(change.Path)
+	switch {
+	case change.Kind == catalog.ExtentRegistered && !f.isFull():
+		if err := f.addSavedPath(path.Dir(change.Path)); err != nil {
+			return err
+		}
+		return f.addPendingExtent(change.Extent)
+	case !change.AffectsEntries():
+	case change.Kind == catalog.TreeExposed:
+		f.response.RecheckRequired = f.response.GetRecheckRequired() || visible == f.root
+	case f.isFull():
+		if f.overflowTree == "" {
+			f.overflowTree = visible
+		}
+		for f.overflowTree != f.root && !exnode.IsWithin(path.Dir(visible), f.overflowTree) {
+			f.overflowTree = path.Dir(f.overflowTree)
+		}
+	case change.Kind == catalog.TreeArrived:
+		return f.addChangedTree(visible)
+	default:
+		return f.addSavedPath(visible)
 	}
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
+	return nil
+}
+
+func (f *changeFeed) addChangedTree(tree string) error {
+	f.countFile(tree)
+	f.response.ChangedTrees = append(f.response.ChangedTrees, []byte(tree))
+	return f.addSavedPath(tree)
+}
+
+// addSavedPath adds the entries from the root down to entryPath, as far as they exist and are visible.
+func (f *changeFeed) addSavedPath(entryPath string) error {
+	if entryPath, _ = f.names.findVisiblePrefix(entryPath); f.savedPaths[entryPath] {
 		return nil
 	}
+	f.savedPaths[entryPath] = true
+	if err := f.addSavedPath(path.Dir(entryPath)); err != nil {
+		return err
+	}
+	entry, found, err := f.access.GetEntry(entryPath)
 	if !found {
 		return err
 	}
-	// A revision cannot be split, and one merge can bring a thousand large files.
-	file, err := f.addEntry(entry, len(f.extents) < 2*maxPageExtents)
+	file, err := f.addEntry(entry, true)
 	f.response.Files = append(f.response.Files, file)
 	return err
 }

@@ -98,7 +98,6 @@ func (s *Service) readPages(ctx context.Context, request *pb.ListRequest, pages 
 type listing struct {
 	request     *pb.ListRequest
 	root        catalog.Entry
-	lastMove    catalog.Revision
 	filter      *pattern.Filter // nil selects everything
 	prefixes    []string        // sorted; every selected sort key starts with one
 	after       string          // the sort key of the last entry that has been read
@@ -107,6 +106,9 @@ type listing struct {
 
 func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	path, continued := string(request.GetPath()), catalog.Revision(request.GetContinuesRevision())
+	if request.GetAllowsMoves() {
+		continued = 0
+	}
 	root, err := page.access.RequireEntry(path)
 	if continued != 0 && connect.CodeOf(err) == connect.CodeNotFound {
 		err = newMoveError(path)
@@ -115,7 +117,8 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 		return nil, err
 	}
 	page.isBrief, page.omitsReplicas = request.GetBrief(), request.GetOmitReplicas()
-	l := &listing{request: request, root: root, lastMove: root.Revision, after: max(string(request.GetStartAfter()), root.SortKey())}
+	l := &listing{request: request, root: root, after: max(string(request.GetStartAfter()), root.SortKey())}
+	lastMove := root.Revision
 	if root.IsDirectory() {
 		tree, err := page.view.GetTree(root)
 		if err == nil {
@@ -124,9 +127,9 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.lastMove = tree.LastMove
+		lastMove = tree.LastMove
 	}
-	if continued != 0 && l.lastMove > continued {
+	if continued != 0 && lastMove > continued {
 		return nil, newMoveError(path)
 	}
 	if len(request.GetInclude())+len(request.GetExclude()) > 0 {
@@ -149,7 +152,7 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 	page.contents, page.extentReader = page.view.NewContentReader(), page.view.NewExtentReader()
 	defer page.contents.Close()
 	defer page.extentReader.Close()
-	response = &pb.ListResponse{Revision: uint64(page.view.Revision()), LastMoveRevision: uint64(l.lastMove)}
+	response = &pb.ListResponse{Revision: uint64(page.view.Revision())}
 	if !l.hasSentRoot {
 		if response.Root, err = page.addEntry(l.root, l.request.GetIncludeExtents()); err != nil {
 			return nil, err
@@ -167,7 +170,7 @@ func (l *listing) readPage(ctx context.Context, page *page, limit int) (response
 }
 
 func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit int) error {
-	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) { return l.shouldDescend(page, directory) }}
+	walk := catalog.Walk{Start: l.after + "\x00", Descend: func(directory catalog.Entry) (bool, error) { return l.shouldDescend(page, response, directory) }}
 	if l.filter != nil {
 		walk.Seek = l.seekPrefix
 	}
@@ -177,12 +180,14 @@ func (l *listing) addDescendants(page *page, response *pb.ListResponse, limit in
 			return err
 		}
 		scannedCount++
-		if scannedCount > 1 && (len(response.GetFiles()) == limit || page.isFull() || scannedCount > maxScannedEntries) {
-			response.NextStartAfter = []byte(l.after)
+		if scannedCount > 1 && (len(response.GetFiles()) >= limit || page.isFull() || scannedCount > maxScannedEntries) {
+			response.NextStartAfter, response.NextSortKey = []byte(l.after), []byte(entry.SortKey())
 			break
 		}
 		l.after = entry.SortKey()
-		if !l.isSelected(entry) {
+		if hasChanged, err := l.hasChanged(page, entry); err != nil {
+			return err
+		} else if !hasChanged || !l.isSelected(entry) {
 			continue
 		}
 		file, err := page.addEntry(entry, l.request.GetIncludeExtents() && (sizeLimit == 0 || entry.Size <= sizeLimit))
@@ -206,16 +211,37 @@ func (l *listing) isSelected(entry catalog.Entry) bool {
 	return l.filter.IsSelected(name, entry.IsDirectory()) || entry.IsDirectory() && l.filter.MayContainSelected(name)
 }
 
-func (l *listing) shouldDescend(page *page, directory catalog.Entry) (bool, error) {
-	isRoot := directory.Path == l.root.Path
-	if !isRoot && (!l.request.GetRecursive() || !page.access.MayRead(directory) || l.filter != nil && !l.filter.MayContainSelected(l.getRelativePath(directory))) {
+func (l *listing) shouldDescend(page *page, response *pb.ListResponse, directory catalog.Entry) (bool, error) {
+	switch {
+	case directory.Path == l.root.Path:
+	case !l.request.GetRecursive() || l.filter != nil && !l.filter.MayContainSelected(l.getRelativePath(directory)):
+		return false, nil
+	case page.access.MayRead(directory):
+	case l.wasEntered(directory):
+		file, err := page.addEntry(directory, false)
+		response.Files = append(response.Files, file)
+		return false, err
+	default:
 		return false, nil
 	}
-	if l.request.GetChangedAfter() == 0 {
-		return true, nil
+	return l.hasChanged(page, directory)
+}
+
+// wasEntered reports whether an earlier request of the listing may have shown a directory as readable, and ended inside it.
+func (l *listing) wasEntered(directory catalog.Entry) bool {
+	rest, isInside := strings.CutPrefix(string(l.request.GetStartAfter()), directory.SortKey())
+	continued := catalog.Revision(l.request.GetContinuesRevision())
+	return isInside && continued != 0 && (rest != "" || directory.Revision > continued)
+}
+
+// hasChanged reports whether an entry, or anything below it, has changed after the request's changed_after.
+func (l *listing) hasChanged(page *page, entry catalog.Entry) (bool, error) {
+	after := catalog.Revision(l.request.GetChangedAfter())
+	if hasChanged := after == 0 || entry.Revision > after; hasChanged || !entry.IsDirectory() {
+		return hasChanged, nil
 	}
-	tree, err := page.view.GetTree(directory)
-	return uint64(tree.Version) > l.request.GetChangedAfter(), err
+	tree, err := page.view.GetTree(entry)
+	return tree.Version > after, err
 }
 
 // seekPrefix is [catalog.Walk.Seek] for the literal prefixes of the includes.

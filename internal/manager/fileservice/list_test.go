@@ -76,7 +76,7 @@ func TestListingOmitsUnchangedSubtrees(t *testing.T) {
 	require.Empty(t, listChanged())
 	f.removeTree("/run/a")
 	f.move("/other", "/run/a")
-	require.Equal(t, []string{"/run/a/", "/run/a/sub/", "/run/a/sub/2", "/run/b/"}, listChanged())
+	require.Equal(t, []string{"/run/a/", "/run/a/sub/", "/run/a/sub/2"}, listChanged())
 }
 
 func TestStreamIsOneSnapshotAndEndsIfItsClientStalls(t *testing.T) {
@@ -127,12 +127,14 @@ func TestFollowerLearnsOfRemovalsThatCostItFiles(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.saveEmptyFiles("/project/run/old")
-		revision := f.listChanges("/project/run", 0, 0).GetRevision()
+		revision := f.pollChanges("/project/run", 0, 0).GetRevision()
 		f.saveEmptyFiles("/project/run/sub/new")
 		test.change(f)
 		var removed []string
-		for _, path := range f.listChanges("/project/run", revision, 0).GetRemovedPaths() {
-			removed = append(removed, string(path))
+		for _, removal := range f.pollChanges("/project/run", revision, 0).GetRemovals() {
+			if removal.GetIsIncomplete() && removal.GetDestination() == nil {
+				removed = append(removed, string(removal.GetPath()))
+			}
 		}
 		require.Equal(t, test.expected, removed, name)
 	}

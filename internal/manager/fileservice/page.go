@@ -78,6 +78,9 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 		return nil, err
 	}
 	file.Attributes, file.Group, file.Unreadable = entry.Attributes, entry.Group, !isReadable
+	if !p.isBrief {
+		file.LinkRevision = uint64(entry.LinkRevision)
+	}
 	if !entry.IsFile() {
 		file.Version = uint64(entry.Revision)
 	}

@@ -14,7 +14,7 @@ import (
 type Service struct {
 	Catalog  *catalog.Catalog
 	Resolver *renewal.Resolver
-	// Stopping is closed when the manager stops, which ends the waiting ListChanges calls.
+	// Stopping is closed when the manager stops, which ends the waiting PollChanges calls.
 	Stopping <-chan struct{}
 }
 

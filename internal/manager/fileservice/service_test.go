@@ -77,8 +77,8 @@ func (f fixture) listSortKeys(request *pb.ListRequest) []string {
 	}
 }
 
-func (f fixture) listChanges(root string, after uint64, wait time.Duration) *pb.ListChangesResponse {
-	response, err := f.service.ListChanges(f.ctx, &pb.ListChangesRequest{Path: []byte(root), AfterRevision: after, WaitNanos: int64(wait)})
+func (f fixture) pollChanges(root string, after uint64, wait time.Duration) *pb.PollChangesResponse {
+	response, err := f.service.PollChanges(f.ctx, &pb.PollChangesRequest{Path: []byte(root), AfterRevision: after, WaitNanos: int64(wait)})
 	require.NoError(f.t, err)
 	return response
 }
@@ -203,18 +203,18 @@ func TestListPendingPagesAcrossUploads(t *testing.T) {
 	require.Equal(t, expected, listed)
 }
 
-func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
+func TestPollChangesWaitsForAChangeInItsTree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		otherToken := f.token
 		f.openTreeUpload("/run")
-		initial := f.listChanges("/run", 0, time.Minute)
-		require.True(t, initial.GetResyncRequired())
+		initial := f.pollChanges("/run", 0, time.Minute)
+		require.Equal(t, [][]byte{[]byte("/run")}, initial.GetChangedTrees())
 		time.AfterFunc(time.Second, func() { f.SaveFiles(f.ctx, otherToken, catalogtest.NewFile("/run2", 1)) })
 		time.AfterFunc(2*time.Second, func() { f.registerExtents("/run/file", 2) })
 
 		start := time.Now()
-		registered := f.listChanges("/run", initial.GetRevision(), time.Minute)
+		registered := f.pollChanges("/run", initial.GetRevision(), time.Minute)
 		require.Equal(t, 2*time.Second, time.Since(start))
 		require.EqualValues(t, 1, registered.GetActiveUploads())
 		require.Equal(t, "/run", string(registered.GetFiles()[0].GetPath()))
@@ -222,11 +222,11 @@ func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 		require.Len(t, registered.GetFiles()[1].GetExtents(), 2)
 
 		f.AdvanceTime(time.Minute)
-		require.EqualValues(t, 1, f.listChanges("/run", registered.GetRevision(), time.Minute).GetInterruptedUploads())
+		require.EqualValues(t, 1, f.pollChanges("/run", registered.GetRevision(), time.Minute).GetInterruptedUploads())
 
 		f.saveFile(&pb.FileUpdate{Path: []byte("/run/file"), Commit: catalogtest.NewCommit(200)})
 		f.closeUpload()
-		saved := f.listChanges("/run/file", initial.GetRevision(), time.Minute)
+		saved := f.pollChanges("/run/file", initial.GetRevision(), time.Minute)
 		require.Len(t, saved.GetFiles(), 1)
 		require.False(t, saved.GetFiles()[0].GetPending())
 		require.Zero(t, saved.GetActiveUploads()+saved.GetInterruptedUploads())
@@ -234,33 +234,28 @@ func TestListChangesWaitsForAChangeInItsTree(t *testing.T) {
 	})
 }
 
-func TestRevocationEndsAWaitingListChanges(t *testing.T) {
+func TestRevocationEndsAWaitingPollChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		request := &pb.ListChangesRequest{Path: []byte("/run"), AfterRevision: f.listChanges("/run", 0, 0).GetRevision(), WaitNanos: int64(time.Minute)}
+		request := &pb.PollChangesRequest{Path: []byte("/run"), AfterRevision: f.pollChanges("/run", 0, 0).GetRevision(), WaitNanos: int64(time.Minute)}
 		time.AfterFunc(time.Second, func() { f.RevokeUser("bob") })
 		start := time.Now()
-		_, err := f.service.ListChanges(catalogtest.WithUser(t.Context(), "bob"), request)
+		_, err := f.service.PollChanges(catalogtest.WithUser(t.Context(), "bob"), request)
 		require.ErrorContains(t, err, "bob is revoked")
 		require.Equal(t, time.Second, time.Since(start))
 		synctest.Wait() // RevokeUser must return before the catalog closes
 	})
 }
 
-func TestListChangesReportsNoEndBeforeItsLastPage(t *testing.T) {
+func TestPollChangesNamesTheTreeOfWhatExceedsItsPage(t *testing.T) {
 	f := newFixture(t)
-	revision := f.listChanges("/", 0, 0).GetRevision()
-	const fileCount = 40
-	for index := range fileCount {
-		f.saveFile(catalogtest.NewFile(fmt.Sprint("/", index), maxPageExtents/16))
+	revision := f.pollChanges("/", 0, 0).GetRevision()
+	for index := range 40 {
+		f.saveFile(catalogtest.NewFile(fmt.Sprintf("/run/output/%d/data", index), maxPageExtents/16))
 	}
-	f.closeUpload()
-	var pageSizes []int
-	for isActive := true; isActive; {
-		response := f.listChanges("/", revision, 0)
-		pageSizes, revision, isActive = append(pageSizes, len(response.GetFiles())), response.GetRevision(), response.GetActiveUploads() > 0
-	}
-	require.Equal(t, []int{16, 16, 8}, pageSizes)
+	response := f.pollChanges("/", revision, 0)
+	require.Len(t, response.GetFiles(), 3+2*16)
+	require.Equal(t, [][]byte{[]byte("/run/output")}, response.GetChangedTrees())
 }
 
 func BenchmarkListWithExtents(b *testing.B) {

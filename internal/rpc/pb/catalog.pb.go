@@ -2275,7 +2275,7 @@ type EntryRecord struct {
 	Size            int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	Group           string                 `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
 	DirectoryId     uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`               // of the entry itself, if it is a directory
-	LinkRevision    uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`            // at which that directory got its path
+	LinkRevision    uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`            // at which the entry got its path; zero for a file or symlink means revision
 	ModePendingFrom uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"` // the upload that has yet to send that directory's mode; all ones stands for any upload
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -267,14 +267,16 @@ type ListRequest struct {
 	// except directories that may hold something selected, and does not read pruned subtrees.
 	Include []string `protobuf:"bytes,8,rep,name=include,proto3" json:"include,omitempty"`
 	Exclude []string `protobuf:"bytes,9,rep,name=exclude,proto3" json:"exclude,omitempty"`
-	// If set, omit the children of every directory, including path, whose Tree.version is at most this.
+	// If set, omit the entries that were not written or moved after this revision, and the directories whose Tree.version is at most this.
 	ChangedAfter uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	// The revision of the first page of the listing that this request continues. If set, the request
 	// fails with aborted if a move or the removal of a tree may have hidden entries from that listing.
+	// If the directory in which the listing stands has become unreadable, the page starts by repeating it.
 	ContinuesRevision uint64   `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
 	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
 	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
 	OmitReplicas      bool     `protobuf:"varint,14,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`               // extents then have only their range and digest
+	AllowsMoves       bool     `protobuf:"varint,15,opt,name=allows_moves,json=allowsMoves,proto3" json:"allows_moves,omitempty"`                  // continues_revision then causes no failure
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -407,16 +409,23 @@ func (x *ListRequest) GetOmitReplicas() bool {
 	return false
 }
 
+func (x *ListRequest) GetAllowsMoves() bool {
+	if x != nil {
+		return x.AllowsMoves
+	}
+	return false
+}
+
 type ListResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Root             *File                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"` // the entry at path, which has no children unless it is a directory
-	Files            []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	Depots           []*Depot               `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
-	NextStartAfter   []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page; a filtered page can have it and no files
-	Revision         uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	LastMoveRevision uint64                 `protobuf:"varint,6,opt,name=last_move_revision,json=lastMoveRevision,proto3" json:"last_move_revision,omitempty"` // the last move, or removal of a tree, at, above or below path; only clients of the first release read it
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Root           *File                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"` // the entry at path, which has no children unless it is a directory
+	Files          []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Depots         []*Depot               `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
+	NextStartAfter []byte                 `protobuf:"bytes,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"` // empty on the last page; a filtered page can have it and no files
+	Revision       uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	NextSortKey    []byte                 `protobuf:"bytes,7,opt,name=next_sort_key,json=nextSortKey,proto3" json:"next_sort_key,omitempty"` // that of the entry which followed next_start_after at revision
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
@@ -484,11 +493,11 @@ func (x *ListResponse) GetRevision() uint64 {
 	return 0
 }
 
-func (x *ListResponse) GetLastMoveRevision() uint64 {
+func (x *ListResponse) GetNextSortKey() []byte {
 	if x != nil {
-		return x.LastMoveRevision
+		return x.NextSortKey
 	}
-	return 0
+	return nil
 }
 
 // ListExtentsRequest fails with not_found once the content has been replaced or removed.
@@ -741,32 +750,31 @@ func (x *ListPendingResponse) GetNextCursor() []byte {
 	return nil
 }
 
-// ListChangesRequest waits up to wait_nanos for a change at or below path,
+// PollChangesRequest waits up to wait_nanos for a change at or below path,
 // which need not exist, or for an upload there to open, close or be interrupted.
-type ListChangesRequest struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Path              []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	AfterRevision     uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with resync_required
-	WaitNanos         int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	ReportAllRemovals bool                   `protobuf:"varint,4,opt,name=report_all_removals,json=reportAllRemovals,proto3" json:"report_all_removals,omitempty"` // for a follower whose last listing may have missed something
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+type PollChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	AfterRevision uint64                 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"` // zero returns at once, with path in changed_trees
+	WaitNanos     int64                  `protobuf:"varint,3,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListChangesRequest) Reset() {
-	*x = ListChangesRequest{}
+func (x *PollChangesRequest) Reset() {
+	*x = PollChangesRequest{}
 	mi := &file_depotfs_v1_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListChangesRequest) String() string {
+func (x *PollChangesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListChangesRequest) ProtoMessage() {}
+func (*PollChangesRequest) ProtoMessage() {}
 
-func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+func (x *PollChangesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_depotfs_v1_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -778,46 +786,41 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
-func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PollChangesRequest.ProtoReflect.Descriptor instead.
+func (*PollChangesRequest) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ListChangesRequest) GetPath() []byte {
+func (x *PollChangesRequest) GetPath() []byte {
 	if x != nil {
 		return x.Path
 	}
 	return nil
 }
 
-func (x *ListChangesRequest) GetAfterRevision() uint64 {
+func (x *PollChangesRequest) GetAfterRevision() uint64 {
 	if x != nil {
 		return x.AfterRevision
 	}
 	return 0
 }
 
-func (x *ListChangesRequest) GetWaitNanos() int64 {
+func (x *PollChangesRequest) GetWaitNanos() int64 {
 	if x != nil {
 		return x.WaitNanos
 	}
 	return 0
 }
 
-func (x *ListChangesRequest) GetReportAllRemovals() bool {
-	if x != nil {
-		return x.ReportAllRemovals
-	}
-	return false
-}
-
-type ListChangesResponse struct {
+// PollChangesResponse describes the changes after after_revision, and names only what a recursive listing would show.
+type PollChangesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // the next after_revision
-	// The changes are no longer known, or a whole tree has appeared. List and ListPending give the state to continue from.
-	ResyncRequired bool `protobuf:"varint,2,opt,name=resync_required,json=resyncRequired,proto3" json:"resync_required,omitempty"`
-	// In order of change. A saved file has its first extents, as in List. A
-	// pending file has only the extents that were just registered.
+	// The trees whose changes are missing from files: they were moved in, have too many, or the manager
+	// no longer has the log of them. List returns those changes, with after_revision as changed_after.
+	ChangedTrees [][]byte `protobuf:"bytes,2,rep,name=changed_trees,json=changedTrees,proto3" json:"changed_trees,omitempty"`
+	// The entries that changed and the directories above them, as they are at revision, parents first. A saved
+	// file has its first extents, as in List. A pending file has only the extents that were just registered.
 	Files  []*File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	Depots []*Depot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
 	// The uploads that may still add to path, as of revision. An upload of
@@ -826,28 +829,27 @@ type ListChangesResponse struct {
 	InterruptedUploads uint32            `protobuf:"varint,6,opt,name=interrupted_uploads,json=interruptedUploads,proto3" json:"interrupted_uploads,omitempty"` // those that left path unfinished and are not active
 	WriterSites        []string          `protobuf:"bytes,7,rep,name=writer_sites,json=writerSites,proto3" json:"writer_sites,omitempty"`                       // of the active uploads; followers spare their uplinks
 	Unfinished         []*UnfinishedMark `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`                                            // the uploads that the two counts above include
-	// The files and trees that were removed, moved out of path or expired after after_revision, if they
-	// were unfinished or held something that has not been reported. It has path itself if that
-	// happened to an ancestor, or if something was removed and the changes are no longer known.
-	RemovedPaths  [][]byte `protobuf:"bytes,9,rep,name=removed_paths,json=removedPaths,proto3" json:"removed_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removals           []*Removal        `protobuf:"bytes,9,rep,name=removals,proto3" json:"removals,omitempty"`                                                // in order of revision
+	// An entry may have become readable, or have disappeared, without being in this response.
+	RecheckRequired bool `protobuf:"varint,10,opt,name=recheck_required,json=recheckRequired,proto3" json:"recheck_required,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *ListChangesResponse) Reset() {
-	*x = ListChangesResponse{}
+func (x *PollChangesResponse) Reset() {
+	*x = PollChangesResponse{}
 	mi := &file_depotfs_v1_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListChangesResponse) String() string {
+func (x *PollChangesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListChangesResponse) ProtoMessage() {}
+func (*PollChangesResponse) ProtoMessage() {}
 
-func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
+func (x *PollChangesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_depotfs_v1_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -859,72 +861,174 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
-func (*ListChangesResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PollChangesResponse.ProtoReflect.Descriptor instead.
+func (*PollChangesResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ListChangesResponse) GetRevision() uint64 {
+func (x *PollChangesResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *ListChangesResponse) GetResyncRequired() bool {
+func (x *PollChangesResponse) GetChangedTrees() [][]byte {
 	if x != nil {
-		return x.ResyncRequired
+		return x.ChangedTrees
 	}
-	return false
+	return nil
 }
 
-func (x *ListChangesResponse) GetFiles() []*File {
+func (x *PollChangesResponse) GetFiles() []*File {
 	if x != nil {
 		return x.Files
 	}
 	return nil
 }
 
-func (x *ListChangesResponse) GetDepots() []*Depot {
+func (x *PollChangesResponse) GetDepots() []*Depot {
 	if x != nil {
 		return x.Depots
 	}
 	return nil
 }
 
-func (x *ListChangesResponse) GetActiveUploads() uint32 {
+func (x *PollChangesResponse) GetActiveUploads() uint32 {
 	if x != nil {
 		return x.ActiveUploads
 	}
 	return 0
 }
 
-func (x *ListChangesResponse) GetInterruptedUploads() uint32 {
+func (x *PollChangesResponse) GetInterruptedUploads() uint32 {
 	if x != nil {
 		return x.InterruptedUploads
 	}
 	return 0
 }
 
-func (x *ListChangesResponse) GetWriterSites() []string {
+func (x *PollChangesResponse) GetWriterSites() []string {
 	if x != nil {
 		return x.WriterSites
 	}
 	return nil
 }
 
-func (x *ListChangesResponse) GetUnfinished() []*UnfinishedMark {
+func (x *PollChangesResponse) GetUnfinished() []*UnfinishedMark {
 	if x != nil {
 		return x.Unfinished
 	}
 	return nil
 }
 
-func (x *ListChangesResponse) GetRemovedPaths() [][]byte {
+func (x *PollChangesResponse) GetRemovals() []*Removal {
 	if x != nil {
-		return x.RemovedPaths
+		return x.Removals
 	}
 	return nil
+}
+
+func (x *PollChangesResponse) GetRecheckRequired() bool {
+	if x != nil {
+		return x.RecheckRequired
+	}
+	return false
+}
+
+// Removal says that an entry was removed, expired or moved. The removal of an ancestor has the path of the request.
+type Removal struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Path        []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	IsDirectory bool                   `protobuf:"varint,2,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	Destination []byte                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"` // set if it was moved within the path of the request
+	Revision    uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Version     uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // nothing in it was saved after this revision
+	// It held data that was saved after after_revision, or it was unfinished and has no destination.
+	IsIncomplete bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// It stands for any number of removals at or below path, which cannot be named.
+	IsApproximate bool `protobuf:"varint,7,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Removal) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Removal) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
+func (x *Removal) GetDestination() []byte {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *Removal) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Removal) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Removal) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *Removal) GetIsApproximate() bool {
+	if x != nil {
+		return x.IsApproximate
+	}
+	return false
 }
 
 // CacheScope is the entries of a directory, or with is_tree those of all its descendants too.
@@ -938,7 +1042,7 @@ type CacheScope struct {
 
 func (x *CacheScope) Reset() {
 	*x = CacheScope{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1054,7 @@ func (x *CacheScope) String() string {
 func (*CacheScope) ProtoMessage() {}
 
 func (x *CacheScope) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[12]
+	mi := &file_depotfs_v1_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1067,7 @@ func (x *CacheScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheScope.ProtoReflect.Descriptor instead.
 func (*CacheScope) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CacheScope) GetPath() []byte {
@@ -998,7 +1102,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1114,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[13]
+	mi := &file_depotfs_v1_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1127,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevalidateRequest) GetPath() []byte {
@@ -1079,7 +1183,7 @@ type RevalidateResponse struct {
 
 func (x *RevalidateResponse) Reset() {
 	*x = RevalidateResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1195,7 @@ func (x *RevalidateResponse) String() string {
 func (*RevalidateResponse) ProtoMessage() {}
 
 func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[14]
+	mi := &file_depotfs_v1_files_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1208,7 @@ func (x *RevalidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateResponse.ProtoReflect.Descriptor instead.
 func (*RevalidateResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevalidateResponse) GetRevision() uint64 {
@@ -1142,7 +1246,7 @@ type MakeDirectoryRequest struct {
 
 func (x *MakeDirectoryRequest) Reset() {
 	*x = MakeDirectoryRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1258,7 @@ func (x *MakeDirectoryRequest) String() string {
 func (*MakeDirectoryRequest) ProtoMessage() {}
 
 func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[15]
+	mi := &file_depotfs_v1_files_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1271,7 @@ func (x *MakeDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MakeDirectoryRequest) GetRequestId() []byte {
@@ -1214,7 +1318,7 @@ type MakeDirectoryResponse struct {
 
 func (x *MakeDirectoryResponse) Reset() {
 	*x = MakeDirectoryResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1330,7 @@ func (x *MakeDirectoryResponse) String() string {
 func (*MakeDirectoryResponse) ProtoMessage() {}
 
 func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[16]
+	mi := &file_depotfs_v1_files_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1343,7 @@ func (x *MakeDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*MakeDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MakeDirectoryResponse) GetCreated() bool {
@@ -1265,7 +1369,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1381,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[17]
+	mi := &file_depotfs_v1_files_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1394,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRequest) GetRequestId() []byte {
@@ -1340,7 +1444,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1456,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[18]
+	mi := &file_depotfs_v1_files_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1469,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveResponse) GetEntries() int64 {
@@ -1413,7 +1517,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1529,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[19]
+	mi := &file_depotfs_v1_files_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1542,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveRequest) GetRequestId() []byte {
@@ -1509,7 +1613,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1625,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[20]
+	mi := &file_depotfs_v1_files_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1638,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveResponse) GetEntries() int64 {
@@ -1583,7 +1687,7 @@ type ChangeAccessRequest struct {
 
 func (x *ChangeAccessRequest) Reset() {
 	*x = ChangeAccessRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1699,7 @@ func (x *ChangeAccessRequest) String() string {
 func (*ChangeAccessRequest) ProtoMessage() {}
 
 func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[21]
+	mi := &file_depotfs_v1_files_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1712,7 @@ func (x *ChangeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessRequest.ProtoReflect.Descriptor instead.
 func (*ChangeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeAccessRequest) GetRequestId() []byte {
@@ -1672,7 +1776,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1788,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[22]
+	mi := &file_depotfs_v1_files_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1801,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ModeChange) GetClearBits() uint32 {
@@ -1733,7 +1837,7 @@ type ChangeAccessResponse struct {
 
 func (x *ChangeAccessResponse) Reset() {
 	*x = ChangeAccessResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1849,7 @@ func (x *ChangeAccessResponse) String() string {
 func (*ChangeAccessResponse) ProtoMessage() {}
 
 func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[23]
+	mi := &file_depotfs_v1_files_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1862,7 @@ func (x *ChangeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeAccessResponse.ProtoReflect.Descriptor instead.
 func (*ChangeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{23}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeAccessResponse) GetEntries() int64 {
@@ -1801,7 +1905,7 @@ type SetChecksumsRequest struct {
 
 func (x *SetChecksumsRequest) Reset() {
 	*x = SetChecksumsRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1917,7 @@ func (x *SetChecksumsRequest) String() string {
 func (*SetChecksumsRequest) ProtoMessage() {}
 
 func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[24]
+	mi := &file_depotfs_v1_files_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1930,7 @@ func (x *SetChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetChecksumsRequest) GetRequestId() []byte {
@@ -1852,7 +1956,7 @@ type SetChecksumsResponse struct {
 
 func (x *SetChecksumsResponse) Reset() {
 	*x = SetChecksumsResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1968,7 @@ func (x *SetChecksumsResponse) String() string {
 func (*SetChecksumsResponse) ProtoMessage() {}
 
 func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[25]
+	mi := &file_depotfs_v1_files_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1981,7 @@ func (x *SetChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*SetChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetChecksumsResponse) GetStoredItems() int64 {
@@ -1906,7 +2010,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2022,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[26]
+	mi := &file_depotfs_v1_files_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2035,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{26}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TrashItem) GetId() uint64 {
@@ -2002,7 +2106,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2118,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[27]
+	mi := &file_depotfs_v1_files_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2131,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{27}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTrashRequest) GetPath() []byte {
@@ -2054,7 +2158,7 @@ type ListTrashResponse struct {
 
 func (x *ListTrashResponse) Reset() {
 	*x = ListTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2170,7 @@ func (x *ListTrashResponse) String() string {
 func (*ListTrashResponse) ProtoMessage() {}
 
 func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[28]
+	mi := &file_depotfs_v1_files_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2183,7 @@ func (x *ListTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashResponse.ProtoReflect.Descriptor instead.
 func (*ListTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{28}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTrashResponse) GetItems() []*TrashItem {
@@ -2113,7 +2217,7 @@ type RestoreTrashRequest struct {
 
 func (x *RestoreTrashRequest) Reset() {
 	*x = RestoreTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2229,7 @@ func (x *RestoreTrashRequest) String() string {
 func (*RestoreTrashRequest) ProtoMessage() {}
 
 func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[29]
+	mi := &file_depotfs_v1_files_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2242,7 @@ func (x *RestoreTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreTrashRequest) GetRequestId() []byte {
@@ -2187,7 +2291,7 @@ type RestoreTrashResponse struct {
 
 func (x *RestoreTrashResponse) Reset() {
 	*x = RestoreTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2303,7 @@ func (x *RestoreTrashResponse) String() string {
 func (*RestoreTrashResponse) ProtoMessage() {}
 
 func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[30]
+	mi := &file_depotfs_v1_files_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2316,7 @@ func (x *RestoreTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrashResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreTrashResponse) GetEntries() int64 {
@@ -2248,7 +2352,7 @@ type EmptyTrashRequest struct {
 
 func (x *EmptyTrashRequest) Reset() {
 	*x = EmptyTrashRequest{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2364,7 @@ func (x *EmptyTrashRequest) String() string {
 func (*EmptyTrashRequest) ProtoMessage() {}
 
 func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[31]
+	mi := &file_depotfs_v1_files_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2377,7 @@ func (x *EmptyTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashRequest.ProtoReflect.Descriptor instead.
 func (*EmptyTrashRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EmptyTrashRequest) GetRequestId() []byte {
@@ -2309,7 +2413,7 @@ type EmptyTrashResponse struct {
 
 func (x *EmptyTrashResponse) Reset() {
 	*x = EmptyTrashResponse{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2425,7 @@ func (x *EmptyTrashResponse) String() string {
 func (*EmptyTrashResponse) ProtoMessage() {}
 
 func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[32]
+	mi := &file_depotfs_v1_files_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2438,7 @@ func (x *EmptyTrashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrashResponse.ProtoReflect.Descriptor instead.
 func (*EmptyTrashResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{32}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EmptyTrashResponse) GetEntries() int64 {
@@ -2375,7 +2479,7 @@ type StatBatchRequest_ByteRange struct {
 
 func (x *StatBatchRequest_ByteRange) Reset() {
 	*x = StatBatchRequest_ByteRange{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2491,7 @@ func (x *StatBatchRequest_ByteRange) String() string {
 func (*StatBatchRequest_ByteRange) ProtoMessage() {}
 
 func (x *StatBatchRequest_ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[33]
+	mi := &file_depotfs_v1_files_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2531,7 @@ type SetChecksumsRequest_Item struct {
 
 func (x *SetChecksumsRequest_Item) Reset() {
 	*x = SetChecksumsRequest_Item{}
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2543,7 @@ func (x *SetChecksumsRequest_Item) String() string {
 func (*SetChecksumsRequest_Item) ProtoMessage() {}
 
 func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_files_proto_msgTypes[34]
+	mi := &file_depotfs_v1_files_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2556,7 @@ func (x *SetChecksumsRequest_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetChecksumsRequest_Item.ProtoReflect.Descriptor instead.
 func (*SetChecksumsRequest_Item) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{24, 0}
+	return file_depotfs_v1_files_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *SetChecksumsRequest_Item) GetContentId() uint64 {
@@ -2491,7 +2595,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xdd\x03\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\x80\x04\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -2508,14 +2612,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
 	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12#\n" +
-	"\romit_replicas\x18\x0e \x01(\bR\fomitReplicas\"\xfb\x01\n" +
+	"\romit_replicas\x18\x0e \x01(\bR\fomitReplicas\x12!\n" +
+	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\"\xf7\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x03 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12(\n" +
 	"\x10next_start_after\x18\x04 \x01(\fR\x0enextStartAfter\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\x12,\n" +
-	"\x12last_move_revision\x18\x06 \x01(\x04R\x10lastMoveRevision\"\x89\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\"\n" +
+	"\rnext_sort_key\x18\a \x01(\fR\vnextSortKeyJ\x04\b\x06\x10\a\"\x89\x01\n" +
 	"\x12ListExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\x04R\tcontentId\x12\x16\n" +
@@ -2534,16 +2639,15 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\fR\n" +
-	"nextCursor\"\x9e\x01\n" +
-	"\x12ListChangesRequest\x12\x12\n" +
+	"nextCursor\"n\n" +
+	"\x12PollChangesRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\x12.\n" +
-	"\x13report_all_removals\x18\x04 \x01(\bR\x11reportAllRemovals\"\x89\x03\n" +
-	"\x13ListChangesResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
-	"\x0fresync_required\x18\x02 \x01(\bR\x0eresyncRequired\x12&\n" +
+	"wait_nanos\x18\x03 \x01(\x03R\twaitNanos\"\xbc\x03\n" +
+	"\x13PollChangesResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
+	"\rchanged_trees\x18\x02 \x03(\fR\fchangedTrees\x12&\n" +
 	"\x05files\x18\x03 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
 	"\x06depots\x18\x04 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\x12%\n" +
 	"\x0eactive_uploads\x18\x05 \x01(\rR\ractiveUploads\x12/\n" +
@@ -2551,8 +2655,18 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\fwriter_sites\x18\a \x03(\tR\vwriterSites\x12:\n" +
 	"\n" +
 	"unfinished\x18\b \x03(\v2\x1a.depotfs.v1.UnfinishedMarkR\n" +
-	"unfinished\x12#\n" +
-	"\rremoved_paths\x18\t \x03(\fR\fremovedPaths\"9\n" +
+	"unfinished\x12/\n" +
+	"\bremovals\x18\t \x03(\v2\x13.depotfs.v1.RemovalR\bremovals\x12)\n" +
+	"\x10recheck_required\x18\n" +
+	" \x01(\bR\x0frecheckRequired\"\xe4\x01\n" +
+	"\aRemoval\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
+	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12 \n" +
+	"\vdestination\x18\x03 \x01(\fR\vdestination\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12#\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x12%\n" +
+	"\x0eis_approximate\x18\a \x01(\bR\risApproximate\"9\n" +
 	"\n" +
 	"CacheScope\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x17\n" +
@@ -2692,7 +2806,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"StreamList\x12\x17.depotfs.v1.ListRequest\x1a\x18.depotfs.v1.ListResponse0\x01\x12N\n" +
 	"\vListExtents\x12\x1e.depotfs.v1.ListExtentsRequest\x1a\x1f.depotfs.v1.ListExtentsResponse\x12N\n" +
 	"\vListPending\x12\x1e.depotfs.v1.ListPendingRequest\x1a\x1f.depotfs.v1.ListPendingResponse\x12N\n" +
-	"\vListChanges\x12\x1e.depotfs.v1.ListChangesRequest\x1a\x1f.depotfs.v1.ListChangesResponse\x12K\n" +
+	"\vPollChanges\x12\x1e.depotfs.v1.PollChangesRequest\x1a\x1f.depotfs.v1.PollChangesResponse\x12K\n" +
 	"\n" +
 	"Revalidate\x12\x1d.depotfs.v1.RevalidateRequest\x1a\x1e.depotfs.v1.RevalidateResponse\x12T\n" +
 	"\rMakeDirectory\x12 .depotfs.v1.MakeDirectoryRequest\x1a!.depotfs.v1.MakeDirectoryResponse\x129\n" +
@@ -2717,7 +2831,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -2729,101 +2843,103 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*ListExtentsResponse)(nil),        // 7: depotfs.v1.ListExtentsResponse
 	(*ListPendingRequest)(nil),         // 8: depotfs.v1.ListPendingRequest
 	(*ListPendingResponse)(nil),        // 9: depotfs.v1.ListPendingResponse
-	(*ListChangesRequest)(nil),         // 10: depotfs.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),        // 11: depotfs.v1.ListChangesResponse
-	(*CacheScope)(nil),                 // 12: depotfs.v1.CacheScope
-	(*RevalidateRequest)(nil),          // 13: depotfs.v1.RevalidateRequest
-	(*RevalidateResponse)(nil),         // 14: depotfs.v1.RevalidateResponse
-	(*MakeDirectoryRequest)(nil),       // 15: depotfs.v1.MakeDirectoryRequest
-	(*MakeDirectoryResponse)(nil),      // 16: depotfs.v1.MakeDirectoryResponse
-	(*MoveRequest)(nil),                // 17: depotfs.v1.MoveRequest
-	(*MoveResponse)(nil),               // 18: depotfs.v1.MoveResponse
-	(*RemoveRequest)(nil),              // 19: depotfs.v1.RemoveRequest
-	(*RemoveResponse)(nil),             // 20: depotfs.v1.RemoveResponse
-	(*ChangeAccessRequest)(nil),        // 21: depotfs.v1.ChangeAccessRequest
-	(*ModeChange)(nil),                 // 22: depotfs.v1.ModeChange
-	(*ChangeAccessResponse)(nil),       // 23: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsRequest)(nil),        // 24: depotfs.v1.SetChecksumsRequest
-	(*SetChecksumsResponse)(nil),       // 25: depotfs.v1.SetChecksumsResponse
-	(*TrashItem)(nil),                  // 26: depotfs.v1.TrashItem
-	(*ListTrashRequest)(nil),           // 27: depotfs.v1.ListTrashRequest
-	(*ListTrashResponse)(nil),          // 28: depotfs.v1.ListTrashResponse
-	(*RestoreTrashRequest)(nil),        // 29: depotfs.v1.RestoreTrashRequest
-	(*RestoreTrashResponse)(nil),       // 30: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashRequest)(nil),          // 31: depotfs.v1.EmptyTrashRequest
-	(*EmptyTrashResponse)(nil),         // 32: depotfs.v1.EmptyTrashResponse
-	(*StatBatchRequest_ByteRange)(nil), // 33: depotfs.v1.StatBatchRequest.ByteRange
-	(*SetChecksumsRequest_Item)(nil),   // 34: depotfs.v1.SetChecksumsRequest.Item
-	(*File)(nil),                       // 35: depotfs.v1.File
-	(*Depot)(nil),                      // 36: depotfs.v1.Depot
-	(*Extent)(nil),                     // 37: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 38: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 39: depotfs.v1.Attributes
-	(FileType)(0),                      // 40: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 41: depotfs.v1.Checksums
+	(*PollChangesRequest)(nil),         // 10: depotfs.v1.PollChangesRequest
+	(*PollChangesResponse)(nil),        // 11: depotfs.v1.PollChangesResponse
+	(*Removal)(nil),                    // 12: depotfs.v1.Removal
+	(*CacheScope)(nil),                 // 13: depotfs.v1.CacheScope
+	(*RevalidateRequest)(nil),          // 14: depotfs.v1.RevalidateRequest
+	(*RevalidateResponse)(nil),         // 15: depotfs.v1.RevalidateResponse
+	(*MakeDirectoryRequest)(nil),       // 16: depotfs.v1.MakeDirectoryRequest
+	(*MakeDirectoryResponse)(nil),      // 17: depotfs.v1.MakeDirectoryResponse
+	(*MoveRequest)(nil),                // 18: depotfs.v1.MoveRequest
+	(*MoveResponse)(nil),               // 19: depotfs.v1.MoveResponse
+	(*RemoveRequest)(nil),              // 20: depotfs.v1.RemoveRequest
+	(*RemoveResponse)(nil),             // 21: depotfs.v1.RemoveResponse
+	(*ChangeAccessRequest)(nil),        // 22: depotfs.v1.ChangeAccessRequest
+	(*ModeChange)(nil),                 // 23: depotfs.v1.ModeChange
+	(*ChangeAccessResponse)(nil),       // 24: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsRequest)(nil),        // 25: depotfs.v1.SetChecksumsRequest
+	(*SetChecksumsResponse)(nil),       // 26: depotfs.v1.SetChecksumsResponse
+	(*TrashItem)(nil),                  // 27: depotfs.v1.TrashItem
+	(*ListTrashRequest)(nil),           // 28: depotfs.v1.ListTrashRequest
+	(*ListTrashResponse)(nil),          // 29: depotfs.v1.ListTrashResponse
+	(*RestoreTrashRequest)(nil),        // 30: depotfs.v1.RestoreTrashRequest
+	(*RestoreTrashResponse)(nil),       // 31: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashRequest)(nil),          // 32: depotfs.v1.EmptyTrashRequest
+	(*EmptyTrashResponse)(nil),         // 33: depotfs.v1.EmptyTrashResponse
+	(*StatBatchRequest_ByteRange)(nil), // 34: depotfs.v1.StatBatchRequest.ByteRange
+	(*SetChecksumsRequest_Item)(nil),   // 35: depotfs.v1.SetChecksumsRequest.Item
+	(*File)(nil),                       // 36: depotfs.v1.File
+	(*Depot)(nil),                      // 37: depotfs.v1.Depot
+	(*Extent)(nil),                     // 38: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 39: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 40: depotfs.v1.Attributes
+	(FileType)(0),                      // 41: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 42: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	35, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	36, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
-	33, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	35, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	36, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	35, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	35, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	36, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	37, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	36, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	35, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	36, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	35, // 12: depotfs.v1.ListChangesResponse.files:type_name -> depotfs.v1.File
-	36, // 13: depotfs.v1.ListChangesResponse.depots:type_name -> depotfs.v1.Depot
-	38, // 14: depotfs.v1.ListChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
-	12, // 15: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
-	12, // 16: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	39, // 17: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	40, // 18: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
-	22, // 19: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
-	34, // 20: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	35, // 21: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
-	26, // 22: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	41, // 23: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
-	0,  // 24: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 25: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 26: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 27: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
-	6,  // 28: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 29: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 30: depotfs.v1.FileService.ListChanges:input_type -> depotfs.v1.ListChangesRequest
-	13, // 31: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	15, // 32: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	17, // 33: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	19, // 34: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	21, // 35: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	24, // 36: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	27, // 37: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	29, // 38: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	31, // 39: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 40: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 41: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 42: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 43: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 44: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 45: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 46: depotfs.v1.FileService.ListChanges:output_type -> depotfs.v1.ListChangesResponse
-	14, // 47: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	16, // 48: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	18, // 49: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	20, // 50: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	23, // 51: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	25, // 52: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	28, // 53: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	30, // 54: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	32, // 55: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	37, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	34, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
+	36, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	37, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	36, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	36, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	37, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	38, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	37, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	36, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	37, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	36, // 12: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
+	37, // 13: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
+	39, // 14: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	12, // 15: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
+	13, // 16: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
+	13, // 17: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
+	40, // 18: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	41, // 19: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	23, // 20: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
+	35, // 21: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
+	36, // 22: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	27, // 23: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
+	42, // 24: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 25: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 26: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 27: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 28: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 29: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 30: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 31: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
+	14, // 32: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	16, // 33: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	18, // 34: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	20, // 35: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	22, // 36: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	25, // 37: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	28, // 38: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	30, // 39: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	32, // 40: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 41: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 42: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 43: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 44: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 45: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 46: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 47: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
+	15, // 48: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	17, // 49: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	19, // 50: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	21, // 51: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	24, // 52: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	26, // 53: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	29, // 54: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	31, // 55: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	33, // 56: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	41, // [41:57] is the sub-list for method output_type
+	25, // [25:41] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -2832,14 +2948,14 @@ func file_depotfs_v1_files_proto_init() {
 		return
 	}
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_files_proto_msgTypes[21].OneofWrappers = []any{}
+	file_depotfs_v1_files_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

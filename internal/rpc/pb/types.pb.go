@@ -921,9 +921,12 @@ type File struct {
 	Group   string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"` // empty if the entry has none
 	// The caller may not read this file, or may not list this directory. The
 	// file then has no extents or checksums, and a listing omits the directory's descendants.
-	Unreadable    bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Tree          *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory that the caller may list
-	Checksums     *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
+	Unreadable bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory that the caller may list
+	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
+	// The last revision that saved this content or directory at path, or moved it there. A change
+	// of attributes, policy or replicas does not count. It is omitted from brief listings.
+	LinkRevision  uint64 `protobuf:"varint,20,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1057,13 @@ func (x *File) GetChecksums() *Checksums {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *File) GetLinkRevision() uint64 {
+	if x != nil {
+		return x.LinkRevision
+	}
+	return 0
 }
 
 // Tree summarizes a directory's descendants.
@@ -1329,7 +1339,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\xdd\x03\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.depotfs.v1.ReplicaR\breplicas\"\x82\x04\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x126\n" +
 	"\n" +
@@ -1350,7 +1360,8 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"unreadable\x18\f \x01(\bR\n" +
 	"unreadable\x12$\n" +
 	"\x04tree\x18\r \x01(\v2\x10.depotfs.v1.TreeR\x04tree\x123\n" +
-	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\"\xaa\x01\n" +
+	"\tchecksums\x18\x0e \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x12#\n" +
+	"\rlink_revision\x18\x14 \x01(\x04R\flinkRevision\"\xaa\x01\n" +
 	"\x04Tree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12 \n" +

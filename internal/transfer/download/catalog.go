@@ -36,12 +36,11 @@ func newCatalog(files pbconnect.FileServiceClient, maintenance pbconnect.Mainten
 	return &catalog{Reader: listing.Reader{Files: files, SkipLeaseWait: true}, maintenance: maintenance}
 }
 
-// listTree yields root and the entries below it. Of selection it uses IncludeExtents and the patterns.
-func (c *catalog) listTree(ctx context.Context, root string, selection listing.Options) iter.Seq2[exnode.ExNode, error] {
-	entries := c.List(ctx, root, listing.Options{
-		Recursive: true, IncludeRoot: true, Prefetch: true, FailOnMove: true, ResolveSymlinks: true, Brief: !selection.IncludeExtents,
-		IncludeExtents: selection.IncludeExtents, Include: selection.Include, Exclude: selection.Exclude, PatternRoots: selection.PatternRoots,
-	})
+// listTree yields root and the entries below it that the patterns of options may select.
+func (c *catalog) listTree(ctx context.Context, root string, options listing.Options, includeExtents bool) iter.Seq2[exnode.ExNode, error] {
+	options.Recursive, options.IncludeRoot, options.Prefetch, options.FailOnMove, options.ResolveSymlinks = true, true, true, true, true
+	options.IncludeExtents, options.Brief = includeExtents, !includeExtents
+	entries := c.List(ctx, root, options)
 	return func(yield func(exnode.ExNode, error) bool) {
 		entries(func(entry listing.Entry, err error) bool { return yield(c.newExNode(ctx, entry), err) })
 	}

@@ -125,12 +125,7 @@ func (r *checksumRun) deliverJobs(ctx context.Context) error {
 		if err := r.waitForJob(ctx, job); err != nil {
 			return err
 		}
-		if missing, isMissing := errors.AsType[*exnode.MissingExtentsError](job.err); isMissing {
-			for _, extent := range missing.Extents {
-				r.results.addMissing(missingSet{extent: missing.Cause})
-			}
-			continue
-		} else if job.err != nil {
+		if job.err != nil {
 			r.results.addError(job.err)
 			continue
 		}

@@ -31,10 +31,9 @@ type fileJob struct {
 	// releaseSlot is nil until the job has one of the transfer's fileSlots.
 	releaseSlot func()
 
-	// references counts the planner and the unfinished pieces. After the last, a publisher calls onFinish and closes done.
+	// references counts the planner and the unfinished pieces. After the last, a publisher calls onFinish.
 	references atomic.Int64
 	onFinish   func(*fileJob)
-	done       chan struct{}
 
 	mutex   sync.Mutex
 	err     error // the first failure other than a missing extent
@@ -45,7 +44,7 @@ type fileJob struct {
 func (t *treeDownload) newFileJob(node exnode.ExNode, avoidedSites []exnode.Site, onFinish func(*fileJob)) *fileJob {
 	job := &fileJob{
 		transfer: t, node: node, localName: t.getLocalName(node.Path), avoidedSites: avoidedSites,
-		onFinish: onFinish, done: make(chan struct{}), missing: missingSet{},
+		onFinish: onFinish, missing: missingSet{},
 	}
 	job.references.Store(1)
 	t.jobs.Add(1)
@@ -72,7 +71,6 @@ func (j *fileJob) releaseReference(err error) {
 		if j.releaseSlot != nil {
 			j.releaseSlot()
 		}
-		close(j.done)
 		j.transfer.jobs.Done()
 		return nil
 	})
@@ -204,22 +202,20 @@ func (j *fileJob) isMissing(extent exnode.Extent) bool {
 // hasSucceeded is valid once the job has finished.
 func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) == 0 }
 
-// publishFile is the onFinish of a saved file.
-func (j *fileJob) publishFile() {
+// publishFile finishes the job of a saved file, and returns its result.
+func (j *fileJob) publishFile() error {
 	if j.partial != nil {
 		defer j.partial.Close()
 		if j.hasSucceeded() {
 			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
 		} else if errors.Is(j.err, fetch.ErrSuperseded) {
 			j.transfer.results.addError(j.partial.Remove())
+		} else {
+			j.partial.KeepForRetry()
 		}
 	}
-	switch {
-	case j.err != nil:
-		j.transfer.recordError(j.node.Path, j.err)
-	case len(j.missing) > 0:
-		j.transfer.results.addMissing(j.missing)
-	default:
+	if j.hasSucceeded() {
 		j.transfer.results.addDeliveredFile(j.node.Size)
 	}
+	return cmp.Or(j.err, j.missing.toError())
 }

@@ -8,6 +8,8 @@ import (
 // maxOpenLargeFiles exceeds the files that the pieces in flight can belong to, unless their extents are tiny.
 const maxOpenLargeFiles = 1024
 
+const maxPendingFiles = 256
+
 // slotPool has an element for each slot in use.
 type slotPool chan struct{}
 
@@ -23,11 +25,14 @@ func (p slotPool) acquire() (release func()) {
 // because a small file must never wait for a large one, whose next piece may be behind it in the same batch.
 type fileSlots struct {
 	large, small slotPool
+	// pending is for files that are not saved yet. One that gets no slot is downloaded once it is saved.
+	pending slotPool
 }
 
 func newFileSlots() fileSlots {
 	return fileSlots{
-		large: make(slotPool, max(1, min(maxOpenLargeFiles, budget.Get().LocalFiles/4))),
-		small: make(slotPool, 2*destination.GetSyncLimit()),
+		large:   make(slotPool, max(1, min(maxOpenLargeFiles, budget.Get().LocalFiles/4))),
+		pending: make(slotPool, min(maxPendingFiles, budget.Get().LocalFiles/4)),
+		small:   make(slotPool, 2*destination.GetSyncLimit()),
 	}
 }

@@ -45,12 +45,13 @@ type fixture struct {
 	contents    map[exnode.ContentID]*fakeFile
 	lastContent exnode.ContentID
 	changes     []*pb.File
-	uploadState *pb.ListChangesResponse
+	uploadState *pb.PollChangesResponse
 }
 
 type fakeFile struct {
 	exnode.File
-	extents []exnode.Extent
+	extents      []exnode.Extent
+	linkRevision uint64
 }
 
 type fakeMaintenance struct {
@@ -97,6 +98,7 @@ func (f *fixture) commitFile(file *fakeFile) {
 	f.removeFile(file.Path)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	file.linkRevision = uint64(len(f.changes) + 2)
 	f.files[file.Path], f.changes = file, append(f.changes, f.encodeFile(file))
 }
 
@@ -130,7 +132,7 @@ func (f *fixture) registerExtents(file *fakeFile, extents ...exnode.Extent) {
 	f.changes = append(f.changes, change)
 }
 
-func (f *fixture) setUploadState(state *pb.ListChangesResponse) {
+func (f *fixture) setUploadState(state *pb.PollChangesResponse) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.uploadState = state
@@ -161,7 +163,8 @@ func (f *fixture) requireLocalFiles(expected map[string][]byte) {
 func (f *fixture) encodeFile(file *fakeFile) *pb.File {
 	return &pb.File{
 		Path: []byte(file.Path), Attributes: pbconv.EncodeAttributes(file.Attributes), Size: file.Size, ContentId: uint64(file.Content),
-		ExtentCount: int64(len(file.extents)), Extents: f.encodeExtents(file.extents[:min(len(file.extents), fakePageSize)]),
+		LinkRevision: file.linkRevision,
+		ExtentCount:  int64(len(file.extents)), Extents: f.encodeExtents(file.extents[:min(len(file.extents), fakePageSize)]),
 	}
 }
 
@@ -193,6 +196,15 @@ func (f *fixture) Stat(_ context.Context, request *pb.StatRequest) (*pb.StatResp
 	return &pb.StatResponse{File: f.encodeFile(file), Depots: f.encodeDepots()}, nil
 }
 
+func (f *fixture) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
+	response := &pb.StatBatchResponse{Depots: f.encodeDepots()}
+	for _, remotePath := range request.GetPaths() {
+		stat, _ := f.Stat(ctx, &pb.StatRequest{Path: remotePath})
+		response.Files = append(response.Files, stat.GetFile())
+	}
+	return response, nil
+}
+
 func (f *fixture) List(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
 	root, err := f.Stat(ctx, &pb.StatRequest{Path: request.GetPath()})
 	f.mutex.Lock()
@@ -222,16 +234,18 @@ func (*fixture) ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPe
 	return &pb.ListPendingResponse{}, nil
 }
 
-// ListChanges numbers changes[i] as revision i+2.
-func (f *fixture) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+// PollChanges numbers changes[i] as revision i+2.
+func (f *fixture) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
 	time.Sleep(min(time.Duration(request.GetWaitNanos()), 100*time.Millisecond))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	response := &pb.ListChangesResponse{
-		Revision: uint64(len(f.changes) + 1), ResyncRequired: request.GetAfterRevision() == 0, Depots: f.encodeDepots(),
+	response := &pb.PollChangesResponse{
+		Revision: uint64(len(f.changes) + 1), Depots: f.encodeDepots(),
 		ActiveUploads: f.uploadState.GetActiveUploads(), InterruptedUploads: f.uploadState.GetInterruptedUploads(),
 	}
-	if !response.ResyncRequired {
+	if request.GetAfterRevision() == 0 {
+		response.ChangedTrees = [][]byte{request.GetPath()}
+	} else {
 		response.Files = f.changes[request.GetAfterRevision()-1:]
 	}
 	return response, ctx.Err()

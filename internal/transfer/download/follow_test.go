@@ -1,7 +1,6 @@
 package download
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -27,7 +26,7 @@ func (f *fixture) startFollow(linger time.Duration) (wait func() error) {
 func TestFollowFetchesExtentsBeforeTheCommitAndPublishesAfterIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		wait, data := f.startFollow(0), fetchtest.GenerateData(1, 1000)
-		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
 		file := f.storeContent("/run/sub/a", data, 100)
 		f.registerExtents(file, file.extents[4:9]...)
 		f.registerExtents(file, file.extents[:5]...)
@@ -46,7 +45,7 @@ func TestFollowFetchesExtentsBeforeTheCommitAndPublishesAfterIt(t *testing.T) {
 func TestFollowDiscardsExtentsThatWereNotSaved(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		wait, data := f.startFollow(0), fetchtest.GenerateData(1, 750)
-		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
 		saved := f.storeContent("/run/a", data, 100)
 		for _, file := range []*fakeFile{
 			f.storeContent("/run/a", fetchtest.GenerateData(2, 300), 100),
@@ -86,7 +85,7 @@ func TestFollowFailsAfterTheTimeout(t *testing.T) {
 		f.saveFile("/run/a", []byte("a"), 64)
 		wait := f.startFollow(time.Hour)
 		time.Sleep(2 * testTimeout)
-		f.setUploadState(&pb.ListChangesResponse{InterruptedUploads: 1})
+		f.setUploadState(&pb.PollChangesResponse{InterruptedUploads: 1})
 		interruptedAt := time.Now()
 		require.ErrorContains(t, wait(), "interrupted")
 		require.InDelta(t, testTimeout, time.Since(interruptedAt), float64(time.Second))
@@ -94,15 +93,10 @@ func TestFollowFailsAfterTheTimeout(t *testing.T) {
 	})
 }
 
-// StatBatch reports no symlinks.
-func (*fixture) StatBatch(_ context.Context, request *pb.StatBatchRequest) (*pb.StatBatchResponse, error) {
-	return &pb.StatBatchResponse{Files: make([]*pb.File, len(request.GetPaths()))}, nil
-}
-
 func TestFollowFailsIfAFileIsFreedBeforeItIsRead(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.saveFile("/run/kept", []byte("kept"), 64)
-		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
 		wait := f.startFollow(0)
 		time.Sleep(time.Millisecond) // the next two changes then fall between two polls
 		f.saveFile("/run/removed", []byte("removed"), 64)
@@ -118,7 +112,7 @@ func TestFollowFailsIfAFileIsFreedBeforeItIsRead(t *testing.T) {
 func TestFollowFetchesTheRestOfASavedFileBesideItsPrefetches(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		wait, data := f.startFollow(0), fetchtest.GenerateData(1, 1000)
-		f.setUploadState(&pb.ListChangesResponse{ActiveUploads: 1})
+		f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
 		file := f.storeContent("/run/a", data, 100)
 		f.SetBehavior(fetchtest.Behavior{Latency: testTimeout / 2}, f.Depots...)
 		file.extents[0].Replicas = file.extents[0].Replicas[:1]

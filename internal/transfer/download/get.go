@@ -73,7 +73,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 	}
 	return e.runTransfer(ctx, remotePath, localPath, options, func(ctx context.Context, t *treeDownload) error {
 		if options.Follow {
-			return newFollower(e, t, options).run(ctx)
+			return e.followTree(ctx, t)
 		}
 		// The listing below advances at the speed of the download, so totals need their own.
 		var counter sync.WaitGroup
@@ -82,7 +82,7 @@ func (e *Engine) Get(ctx context.Context, remotePath, localPath string, options 
 		defer stopCounting()
 		counter.Go(func() {
 			if wait.Sleep(countCtx, countDelay) == nil {
-				t.countTotals(e.catalog.listTree(countCtx, remotePath, t.selectListing(false)))
+				t.countTotals(e.catalog.listTree(countCtx, remotePath, t.GetPatterns(), false))
 			}
 		})
 
@@ -125,7 +125,7 @@ func (e *Engine) GetPortable(ctx context.Context, portable *exnode.Portable, loc
 		var unfinished exnode.UnfinishedError
 		err := t.addAll(ctx, func(yield func(exnode.ExNode, error) bool) {
 			portable.ExNodes()(func(node exnode.ExNode, err error) bool {
-				if len(node.Tree.Unfinished) > 0 && !options.Partial && t.isRequired(node.File) {
+				if len(node.Tree.Unfinished) > 0 && !options.Partial && t.requiresFile(node.File) {
 					unfinished.AddDirectory(node.File)
 				}
 				return yield(node, err)

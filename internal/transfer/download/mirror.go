@@ -2,109 +2,89 @@ package download
 
 import (
 	"context"
-	"io/fs"
+	"fmt"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// maxPendingFiles bounds the partial files held open. Any others are downloaded once they are saved.
-const maxPendingFiles = 256
+// prefetchTimeout releases what a stalled upload has made a follower open.
+const prefetchTimeout = 30 * time.Minute
 
-// mirror turns the changes that a follower sees into jobs. Changes may repeat,
-// and a path may be replaced, so it starts each state of a path once and lets
-// only one content write to a local file at a time. One goroutine uses it.
+// mirror is the part of [changefeed.Consumer] that a follower and a subscription share.
 type mirror struct {
-	transfer *treeDownload
-	saved    map[string]savedEntry
-	pending  map[string]*pendingFile
-	// changeCount counts the saved entries that were new or different.
-	changeCount int
+	*treeDownload
+	feed *changefeed.Feed
 	// writerSites are uploading, so their uplinks are busy.
 	writerSites []exnode.Site
 }
 
-type savedEntry struct {
-	state localState
-	done  <-chan struct{} // of the last job started, if any
-}
-
-// localState is what a download reproduces of an entry. A repair or a new policy does not change it.
-type localState struct {
-	fileType   exnode.FileType
-	content    exnode.ContentID
-	mode       fs.FileMode
-	modTime    int64
-	linkTarget string
-}
-
-func newMirror(t *treeDownload) *mirror {
-	return &mirror{transfer: t, saved: map[string]savedEntry{}, pending: map[string]*pendingFile{}}
-}
-
-func (m *mirror) addSaved(ctx context.Context, node exnode.ExNode) error {
-	entry := savedEntry{state: localState{
-		fileType: node.Type, content: node.Content, mode: node.Mode, modTime: node.ModTime.UnixNano(), linkTarget: node.LinkTarget,
-	}}
-	if m.saved[node.Path].state == entry.state {
-		return nil
+// pollChanges also frees what the mirror no longer needs, so that its memory does not grow with the tree.
+func (m *mirror) pollChanges(ctx context.Context, consumer changefeed.Consumer, maxWait time.Duration) (changefeed.Status, error) {
+	for remotePath, pending := range m.pending {
+		if time.Since(pending.usedAt) > prefetchTimeout {
+			m.closePendingFile(remotePath, false)
+		}
 	}
-	if err := m.prepareDestination(node.File); err != nil {
-		return err
+	if m.tree != nil && m.feed.IsIdle() {
+		m.results.addError(m.tree.FinishIdle())
 	}
-	switch pending := m.pending[node.Path]; {
-	case node.Type != exnode.TypeFile || !m.transfer.isSelected(node.File):
-		m.transfer.addEntry(ctx, node)
-	case pending != nil:
-		delete(m.pending, node.Path)
-		entry.done = pending.startCompletion(ctx, node, m.writerSites).done
+	return m.feed.Poll(ctx, consumer, maxWait)
+}
+
+// prepareDestination aborts the transfer if it returns false.
+func (m *mirror) prepareDestination(file exnode.File) bool {
+	if err := m.openDestination(file); err != nil {
+		m.abort(err)
+		return false
+	}
+	m.tree.RecheckPath(m.getLocalName(file.Path))
+	return true
+}
+
+func (m *mirror) SetWriterSites(sites []exnode.Site) { m.writerSites = sites }
+
+func (m *mirror) WaitForDeliveries() { m.jobs.Wait() }
+
+func (m *mirror) Prefetch(ctx context.Context, entry listing.Entry, _ bool) {
+	if m.prepareDestination(entry.File) {
+		m.prefetchExtents(ctx, entry, m.writerSites)
+	}
+}
+
+// deliverFile writes a regular file or a symlink, and calls onResult.
+func (m *mirror) deliverFile(ctx context.Context, entry listing.Entry, onResult func(error)) {
+	switch {
+	case !m.prepareDestination(entry.File):
+		onResult(context.Cause(ctx))
+	case entry.Type == exnode.TypeSymlink:
+		onResult(m.tree.MakeSymlink(m.getLocalName(entry.Path), entry.Attributes))
 	default:
-		entry.done = m.transfer.startFile(ctx, node, m.writerSites).done
+		m.startFile(ctx, m.catalog.newExNode(ctx, entry), m.writerSites, onResult)
 	}
-	m.saved[node.Path] = entry
-	m.changeCount++
-	return nil
 }
 
-// addPending prefetches the registered extents of a file that is not saved yet.
-func (m *mirror) addPending(ctx context.Context, entry listing.Entry) error {
-	if len(entry.FirstExtents) == 0 || m.saved[entry.Path].state.content == entry.Content || !m.transfer.isSelected(entry.File) {
-		return nil
+// MoveCopy needs no error: after a failure, the destination is downloaded like any new entry.
+func (m *mirror) MoveCopy(source, destination string, _ bool) bool {
+	for remotePath := range m.pending {
+		if exnode.IsWithin(remotePath, source) {
+			m.closePendingFile(remotePath, false)
+		}
 	}
-	pending := m.pending[entry.Path]
-	if pending == nil {
-		if len(m.pending) >= min(maxPendingFiles, budget.Get().LocalFiles/4) {
-			return nil
-		}
-		err := m.prepareDestination(entry.File)
-		if err == nil {
-			pending, err = openPendingFile(m.transfer, entry.Path)
-		}
-		if err != nil {
-			return err
-		}
-		m.pending[entry.Path] = pending
-	}
-	pending.startPrefetch(ctx, entry, m.writerSites)
-	return nil
+	return m.tree != nil && m.tree.MoveEntry(m.getLocalName(source), m.getLocalName(destination)) == nil
 }
 
-// prepareDestination waits until no earlier content of the file is being written.
-func (m *mirror) prepareDestination(file exnode.File) error {
-	if done := m.saved[file.Path].done; done != nil {
-		<-done
-	}
-	return m.transfer.openDestination(file)
+func (m *mirror) ReportUnreadable(err error) {
+	m.results.reportNotice(fmt.Sprint("Waiting for access: ", errorkind.Classify(err)))
 }
 
-// close waits for all jobs, and releases the files that were never saved.
-func (m *mirror) close(keepPartials bool) {
-	m.transfer.jobs.Wait()
-	for _, pending := range m.pending {
-		if !keepPartials {
-			m.transfer.results.addError(pending.partial.Remove())
-		}
-		pending.partial.Close()
+// describeLoss describes the arguments of [changefeed.Consumer.ReportLoss].
+func describeLoss(remotePath string, isApproximate bool) string {
+	if isApproximate {
+		return fmt.Sprintf("something in %q may have been moved, removed or expired before it was downloaded", remotePath)
 	}
+	return fmt.Sprintf("%q was moved, removed or expired before all of it was downloaded", remotePath)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
@@ -19,8 +20,9 @@ import (
 // cache: the saved exNode decides, and an extent is kept only if the same range
 // with the same digest was written.
 type pendingFile struct {
-	transfer *treeDownload
-	partial  *destination.Partial
+	releaseSlot func()
+	usedAt      time.Time
+	partial     *destination.Partial
 	// claims are sorted and disjoint, so that no two prefetches write the same bytes.
 	claims     []*claim
 	prefetches sync.WaitGroup
@@ -32,13 +34,29 @@ type claim struct {
 	isWritten   bool
 }
 
-func openPendingFile(t *treeDownload, remotePath string) (*pendingFile, error) {
-	partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0) // its bytes are not decided yet
-	if err := partial.Resume(); err != nil {
-		partial.Close()
-		return nil, err
+// openPendingFile returns nil if the file cannot be prefetched.
+func (t *treeDownload) openPendingFile(remotePath string) *pendingFile {
+	if t.pending[remotePath] == nil && len(t.slots.pending) < cap(t.slots.pending) {
+		partial := t.tree.NewPartial(t.getLocalName(remotePath), rand.Text(), 0) // its bytes are not decided yet
+		if partial.Resume() != nil {
+			partial.Close()
+			return nil
+		}
+		t.pending[remotePath] = &pendingFile{partial: partial, releaseSlot: t.slots.pending.acquire()}
 	}
-	return &pendingFile{transfer: t, partial: partial}, nil
+	return t.pending[remotePath]
+}
+
+// closePendingFile releases a file that has not been saved.
+func (t *treeDownload) closePendingFile(remotePath string, keepsPartial bool) {
+	p := t.pending[remotePath]
+	delete(t.pending, remotePath)
+	p.prefetches.Wait()
+	if !keepsPartial {
+		t.results.addError(p.partial.Remove())
+	}
+	p.partial.Close()
+	p.releaseSlot()
 }
 
 // findClaim returns the first claim that overlaps the extent, or else nil and the insertion index.
@@ -50,8 +68,13 @@ func (p *pendingFile) findClaim(extent exnode.Extent) (*claim, int) {
 	return nil, index
 }
 
-// startPrefetch ignores failures: startCompletion meets them again if they matter.
-func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, avoidedSites []exnode.Site) {
+// prefetchExtents fetches the registered extents of a pending file. It ignores failures: startCompletion meets them again if they matter.
+func (t *treeDownload) prefetchExtents(ctx context.Context, entry listing.Entry, avoidedSites []exnode.Site) {
+	p := t.openPendingFile(entry.Path)
+	if p == nil {
+		return
+	}
+	p.usedAt = time.Now()
 	var claims []*claim
 	var extents []exnode.Extent
 	for _, extent := range entry.FirstExtents {
@@ -62,7 +85,7 @@ func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, av
 		}
 	}
 	p.prefetches.Add(1)
-	job := p.transfer.newFileJob(exnode.ExNode{File: entry.File}, avoidedSites, func(job *fileJob) {
+	job := t.newFileJob(exnode.ExNode{File: entry.File}, avoidedSites, func(job *fileJob) {
 		for _, claim := range claims {
 			claim.isWritten = job.hasSucceeded()
 		}
@@ -73,12 +96,10 @@ func (p *pendingFile) startPrefetch(ctx context.Context, entry listing.Entry, av
 }
 
 // startCompletion fetches the rest of the saved file and publishes it. No prefetch may start afterwards.
-func (p *pendingFile) startCompletion(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
-	job := p.transfer.newFileJob(node, avoidedSites, (*fileJob).publishFile)
-	job.partial = p.partial
+func (p *pendingFile) startCompletion(ctx context.Context, job *fileJob) {
+	job.partial, job.releaseSlot = p.partial, p.releaseSlot
 	// It takes no planner, because it mostly waits for the prefetches.
-	go func() { job.releaseReference(job.planExtents(ctx, p.listUnwrittenExtents(node))) }()
-	return job
+	go func() { job.releaseReference(job.planExtents(ctx, p.listUnwrittenExtents(job.node))) }()
 }
 
 // listUnwrittenExtents yields the extents that no prefetch has claimed first, so that the link does not idle while the prefetches end.

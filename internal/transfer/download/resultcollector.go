@@ -3,8 +3,9 @@ package download
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
+
+	"github.com/suvela/depotfs/exnode"
 )
 
 // maxReportedErrors bounds the error text when, for example, no file can be written.
@@ -68,10 +69,6 @@ func (c *resultCollector) addDeliveredFile(size int64) {
 	})
 }
 
-func (c *resultCollector) addMissing(missing missingSet) {
-	c.update(func() { maps.Copy(c.missing, missing) })
-}
-
 func (c *resultCollector) addSuperseded(remotePath string) {
 	c.update(func() { c.superseded = append(c.superseded, remotePath) })
 }
@@ -87,6 +84,12 @@ func (c *resultCollector) addError(err error) {
 		return
 	}
 	c.update(func() {
+		if missing, isMissing := errors.AsType[*exnode.MissingExtentsError](err); isMissing {
+			for _, extent := range missing.Extents {
+				c.missing[extent] = missing.Cause
+			}
+			return
+		}
 		c.errorCount++
 		if c.errorCount <= maxReportedErrors {
 			c.errs = append(c.errs, err)

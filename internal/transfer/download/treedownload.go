@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/pattern"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
@@ -24,17 +23,24 @@ import (
 // plannerCount is how many files are compared with the destination, or split into pieces, at once.
 const plannerCount = 8
 
-// treeDownload is one download of a tree. It is a pipeline with backpressure: one
-// goroutine adds entries, planners split files into pieces, the batcher
-// fetches and writes them, and publishers sync and rename the complete files.
+// pipeline moves the bytes of one or more trees, with backpressure: planners split files into
+// pieces, the batcher fetches and writes them, and publishers sync and rename the complete files.
+type pipeline struct {
+	catalog *catalog
+	batcher *batcher
+	options Options
+	slots   fileSlots
+	abort   context.CancelCauseFunc
+
+	planners, publishers errgroup.Group // only limit concurrency
+}
+
+// treeDownload writes the entries at and below remoteRoot to localPath. One goroutine adds them.
 type treeDownload struct {
+	*pipeline
+	selection
 	remoteRoot, localPath string
-	filter                *pattern.Filter
 	results               *resultCollector
-	batcher               *batcher
-	options               Options
-	slots                 fileSlots
-	abort                 context.CancelCauseFunc
 
 	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
 	directory string
@@ -42,16 +48,15 @@ type treeDownload struct {
 	tree *destination.Tree
 	// rootName is the name of remoteRoot in tree.
 	rootName string
-
-	planners, publishers errgroup.Group // only limit concurrency
-	jobs                 sync.WaitGroup // counts unfinished files
+	jobs     sync.WaitGroup          // counts unfinished files
+	pending  map[string]*pendingFile // by remote path
 }
 
 // runTransfer calls addEntries, and waits for the files that it adds.
 func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, options Options,
 	addEntries func(context.Context, *treeDownload) error,
 ) (Result, error) {
-	filter, err := newFilter(remoteRoot, localPath, options)
+	selection, err := newSelection(remoteRoot, localPath, options)
 	if err != nil {
 		return Result{}, err
 	}
@@ -59,8 +64,9 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &treeDownload{
-		remoteRoot: remoteRoot, localPath: localPath, filter: filter, abort: abort, options: options,
-		results: newResultCollector(options.OnProgress, options.OnNotice), slots: newFileSlots(),
+		pipeline:  &pipeline{catalog: e.catalog, abort: abort, options: options, slots: newFileSlots()},
+		selection: selection, remoteRoot: remoteRoot, localPath: localPath, results: newResultCollector(options.OnProgress, options.OnNotice),
+		pending: map[string]*pendingFile{},
 	}
 	ctx = fetch.WithWaitHandler(ctx, func(reason error) { t.results.reportNotice(FormatWaitNotice(reason)) })
 	t.batcher = startBatcher(ctx, e)
@@ -68,11 +74,8 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	t.publishers.SetLimit(destination.GetSyncLimit())
 
 	err = addEntries(ctx, t)
-	t.jobs.Wait()
+	t.finishTree(err != nil)
 	t.batcher.stop()
-	if t.tree != nil {
-		t.results.addError(t.tree.Finish())
-	}
 	if ctx.Err() != nil {
 		return t.results.result, context.Cause(ctx)
 	}
@@ -82,13 +85,15 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	return t.results.result, errors.Join(err, t.results.toError())
 }
 
-// newFilter lets a pattern start with the remote root, and with its name if that becomes part of the local path, as in rsync.
-func newFilter(remoteRoot, localPath string, options Options) (*pattern.Filter, error) {
-	rootPaths := []string{remoteRoot}
-	if strings.HasSuffix(localPath, "/") {
-		rootPaths = append(rootPaths, path.Base(remoteRoot), "/"+path.Base(remoteRoot))
+// finishTree waits for the jobs and closes the destination. keepsPending leaves the unsaved files for a later download to resume.
+func (t *treeDownload) finishTree(keepsPending bool) {
+	t.jobs.Wait()
+	for remotePath := range t.pending {
+		t.closePendingFile(remotePath, keepsPending)
 	}
-	return pattern.NewFilter(options.Include, options.Exclude, rootPaths...)
+	if t.tree != nil {
+		t.results.addError(t.tree.Finish())
+	}
 }
 
 func (t *treeDownload) addAll(ctx context.Context, nodes iter.Seq2[exnode.ExNode, error]) error {
@@ -122,15 +127,19 @@ func (t *treeDownload) addEntry(ctx context.Context, node exnode.ExNode) {
 	case node.Type == exnode.TypeSymlink:
 		t.recordError(node.Path, t.tree.MakeSymlink(name, node.Attributes))
 	default:
-		t.startFile(ctx, node, nil)
+		t.startFile(ctx, node, nil, func(err error) { t.recordError(node.Path, err) })
 	}
 }
 
-// startFile blocks while every planner is busy.
-func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site) *fileJob {
-	job := t.newFileJob(node, avoidedSites, (*fileJob).publishFile)
+// startFile blocks while every planner is busy. It calls onResult once the file has its name, or has failed.
+func (t *treeDownload) startFile(ctx context.Context, node exnode.ExNode, avoidedSites []exnode.Site, onResult func(error)) {
+	job := t.newFileJob(node, avoidedSites, func(job *fileJob) { onResult(job.publishFile()) })
+	if pending := t.pending[node.Path]; pending != nil {
+		delete(t.pending, node.Path)
+		pending.startCompletion(ctx, job)
+		return
+	}
 	job.startPlanner(func() error { return job.planFile(ctx) })
-	return job
 }
 
 // openDestination does nothing after its first call.
@@ -188,14 +197,6 @@ func (t *treeDownload) getLocalName(remotePath string) string {
 	return strings.TrimPrefix(remotePath, exnode.DirectoryPrefix(t.remoteRoot))
 }
 
-func (t *treeDownload) isSelected(file exnode.File) bool {
-	isDirectory := file.Type == exnode.TypeDirectory
-	if file.Path == t.remoteRoot {
-		return isDirectory || t.filter.IsSelected(path.Base(file.Path), false)
-	}
-	return t.filter.IsSelected(t.getLocalName(file.Path), isDirectory)
-}
-
 // countTotals leaves the totals unknown if nodes fails.
 func (t *treeDownload) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 	if t.results.onProgress == nil {
@@ -214,12 +215,15 @@ func (t *treeDownload) countTotals(nodes iter.Seq2[exnode.ExNode, error]) {
 	t.results.setTotals(fileCount, byteCount)
 }
 
-// recordError aborts the transfer only for an error that every other file would get too.
+func affectsEveryFile(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+}
+
 func (t *treeDownload) recordError(remotePath string, err error) {
 	switch {
 	case errors.Is(err, fetch.ErrSuperseded):
 		t.results.addSuperseded(remotePath)
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EROFS):
+	case affectsEveryFile(err):
 		t.abort(err)
 	default:
 		t.results.addError(err)

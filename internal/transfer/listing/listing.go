@@ -51,8 +51,6 @@ type Options struct {
 	ExtentsSizeLimit int64
 	// OmitReplicas leaves the extents of IncludeExtents only their ranges and digests, which halves a listing of small files.
 	OmitReplicas bool
-	// ChangedAfter, if set, omits the children of every directory whose tree has not changed after that version.
-	ChangedAfter exnode.Version
 	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
 	// nothing, a last component that is a symlink is listed itself.
 	ResolveSymlinks bool
@@ -88,11 +86,11 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			Include: options.Include, Exclude: options.Exclude, ChangedAfter: uint64(options.ChangedAfter), OmitReplicas: options.OmitReplicas,
+			Include: options.Include, Exclude: options.Exclude, OmitReplicas: options.OmitReplicas,
 		}
 		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
 		isFirst := true
-		for page, err := range r.readPages(ctx, request, options) {
+		for page, err := range r.ReadPages(ctx, request, options) {
 			if err != nil {
 				yield(Entry{}, err)
 				return
@@ -105,13 +103,13 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 	}
 }
 
-func (p entryPage) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {
+func (p Page) yieldEntries(yield func(Entry, error) bool, includeRoot bool) bool {
 	files, depots := p.GetFiles(), pbconv.NewDepotTable(p.GetDepots())
 	if includeRoot {
 		files = append([]*pb.File{p.GetRoot()}, files...)
 	}
 	for _, file := range files {
-		if entry, err := DecodeEntry(file, depots, p.sentAt); !yield(entry, err) || err != nil {
+		if entry, err := DecodeEntry(file, depots, p.SentAt); !yield(entry, err) || err != nil {
 			return false
 		}
 	}

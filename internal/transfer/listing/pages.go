@@ -19,31 +19,32 @@ const (
 	streamStallTimeout = 3 * time.Second
 )
 
-type entryPage struct {
+// Page is one response of a listing.
+type Page struct {
 	*pb.ListResponse
-	sentAt time.Time
+	SentAt time.Time
 }
 
-// readPages yields the pages of a listing in order. An error ends the sequence.
-func (r Reader) readPages(ctx context.Context, request *pb.ListRequest, options Options) iter.Seq2[entryPage, error] {
+// ReadPages yields the pages of a listing in order. An error ends the sequence. Of options it uses PageSize, Prefetch and FailOnMove.
+func (r Reader) ReadPages(ctx context.Context, request *pb.ListRequest, options Options) iter.Seq2[Page, error] {
 	isStreamed := options.Prefetch && options.PageSize == 0
-	return func(yield func(entryPage, error) bool) {
+	return func(yield func(Page, error) bool) {
 		if isStreamed {
 			request.Limit = firstPrefetchPageSize
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for {
-			page, err := entryPage{sentAt: time.Now()}, error(nil)
+			page, err := Page{SentAt: time.Now()}, error(nil)
 			if page.ListResponse, err = r.Files.List(ctx, request); err != nil {
-				yield(entryPage{}, err)
+				yield(Page{}, err)
 				return
 			}
 			if options.FailOnMove && request.ContinuesRevision == 0 {
 				request.ContinuesRevision = page.GetRevision()
 			}
 			request.StartAfter, request.Limit = page.GetNextStartAfter(), uint32(options.PageSize)
-			var streamed <-chan entryPage
+			var streamed <-chan Page
 			if isStreamed && len(request.StartAfter) > 0 {
 				streamed = r.streamPages(ctx, proto.CloneOf(request))
 			}
@@ -56,7 +57,7 @@ func (r Reader) readPages(ctx context.Context, request *pb.ListRequest, options 
 	}
 }
 
-func receivePage(pages <-chan entryPage) (page entryPage, ok bool) {
+func receivePage(pages <-chan Page) (page Page, ok bool) {
 	if pages != nil {
 		page, ok = <-pages
 	}
@@ -64,8 +65,8 @@ func receivePage(pages <-chan entryPage) (page entryPage, ok bool) {
 }
 
 // streamPages closes the channel when the stream ends for any reason. The unary call that continues the listing reports a lasting failure.
-func (r Reader) streamPages(ctx context.Context, request *pb.ListRequest) <-chan entryPage {
-	pages := make(chan entryPage, 1)
+func (r Reader) streamPages(ctx context.Context, request *pb.ListRequest) <-chan Page {
+	pages := make(chan Page, 1)
 	go func() {
 		defer close(pages)
 		ctx, cancel := context.WithTimeout(ctx, streamTimeout)
@@ -79,7 +80,7 @@ func (r Reader) streamPages(ctx context.Context, request *pb.ListRequest) <-chan
 		defer stream.Close()
 		for stream.Receive() && watchdog.Stop() {
 			select {
-			case pages <- entryPage{stream.Msg(), sentAt}:
+			case pages <- Page{stream.Msg(), sentAt}:
 				watchdog.Reset(streamStallTimeout)
 			case <-ctx.Done():
 				return

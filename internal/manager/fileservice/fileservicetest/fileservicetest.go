@@ -64,9 +64,9 @@ func (*Client) StreamList(context.Context, *pb.ListRequest) (*connect.ServerStre
 	return nil, errors.ErrUnsupported
 }
 
-// ListChanges implements FileServiceClient.
-func (c *Client) ListChanges(ctx context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	return callService(ctx, c, c.Service.ListChanges, request)
+// PollChanges implements FileServiceClient.
+func (c *Client) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	return callService(ctx, c, c.Service.PollChanges, request)
 }
 
 // Revalidate implements FileServiceClient.

@@ -45,8 +45,8 @@ const (
 	FileServiceListExtentsProcedure = "/depotfs.v1.FileService/ListExtents"
 	// FileServiceListPendingProcedure is the fully-qualified name of the FileService's ListPending RPC.
 	FileServiceListPendingProcedure = "/depotfs.v1.FileService/ListPending"
-	// FileServiceListChangesProcedure is the fully-qualified name of the FileService's ListChanges RPC.
-	FileServiceListChangesProcedure = "/depotfs.v1.FileService/ListChanges"
+	// FileServicePollChangesProcedure is the fully-qualified name of the FileService's PollChanges RPC.
+	FileServicePollChangesProcedure = "/depotfs.v1.FileService/PollChanges"
 	// FileServiceRevalidateProcedure is the fully-qualified name of the FileService's Revalidate RPC.
 	FileServiceRevalidateProcedure = "/depotfs.v1.FileService/Revalidate"
 	// FileServiceMakeDirectoryProcedure is the fully-qualified name of the FileService's MakeDirectory
@@ -82,7 +82,7 @@ type FileServiceClient interface {
 	StreamList(context.Context, *pb.ListRequest) (*connect.ServerStreamForClient[pb.ListResponse], error)
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
-	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
@@ -141,10 +141,10 @@ func NewFileServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(fileServiceMethods.ByName("ListPending")),
 			connect.WithClientOptions(opts...),
 		),
-		listChanges: connect.NewClient[pb.ListChangesRequest, pb.ListChangesResponse](
+		pollChanges: connect.NewClient[pb.PollChangesRequest, pb.PollChangesResponse](
 			httpClient,
-			baseURL+FileServiceListChangesProcedure,
-			connect.WithSchema(fileServiceMethods.ByName("ListChanges")),
+			baseURL+FileServicePollChangesProcedure,
+			connect.WithSchema(fileServiceMethods.ByName("PollChanges")),
 			connect.WithClientOptions(opts...),
 		),
 		revalidate: connect.NewClient[pb.RevalidateRequest, pb.RevalidateResponse](
@@ -212,7 +212,7 @@ type fileServiceClient struct {
 	streamList    *connect.Client[pb.ListRequest, pb.ListResponse]
 	listExtents   *connect.Client[pb.ListExtentsRequest, pb.ListExtentsResponse]
 	listPending   *connect.Client[pb.ListPendingRequest, pb.ListPendingResponse]
-	listChanges   *connect.Client[pb.ListChangesRequest, pb.ListChangesResponse]
+	pollChanges   *connect.Client[pb.PollChangesRequest, pb.PollChangesResponse]
 	revalidate    *connect.Client[pb.RevalidateRequest, pb.RevalidateResponse]
 	makeDirectory *connect.Client[pb.MakeDirectoryRequest, pb.MakeDirectoryResponse]
 	move          *connect.Client[pb.MoveRequest, pb.MoveResponse]
@@ -274,9 +274,9 @@ func (c *fileServiceClient) ListPending(ctx context.Context, req *pb.ListPending
 	return nil, err
 }
 
-// ListChanges calls depotfs.v1.FileService.ListChanges.
-func (c *fileServiceClient) ListChanges(ctx context.Context, req *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	response, err := c.listChanges.CallUnary(ctx, connect.NewRequest(req))
+// PollChanges calls depotfs.v1.FileService.PollChanges.
+func (c *fileServiceClient) PollChanges(ctx context.Context, req *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	response, err := c.pollChanges.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -375,7 +375,7 @@ type FileServiceHandler interface {
 	StreamList(context.Context, *pb.ListRequest, *connect.ServerStream[pb.ListResponse]) error
 	ListExtents(context.Context, *pb.ListExtentsRequest) (*pb.ListExtentsResponse, error)
 	ListPending(context.Context, *pb.ListPendingRequest) (*pb.ListPendingResponse, error)
-	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
+	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
 	Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error)
 	MakeDirectory(context.Context, *pb.MakeDirectoryRequest) (*pb.MakeDirectoryResponse, error)
 	Move(context.Context, *pb.MoveRequest) (*pb.MoveResponse, error)
@@ -430,10 +430,10 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(fileServiceMethods.ByName("ListPending")),
 		connect.WithHandlerOptions(opts...),
 	)
-	fileServiceListChangesHandler := connect.NewUnaryHandlerSimple(
-		FileServiceListChangesProcedure,
-		svc.ListChanges,
-		connect.WithSchema(fileServiceMethods.ByName("ListChanges")),
+	fileServicePollChangesHandler := connect.NewUnaryHandlerSimple(
+		FileServicePollChangesProcedure,
+		svc.PollChanges,
+		connect.WithSchema(fileServiceMethods.ByName("PollChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
 	fileServiceRevalidateHandler := connect.NewUnaryHandlerSimple(
@@ -504,8 +504,8 @@ func NewFileServiceHandler(svc FileServiceHandler, opts ...connect.HandlerOption
 			fileServiceListExtentsHandler.ServeHTTP(w, r)
 		case FileServiceListPendingProcedure:
 			fileServiceListPendingHandler.ServeHTTP(w, r)
-		case FileServiceListChangesProcedure:
-			fileServiceListChangesHandler.ServeHTTP(w, r)
+		case FileServicePollChangesProcedure:
+			fileServicePollChangesHandler.ServeHTTP(w, r)
 		case FileServiceRevalidateProcedure:
 			fileServiceRevalidateHandler.ServeHTTP(w, r)
 		case FileServiceMakeDirectoryProcedure:
@@ -557,8 +557,8 @@ func (UnimplementedFileServiceHandler) ListPending(context.Context, *pb.ListPend
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListPending is not implemented"))
 }
 
-func (UnimplementedFileServiceHandler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.ListChanges is not implemented"))
+func (UnimplementedFileServiceHandler) PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.FileService.PollChanges is not implemented"))
 }
 
 func (UnimplementedFileServiceHandler) Revalidate(context.Context, *pb.RevalidateRequest) (*pb.RevalidateResponse, error) {

@@ -69,10 +69,10 @@ func (e entry) setModTime(modTime time.Time) error {
 func getPermissions(stat unix.Stat_t) fs.FileMode { return fs.FileMode(stat.Mode).Perm() }
 
 // changeParent runs a change to the directory that holds target. If that directory is read-only, as an earlier or a
-// concurrent download may have left it, it is made writable until Finish. A root that existed before is left as it is.
+// concurrent download may have left it, it is made writable until Finish. A root that the user made read-only is left as it is.
 func (t *Tree) changeParent(target entry, change func() error) error {
 	err := change()
-	if !errors.Is(err, unix.EACCES) || target.parentName == RootName && !t.isRootNew {
+	if !errors.Is(err, unix.EACCES) || target.parentName == RootName && !t.mayUnlockRoot.Load() {
 		return err
 	}
 	grantErr := t.withEntry(target.parentName, func(parent entry) error {
@@ -80,6 +80,7 @@ func (t *Tree) changeParent(target entry, change func() error) error {
 		if err != nil || !hasType(stat, unix.S_IFDIR) {
 			return err
 		}
+		t.unlockedModes.LoadOrStore(target.parentName, getPermissions(stat))
 		return parent.setPermissions(stat, getPermissions(stat)|ownerAccess)
 	})
 	if grantErr != nil {

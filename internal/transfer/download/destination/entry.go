@@ -39,6 +39,11 @@ func (t *Tree) withEntry(name string, use func(entry) error) error {
 	if err := t.validateName(name); err != nil {
 		return err
 	}
+	return t.withParent(name, use)
+}
+
+// withParent is withEntry for a name that may be reserved.
+func (t *Tree) withParent(name string, use func(entry) error) error {
 	parent, err := t.openDirectory(path.Dir(name), searchOnly)
 	if err != nil {
 		return err
@@ -124,8 +129,10 @@ func (e entry) remove() error {
 }
 
 // discardDirectory removes an empty directory. A share that forbids removals keeps it, which does no harm.
-func (e entry) discardDirectory() {
-	_ = unix.Unlinkat(int(e.parent.Fd()), e.name, unix.AT_REMOVEDIR)
+func (e entry) discardDirectory() { _ = e.removeDirectory() }
+
+func (e entry) removeDirectory() error {
+	return e.call("remove", func(parent int) error { return unix.Unlinkat(parent, e.name, unix.AT_REMOVEDIR) })
 }
 
 // replaceWith atomically renames a sibling to the entry's name.

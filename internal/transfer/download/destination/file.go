@@ -56,7 +56,7 @@ var errDifferent = errors.New("the local file differs")
 // so a local copy that was damaged or edited is not mistaken for a good one.
 // It calls onMatch, concurrently, with the length of each extent that matches.
 func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExNode, onMatch func(length int64)) (bool, error) {
-	if parent, err := t.claimName(name); err != nil || parent.isNew {
+	if _, err := t.claimName(name); err != nil {
 		return false, err
 	}
 	err := t.withEntry(name, func(final entry) error {

@@ -89,8 +89,9 @@ func (t *Tree) claimNameIn(parent *directory, name string) error {
 	if err != nil {
 		return err
 	}
-	parent.namesMutex.Lock()
-	defer parent.namesMutex.Unlock()
+	parent.contentsMutex.Lock()
+	defer parent.contentsMutex.Unlock()
+	parent.nameCount = len(contents.names.folded) + len(contents.names.variants)
 	similarNames := contents.names.listSimilar(path.Base(name))
 	if slices.Contains(similarNames, path.Base(name)) {
 		return nil

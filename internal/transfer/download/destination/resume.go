@@ -29,10 +29,12 @@ var errTaken = errors.New("another download is writing this file")
 // partialPrefixPattern matches the results of formatPartialPrefix.
 var partialPrefixPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]{24}\.partial`)
 
-// formatPartialPrefix hashes finalName because it may already have the maximum length.
-func formatPartialPrefix(finalName string) string {
-	return fmt.Sprintf(".depotfs-%.12x.partial", sha256.Sum256([]byte(finalName)))
+// formatHiddenPrefix hashes finalName because it may already have the maximum length.
+func formatHiddenPrefix(finalName string) string {
+	return fmt.Sprintf(".depotfs-%.12x", sha256.Sum256([]byte(finalName)))
 }
+
+func formatPartialPrefix(finalName string) string { return formatHiddenPrefix(finalName) + ".partial" }
 
 // formatPartialName returns the name of the hidden sibling that holds one content of a file while it is incomplete.
 func formatPartialName(finalName, contentKey string) string {
@@ -157,12 +159,33 @@ func (p *Partial) copyExtent(extent exnode.Extent) bool {
 	return err == nil && exnode.ComputeDigest(data) == extent.Digest && p.Write(extent.Offset, data) == nil
 }
 
-// listPartialNames claims name, and returns the partial files that it had when its directory was first read.
-func (t *Tree) listPartialNames(name string) ([]string, error) {
+// listPartialNames claims name, and returns the partial files that it had when its directory was read, or that this tree has left since.
+func (t *Tree) listPartialNames(name string) (names []string, err error) {
+	err = t.withPartialNames(name, func(partialNames map[string][]string) {
+		if len(partialNames) > 0 {
+			names = partialNames[formatPartialPrefix(path.Base(name))]
+		}
+	})
+	return names, err
+}
+
+func (t *Tree) withPartialNames(name string, use func(map[string][]string)) error {
 	parent, err := t.claimName(name)
-	if err != nil || parent.isNew {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	contents, err := parent.getContents()
-	return contents.partialNames[formatPartialPrefix(path.Base(name))], err
+	contents, _ := parent.getContents() // claimName has returned its error
+	parent.contentsMutex.Lock()
+	defer parent.contentsMutex.Unlock()
+	use(contents.partialNames)
+	return nil
+}
+
+// KeepForRetry lets a later download of the file through the same tree resume from this one.
+func (p *Partial) KeepForRetry() {
+	if p.hiddenName != "" {
+		_ = p.tree.withPartialNames(p.name, func(partialNames map[string][]string) {
+			partialNames[formatPartialPrefix(path.Base(p.name))] = []string{p.hiddenName}
+		})
+	}
 }

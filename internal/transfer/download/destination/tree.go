@@ -18,6 +18,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -56,13 +58,16 @@ type Options struct {
 // for two writes to one name.
 type Tree struct {
 	root      *os.File // opened with searchOnly
-	isRootNew bool
 	options   Options
+	isStaging bool
 	// threadSlots has an element for each goroutine that reads, writes or syncs a file.
 	threadSlots                      chan struct{}
 	directorySyncs                   errgroup.Group
 	copyMutex                        sync.Mutex // keeps one copied extent in memory at a time
 	attributeWarning, inPlaceWarning sync.Once
+	// mayUnlockRoot means that the root has its mode from a download. unlockedModes has the former mode of each directory that changeParent made writable.
+	mayUnlockRoot atomic.Bool
+	unlockedModes sync.Map
 
 	mutex       sync.Mutex
 	directories map[string]*directory
@@ -72,9 +77,11 @@ type directory struct {
 	attributes *exnode.Attributes // nil until declared
 	exists     bool               // it is known to be a directory, not a symlink
 	isNew      bool               // this Tree created it, so it has nothing to resume or skip
+	usedAt     time.Time
 	// getContents requires the directory to exist, and reads it only once.
-	getContents func() (directoryContents, error)
-	namesMutex  sync.Mutex // guards directoryContents.names
+	getContents   func() (directoryContents, error)
+	contentsMutex sync.Mutex // guards that result and nameCount
+	nameCount     int
 }
 
 func (d *directory) getWorkingMode() fs.FileMode {
@@ -101,14 +108,16 @@ func OpenTree(localPath string, options Options) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree := &Tree{
-		root: root, isRootNew: isNew, options: options, directories: map[string]*directory{},
-		threadSlots: make(chan struct{}, budget.Get().BlockingCalls),
-	}
+	return newTree(root, isNew, options), nil
+}
+
+func newTree(root *os.File, isNew bool, options Options) *Tree {
+	tree := &Tree{root: root, options: options, directories: map[string]*directory{}, threadSlots: make(chan struct{}, budget.Get().BlockingCalls)}
 	rootState := tree.getDirectory(RootName)
 	rootState.exists, rootState.isNew = true, isNew
+	tree.mayUnlockRoot.Store(isNew)
 	tree.directorySyncs.SetLimit(GetSyncLimit())
-	return tree, nil
+	return tree
 }
 
 // acquireThread waits until the caller may block a thread. The caller must not hold one already.
@@ -123,8 +132,12 @@ func (t *Tree) DeclareDirectory(name string, attributes exnode.Attributes) error
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.getDirectory(name)
-	if name == RootName && !state.isNew {
-		return nil
+	if name == RootName && !state.isNew && !t.isStaging {
+		info, err := t.root.Stat()
+		if err == nil && info.Mode().Perm() == attributes.Mode.Perm() {
+			t.mayUnlockRoot.Store(true)
+		}
+		return err
 	}
 	state.attributes = &attributes
 	if !state.isNew {
@@ -152,6 +165,7 @@ func (t *Tree) getDirectory(name string) *directory {
 		state.getContents = sync.OnceValues(func() (directoryContents, error) { return t.readContents(name, state.isNew) })
 		t.directories[name] = state
 	}
+	t.directories[name].usedAt = time.Now()
 	return t.directories[name]
 }
 
@@ -211,13 +225,49 @@ func (t *Tree) createDirectory(target entry, mode fs.FileMode) (isNew bool, err 
 // time, and because a read-only directory accepts no files.
 func (t *Tree) Finish() error {
 	defer t.root.Close()
-	rootState := t.directories[RootName]
-	delete(t.directories, RootName)
-	errs := []error{t.syncAncestors()}
+	return errors.Join(t.syncAncestors(), t.finishDirectories(func(string, *directory) bool { return true }))
+}
+
+// finishDirectories finishes the selected directories, and forgets those other than the root.
+func (t *Tree) finishDirectories(isSelected func(name string, state *directory) bool) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var errs []error
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(t.directories))) { // children first
-		errs = append(errs, t.finishDirectory(name, t.directories[name]))
+		if state := t.directories[name]; name != RootName && isSelected(name, state) {
+			errs = append(errs, t.finishDirectory(name, state))
+			delete(t.directories, name)
+		}
 	}
-	return errors.Join(append(errs, t.finishDirectory(RootName, rootState), t.directorySyncs.Wait())...)
+	if state := t.directories[RootName]; isSelected(RootName, state) {
+		errs, state.usedAt = append(errs, t.finishDirectory(RootName, state)), time.Time{}
+	}
+	return errors.Join(append(errs, t.directorySyncs.Wait())...)
+}
+
+// FinishIdle bounds the memory of a tree that stays open for long. No file may be published meanwhile. A
+// directory is kept in proportion to the cost of reading it again, so a large one that is in use is read once.
+func (t *Tree) FinishIdle() error {
+	const minIdleTime, idleTimePerName = time.Minute, 100 * time.Millisecond
+	return t.finishDirectories(func(_ string, state *directory) bool {
+		return !state.usedAt.IsZero() && time.Since(state.usedAt) > minIdleTime+time.Duration(state.nameCount)*idleTimePerName
+	})
+}
+
+// RecheckPath makes the tree forget the directories on the path of name that another program has deleted.
+func (t *Tree) RecheckPath(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for ; name != RootName; name = path.Dir(name) {
+		if directory, err := t.openDirectory(name, searchOnly); err == nil {
+			directory.Close()
+			return
+		}
+		if deleted := t.directories[name]; deleted != nil {
+			delete(t.directories, name)
+			t.getDirectory(name).attributes = deleted.attributes
+		}
+	}
 }
 
 func (t *Tree) finishDirectory(name string, state *directory) error {
@@ -225,13 +275,23 @@ func (t *Tree) finishDirectory(name string, state *directory) error {
 		return nil
 	}
 	// The directory is opened first, because its final mode may forbid that. One that is write-only cannot be synced.
-	if directory, err := t.openDirectory(name, os.O_RDONLY); err == nil {
+	switch directory, err := t.openDirectory(name, os.O_RDONLY); {
+	case err == nil:
 		defer t.startDirectorySync(directory)
-	} else if !errors.Is(err, fs.ErrPermission) {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case !errors.Is(err, fs.ErrPermission):
 		return err
 	}
-	if state.attributes == nil {
-		return nil
-	}
-	return t.withEntry(name, func(target entry) error { return t.updateAttributes(target, target.getPath(), *state.attributes) })
+	formerMode, wasUnlocked := t.unlockedModes.LoadAndDelete(name)
+	return t.withEntry(name, func(target entry) error {
+		if state.attributes != nil {
+			return t.updateAttributes(target, target.getPath(), *state.attributes)
+		}
+		stat, err := target.stat()
+		if err != nil || !wasUnlocked {
+			return err
+		}
+		return target.setPermissions(stat, formerMode.(fs.FileMode))
+	})
 }

@@ -1,0 +1,88 @@
+package fileservice
+
+import (
+	"path"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// addUnknownRemovals is for a follower that is behind the change log. It says whether anything may have left the tree after a revision.
+func (f *changeFeed) addUnknownRemovals(after catalog.Revision) error {
+	entry, found, err := f.access.GetEntry(f.root)
+	var tree catalog.Tree
+	if found && entry.IsDirectory() {
+		tree, err = f.view.GetTree(entry)
+	}
+	if after != 0 && (!found || tree.LastRemoval > after) {
+		f.response.Removals = []*pb.Removal{{Path: []byte(f.root), IsDirectory: true, IsIncomplete: true, IsApproximate: true}}
+	}
+	return err
+}
+
+// listRemovals describes the removals from the tree at root. Those that exceed a page are merged into one that is approximate.
+func listRemovals(access *catalog.Access, root string, changes []catalog.Change) (removals []*pb.Removal) {
+	names, hadNewData, pathBytes := newNameFilter(access, root), findRemovalsOfNewData(root, changes), 0
+	merged := &pb.Removal{Path: []byte(root), IsDirectory: true, IsApproximate: true}
+	for index, change := range slices.Backward(changes) {
+		if !affectsTree(change, root) {
+			continue
+		}
+		if change.Kind == catalog.EntryRemoved {
+			removal := describeRemoval(names, change, hadNewData[index])
+			if pathBytes += len(removal.GetPath()) + len(removal.GetDestination()); pathBytes <= maxPageFileBytes {
+				removals = append(removals, removal)
+			} else {
+				merged.Revision, merged.Version = removal.GetRevision(), max(merged.GetVersion(), removal.GetVersion())
+				merged.IsIncomplete = merged.GetIsIncomplete() || removal.GetIsIncomplete() && removal.GetDestination() == nil
+			}
+		}
+		names.rewindChange(change)
+	}
+	if pathBytes > maxPageFileBytes {
+		removals = append(removals, merged)
+	}
+	slices.Reverse(removals)
+	return removals
+}
+
+func describeRemoval(names nameFilter, change catalog.Change, hadNewData bool) *pb.Removal {
+	removed := change.Removal
+	visible, isHidden := names.findVisiblePrefix(change.Path)
+	removal := &pb.Removal{
+		Path: []byte(visible), IsDirectory: removed.IsDirectory || isHidden, IsApproximate: isHidden,
+		Revision: uint64(change.Revision), Version: uint64(removed.Version), IsIncomplete: hadNewData || removed.WasUnfinished,
+	}
+	if removed.Destination == "" || !exnode.IsWithin(removed.Destination, names.root) {
+		return removal
+	}
+	if _, isDestinationHidden := names.findVisiblePrefix(removed.Destination); isHidden || isDestinationHidden {
+		removal.Version, removal.IsIncomplete = 0, false // nothing is lost: the follower gets the destination as a new entry
+	} else {
+		removal.Destination, removal.IsIncomplete = []byte(removed.Destination), hadNewData
+	}
+	return removal
+}
+
+// findRemovalsOfNewData returns the indexes of the removals that took away data which an earlier one of changes had brought.
+func findRemovalsOfNewData(root string, changes []catalog.Change) map[int]bool {
+	indexes, containsNewData, hasArrived := map[int]bool{}, map[string]bool{}, map[string]bool{}
+	for index, change := range changes {
+		switch {
+		case !affectsTree(change, root):
+		case change.HasNewData || change.Kind == catalog.TreeArrived:
+			hasArrived[change.Path] = true
+			for ancestor := change.Path; !containsNewData[ancestor]; ancestor = path.Dir(ancestor) {
+				containsNewData[ancestor] = true
+			}
+		case change.Kind == catalog.EntryRemoved:
+			indexes[index] = containsNewData[change.Path]
+			for ancestor := change.Path; ancestor != "/" && !indexes[index]; ancestor = path.Dir(ancestor) {
+				indexes[index] = hasArrived[ancestor]
+			}
+		}
+	}
+	return indexes
+}

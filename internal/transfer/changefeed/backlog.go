@@ -1,0 +1,270 @@
+package changefeed
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+const (
+	// unreadableDelay precedes the report of an unreadable entry, because an upload keeps a new directory private until its mode arrives.
+	unreadableDelay = 3 * time.Second
+	minRetryDelay   = time.Second
+	maxRetryDelay   = 5 * time.Minute
+	maxRecheckPaths = 256
+)
+
+// item is an entry of the backlog. Feed.mutex guards it.
+type item struct {
+	Item
+	// dueAt is when to look the path up again. It is zero while only a change can help.
+	dueAt     time.Time
+	isRunning bool
+	// hasChanged means that the unit has new data which the running delivery does not cover.
+	hasChanged bool
+	// wasAbsent means that the last lookup found nothing. A move may explain that in the next poll.
+	wasAbsent     bool
+	failureCount  int
+	unreadableErr error
+	hasLoss       bool // a loss in this unreadable directory has been reported
+	isReported    bool // the consumer has been given unreadableErr
+}
+
+// Delivery is a unit that is readable and finished.
+type Delivery struct {
+	listing.Entry
+	// ResolvedPath is Path with the symlinks in the root followed.
+	ResolvedPath string
+	// After is a revision up to which the unit has been delivered before.
+	After exnode.Version
+	// IsReplacement means that whatever was delivered at this path before was another directory or content.
+	IsReplacement bool
+	item          *item
+	revision      exnode.Version // of the feed at the start
+}
+
+// admitEntries admits the entries of a scan, or of a poll if scan is nil. It returns them
+// without those that it leaves to another scan. The caller holds the mutex.
+func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (admitted []entry) {
+	for _, e := range entries {
+		if e.isPending {
+			admitted = append(admitted, e)
+		} else if f.findScan(e.Path) == scan {
+			f.admitEntry(e, after)
+			admitted = append(admitted, e)
+		}
+	}
+	return admitted
+}
+
+// admitEntry adds to the backlog what an entry has that was saved after a revision. The caller holds the mutex.
+func (f *Feed) admitEntry(e entry, after exnode.Version) {
+	if e.linkRevision > f.revision {
+		return
+	}
+	if known := f.backlog[e.Path]; known != nil && !e.Unreadable {
+		if known.IsUnreadable && e.isDirectory() {
+			f.queueScan(e.Path, min(after, known.After))
+		}
+		if known.IsUnreadable && e.isDirectory() && !known.isRunning || f.consumer.FindUnit(e.Path, e.isDirectory()) != e.Path {
+			delete(f.backlog, e.Path)
+		}
+		after, known.dueAt, known.IsUnreadable, known.isReported = min(after, known.After), time.Now(), false, false
+	}
+	if e.Unreadable && e.isDirectory() && f.consumer.IsRequired(e.Path, true) {
+		f.addUnreadable(e.Path, after, listing.NewUnreadableError(e.File))
+		return
+	}
+	unit := f.consumer.FindUnit(e.Path, e.isDirectory())
+	wasMoved := unit != "" && f.wasDeliveredAndMoved(e, after)
+	if wasMoved {
+		after = e.linkRevision
+	}
+	if unit == "" || e.linkRevision <= after && !f.consumer.NeedsAgain(unit, wasMoved) {
+		return
+	}
+	if e.Unreadable {
+		f.addUnreadable(e.Path, after, listing.NewUnreadableError(e.File))
+	} else {
+		added := f.addItem(unit, after)
+		added.dueAt, added.hasChanged = time.Now(), true
+	}
+}
+
+func (f *Feed) addItem(path string, after exnode.Version) *item {
+	if f.backlog[path] == nil {
+		f.backlog[path] = &item{Item: Item{Path: Path(path), After: after}}
+	}
+	added := f.backlog[path]
+	added.After = min(added.After, after)
+	return added
+}
+
+func (f *Feed) addUnreadable(path string, after exnode.Version, err error) {
+	added := f.addItem(path, after)
+	if !added.IsUnreadable {
+		added.IsUnreadable, added.hasChanged, added.dueAt = true, true, time.Now().Add(unreadableDelay)
+	}
+	added.unreadableErr = err
+}
+
+// startDelivery does nothing unless the entry is in the backlog, and is finished and unchanged since the feed's revision.
+func (f *Feed) startDelivery(ctx context.Context, e entry) {
+	f.mutex.Lock()
+	started := f.backlog[e.Path]
+	if started == nil || started.isRunning || started.IsUnreadable || max(e.linkRevision, e.Tree.Version) > f.revision || len(e.Tree.Unfinished) > 0 {
+		f.mutex.Unlock()
+		return
+	}
+	started.isRunning, started.hasChanged, started.dueAt = true, false, time.Time{}
+	delivery := Delivery{
+		Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), item: started, revision: f.revision,
+		After: started.After, IsReplacement: started.After != 0 && e.linkRevision > started.After,
+	}
+	f.mutex.Unlock()
+	f.consumer.StartDelivery(ctx, delivery)
+}
+
+// FinishDelivery takes the result of a delivery. One that failed is repeated: after a refusal once something has changed, and otherwise after a delay.
+func (f *Feed) FinishDelivery(delivery Delivery, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	finished := delivery.item
+	finished.isRunning = false
+	switch {
+	case err == nil && !finished.hasChanged && f.backlog[delivery.Path] == finished:
+		delete(f.backlog, delivery.Path)
+	case err == nil:
+		finished.After, finished.failureCount = delivery.revision, 0
+	case finished.dueAt.IsZero() && connect.CodeOf(err) != connect.CodePermissionDenied:
+		finished.dueAt = time.Now().Add(wait.ComputeBackoff(minRetryDelay, finished.failureCount, maxRetryDelay))
+		finished.failureCount++
+	}
+}
+
+// scheduleRechecks makes the items of a tree due. The caller holds the mutex.
+func (f *Feed) scheduleRechecks(tree string) {
+	for path, item := range f.backlog {
+		if item.dueAt.IsZero() && exnode.IsWithin(path, tree) {
+			item.dueAt = time.Now()
+		}
+	}
+}
+
+// limitWait shortens a poll so that it ends when an item is due, or soon after a delivery may have failed.
+func (f *Feed) limitWait(limit time.Duration) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, item := range f.backlog {
+		if item.isRunning {
+			limit = min(limit, minRetryDelay)
+		} else if !item.dueAt.IsZero() {
+			limit = min(limit, time.Until(item.dueAt))
+		}
+	}
+	return max(0, limit)
+}
+
+// recheckBacklog looks up the items that are due, and starts those that can be delivered.
+func (f *Feed) recheckBacklog(ctx context.Context) error {
+	var paths []string
+	f.withLock(func() {
+		now := time.Now()
+		for path, item := range f.backlog {
+			if !item.isRunning && !item.dueAt.IsZero() && !item.dueAt.After(now) {
+				paths = append(paths, path)
+			}
+		}
+	})
+	for slices.Sort(paths); len(paths) > 0; {
+		request := &pb.StatBatchRequest{IncludeExtents: true}
+		for _, path := range paths[:min(len(paths), maxRecheckPaths)] {
+			request.Paths = append(request.Paths, f.encodePath(path))
+		}
+		response, err := f.reader.Files.StatBatch(ctx, request)
+		if err != nil {
+			return err
+		}
+		entries, err := f.decodeEntries(response.GetFiles(), response.GetDepots())
+		if err != nil {
+			return err
+		}
+		for range response.GetFiles() {
+			if len(entries) > 0 && entries[0].Path == paths[0] {
+				f.recheckEntry(ctx, entries[0])
+				entries = entries[1:]
+			} else {
+				f.recheckAbsentPath(paths[0])
+			}
+			paths = paths[1:]
+		}
+	}
+	return nil
+}
+
+func (f *Feed) recheckEntry(ctx context.Context, e entry) {
+	var unreportedErr error
+	f.withLock(func() {
+		checked := f.backlog[e.Path]
+		if e.Unreadable {
+			f.addUnreadable(e.Path, checked.After, listing.NewUnreadableError(e.File))
+			if !checked.isReported {
+				checked.isReported, unreportedErr = true, checked.unreadableErr
+			}
+		} else {
+			f.admitEntry(e, checked.After)
+		}
+		checked.dueAt, checked.wasAbsent = time.Time{}, false
+	})
+	if unreportedErr != nil {
+		f.consumer.ReportUnreadable(unreportedErr)
+	}
+	f.startDelivery(ctx, e)
+}
+
+func (f *Feed) recheckAbsentPath(path string) {
+	var isLost bool
+	f.withLock(func() {
+		if isLost, f.backlog[path].wasAbsent = f.backlog[path].wasAbsent, true; isLost {
+			delete(f.backlog, path)
+		}
+	})
+	if isLost {
+		f.consumer.DiscardUnit(path)
+		f.consumer.ReportLoss(path, false)
+	}
+}
+
+// IsIdle reports whether the consumer has no delivery running.
+func (f *Feed) IsIdle() bool { return !f.hasItem(func(i *item) bool { return i.isRunning }) }
+
+// IsCurrent reports whether all that is readable has been delivered, and every loss reported. It belongs to the goroutine of Poll.
+func (f *Feed) IsCurrent() bool {
+	return len(f.spans)+len(f.scans) == 0 && !f.hasItem(func(i *item) bool { return !i.IsUnreadable })
+}
+
+func (f *Feed) hasItem(matches func(*item) bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.backlog)), matches)
+}
+
+// ListUnreadable returns an error for each entry that is unreadable at present, in order of path.
+func (f *Feed) ListUnreadable() (errs []error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, path := range slices.Sorted(maps.Keys(f.backlog)) {
+		if item := f.backlog[path]; item.IsUnreadable {
+			errs = append(errs, item.unreadableErr)
+		}
+	}
+	return errs
+}

@@ -1,0 +1,259 @@
+// Package changefeed passes what is saved in a remote tree to a consumer, once, at a cost that follows what is new.
+//
+// A [Feed] remembers no delivered file. It has one invariant: whatever was saved up to its revision has been
+// delivered, or is in its backlog, or lies ahead of the cursor of one of its scans. Whatever was saved later is
+// left to the next poll, even if a listing shows it already. A [Position] is those three things.
+//
+// The unit of delivery is a file, or a directory that is delivered only when no upload has marked it as unfinished.
+package changefeed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// MaxPollWait bounds one long poll.
+const MaxPollWait = 5 * time.Second
+
+// Selector says what a consumer needs. Its methods must not call the Feed.
+type Selector interface {
+	// IsRequired reports whether the entry is selected, or is a directory that may hold something that is.
+	IsRequired(path string, isDirectory bool) bool
+	// FindUnit returns the path of the unit that the entry is or belongs to, or "".
+	FindUnit(path string, isDirectory bool) string
+	// NeedsAgain reports whether to repeat a delivered unit that has been moved, or else has new attributes.
+	NeedsAgain(unit string, wasMoved bool) bool
+	// GetPatterns returns the patterns by which a manager may shorten a listing.
+	GetPatterns() listing.Options
+}
+
+// Consumer keeps a copy of a tree. Only [Feed.Poll] calls it, and it may block to slow that down.
+type Consumer interface {
+	Selector
+	// SetWriterSites gives the sites of the active uploads.
+	SetWriterSites([]exnode.Site)
+	// AddDirectory gives a directory that is in no unit, before anything that has changed below it.
+	AddDirectory(context.Context, listing.Entry)
+	// StartDelivery must lead to one call of [Feed.FinishDelivery]. A path has one delivery at a time.
+	StartDelivery(context.Context, Delivery)
+	// Prefetch offers a saved file of a directory unit, or the new extents of a pending file.
+	Prefetch(ctx context.Context, entry listing.Entry, isPending bool)
+	// WaitForDeliveries returns once every delivery has been finished.
+	WaitForDeliveries()
+	// MoveCopy reports whether the copy now has at destination what it had at source.
+	MoveCopy(source, destination string, isDirectory bool) bool
+	// DiscardUnit says that an undelivered path no longer exists.
+	DiscardUnit(path string)
+	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.
+	ReportLoss(path string, isApproximate bool)
+	// ReportUnreadable is called once for an entry that has stayed unreadable for some seconds.
+	ReportUnreadable(error)
+}
+
+// Feed follows one tree. One goroutine calls Poll, and any may call the other methods.
+type Feed struct {
+	reader listing.Reader
+	// root is the path that the user gave. The consumer and the backlog have their paths below it.
+	root string
+
+	// These belong to the goroutine of Poll.
+	consumer   Consumer
+	spans      []span
+	moves      map[string]move // of the present poll, by destination
+	entryCount int64
+
+	mutex        sync.Mutex
+	resolvedRoot string // root, with its symlinks followed at the first poll
+	revision     exnode.Version
+	backlog      map[string]*item
+	scans        map[string]*Scan
+	// lastConsistent is set while removals are being applied, when the backlog is ahead of revision.
+	lastConsistent *Position
+}
+
+// New returns a feed of the canonical path root. The zero position starts with everything that exists.
+func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
+	f := &Feed{
+		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]move{},
+		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, backlog: map[string]*item{}, scans: map[string]*Scan{},
+	}
+	for _, stored := range position.Backlog {
+		f.backlog[string(stored.Path)] = &item{Item: stored, dueAt: time.Now()}
+	}
+	for _, scan := range position.Scans {
+		f.scans[string(scan.Path)] = &scan
+	}
+	return f
+}
+
+// Status is the result of a poll.
+type Status struct {
+	// EntryCount counts the entries that all polls have shown, selected or not.
+	EntryCount int64
+	// ActiveUploads may still add to the tree, and InterruptedUploads have left it unfinished. Marks describes both.
+	ActiveUploads, InterruptedUploads int
+	Marks                             []exnode.UnfinishedMark
+}
+
+// SkipExisting makes a feed that has never polled start at the present revision.
+func (f *Feed) SkipExisting(ctx context.Context) error {
+	if f.revision != 0 {
+		return nil
+	}
+	response, err := f.requestChanges(ctx, 0)
+	f.withLock(func() { f.revision = exnode.Version(response.GetRevision()) })
+	return err
+}
+
+// Poll waits up to maxWait for changes, and passes them and the due part of the backlog to consumer. It may be called again after an error.
+func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duration) (Status, error) {
+	f.consumer = consumer
+	if err := f.runScans(ctx); err != nil { // the revision must not advance during a scan
+		return Status{}, err
+	}
+	response, err := f.requestChanges(ctx, f.limitWait(min(maxWait, MaxPollWait)))
+	if err != nil {
+		return Status{}, err
+	}
+	consumer.SetWriterSites(pbconv.ConvertStrings[exnode.Site](response.GetWriterSites()))
+	if err := f.applyChanges(ctx, response); err != nil {
+		return Status{}, err
+	}
+	if err := f.runScans(ctx); err != nil {
+		return Status{}, err
+	}
+	if response.GetRecheckRequired() && response.GetActiveUploads() > 0 {
+		if err := f.prefetchPending(ctx); err != nil {
+			return Status{}, err
+		}
+	}
+	return Status{
+		EntryCount: f.entryCount, Marks: pbconv.DecodeMarks(response.GetUnfinished()),
+		ActiveUploads: int(response.GetActiveUploads()), InterruptedUploads: int(response.GetInterruptedUploads()),
+	}, f.recheckBacklog(ctx)
+}
+
+func (f *Feed) requestChanges(ctx context.Context, wait time.Duration) (*pb.PollChangesResponse, error) {
+	if f.resolvedRoot == "" {
+		resolved, err := f.reader.ResolvePath(ctx, f.root, true)
+		if err != nil {
+			return nil, err
+		}
+		f.withLock(func() { f.resolvedRoot = resolved })
+	}
+	return f.reader.Files.PollChanges(managerclient.WithServerTime(ctx, wait),
+		&pb.PollChangesRequest{Path: []byte(f.resolvedRoot), AfterRevision: uint64(f.revision), WaitNanos: int64(wait)})
+}
+
+// applyChanges puts a whole response in the backlog, in one step with its revision, before it starts any delivery.
+func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesResponse) error {
+	entries, err := f.decodeEntries(response.GetFiles(), response.GetDepots())
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(response.GetRemovals(), func(removal *pb.Removal) bool { return len(removal.GetDestination()) > 0 }) {
+		f.consumer.WaitForDeliveries()
+	}
+	if len(response.GetRemovals()) > 0 {
+		position := f.GetPosition()
+		f.withLock(func() { f.lastConsistent = &position })
+	}
+	f.applyRemovals(response.GetRemovals())
+	f.withLock(func() {
+		after := f.revision
+		f.revision, f.lastConsistent = exnode.Version(response.GetRevision()), nil
+		for _, tree := range response.GetChangedTrees() {
+			f.queueScan(f.decodePath(tree), after)
+		}
+		entries = f.admitEntries(entries, nil, after)
+		if response.GetRecheckRequired() {
+			f.scheduleRechecks(f.root)
+		}
+	})
+	for _, entry := range entries {
+		f.dispatchEntry(ctx, entry, response.GetActiveUploads() > 0)
+	}
+	return ctx.Err()
+}
+
+// dispatchEntry passes an entry on. It leaves a directory unit to recheckBacklog, which runs once all its entries have been admitted.
+func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) {
+	if !e.isPending {
+		f.entryCount++
+	}
+	switch unit := f.consumer.FindUnit(e.Path, e.isDirectory()); {
+	case e.Unreadable || ctx.Err() != nil:
+	case unit == "" && e.isDirectory():
+		f.consumer.AddDirectory(ctx, e.Entry)
+	case unit == "" || e.isDirectory():
+	case unit == e.Path && !e.isPending:
+		f.startDelivery(ctx, e)
+	case allowsPrefetch && len(e.FirstExtents) > 0:
+		f.consumer.Prefetch(ctx, e.Entry, e.isPending)
+	}
+}
+
+// prefetchPending offers the extents that were registered before the changes that the feed knows.
+func (f *Feed) prefetchPending(ctx context.Context) error {
+	for request := (&pb.ListPendingRequest{Path: []byte(f.resolvedRoot)}); ; {
+		page, err := f.reader.Files.ListPending(ctx, request)
+		if err != nil {
+			return err
+		}
+		entries, err := f.decodeEntries(page.GetFiles(), page.GetDepots())
+		for _, entry := range entries {
+			f.dispatchEntry(ctx, entry, true)
+		}
+		if request.Cursor = page.GetNextCursor(); err != nil || len(request.Cursor) == 0 {
+			return err
+		}
+	}
+}
+
+type entry struct {
+	listing.Entry
+	linkRevision exnode.Version
+	isPending    bool
+}
+
+func (e entry) isDirectory() bool { return e.Type == exnode.TypeDirectory }
+
+// decodeEntries leaves out the empty messages by which StatBatch reports absent paths.
+func (f *Feed) decodeEntries(files []*pb.File, depots []*pb.Depot) (entries []entry, _ error) {
+	depotTable := pbconv.NewDepotTable(depots)
+	for _, file := range files {
+		if !exnode.IsWithin(string(file.GetPath()), f.resolvedRoot) {
+			continue
+		}
+		decoded, err := listing.DecodeEntry(file, depotTable, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		decoded.Path = f.decodePath(file.GetPath())
+		entries = append(entries, entry{Entry: decoded, linkRevision: exnode.Version(file.GetLinkRevision()), isPending: file.GetPending()})
+	}
+	return entries, nil
+}
+
+func (f *Feed) decodePath(path []byte) string {
+	return listing.ReplaceRoot(string(path), f.resolvedRoot, f.root)
+}
+
+func (f *Feed) encodePath(path string) []byte {
+	return []byte(listing.ReplaceRoot(path, f.root, f.resolvedRoot))
+}
+
+func (f *Feed) withLock(update func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update()
+}

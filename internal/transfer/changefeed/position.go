@@ -1,0 +1,63 @@
+package changefeed
+
+import (
+	"net/url"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// Position is all that a Feed needs to continue. Its JSON form is stored (docs/formats.md).
+type Position struct {
+	ResolvedRoot Path           `json:"resolved_root"`
+	Revision     exnode.Version `json:"revision"`
+	Backlog      []Item         `json:"backlog"`
+	Scans        []Scan         `json:"scans"`
+}
+
+// Item is an undelivered unit, or an unreadable entry.
+type Item struct {
+	Path Path `json:"path"`
+	// After is a revision up to which everything at Path has been delivered.
+	After        exnode.Version `json:"after"`
+	IsUnreadable bool           `json:"unreadable,omitempty"`
+}
+
+// Scan is an unfinished listing of what has changed in a tree after a revision.
+type Scan struct {
+	Path  Path           `json:"path"`
+	After exnode.Version `json:"after"`
+	// Cursor is the manager's sort key up to which the entries have been admitted.
+	Cursor Path `json:"cursor"`
+}
+
+// Path is percent-encoded in JSON, which cannot hold the names that are not valid UTF-8.
+type Path string
+
+// MarshalText implements [encoding.TextMarshaler].
+func (p Path) MarshalText() ([]byte, error) {
+	return []byte((&url.URL{Path: string(p)}).EscapedPath()), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (p *Path) UnmarshalText(text []byte) error {
+	decoded, err := url.PathUnescape(string(text))
+	*p = Path(decoded)
+	return err
+}
+
+// GetPosition returns the present position, in which the running deliveries are part of the backlog.
+func (f *Feed) GetPosition() Position {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.lastConsistent != nil {
+		return *f.lastConsistent
+	}
+	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision}
+	for _, item := range f.backlog {
+		position.Backlog = append(position.Backlog, item.Item)
+	}
+	for _, scan := range f.scans {
+		position.Scans = append(position.Scans, *scan)
+	}
+	return position
+}

@@ -1,0 +1,111 @@
+package changefeed
+
+import (
+	"path"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// move is a rename that the consumer has repeated. At revision after, the feed knew everything in its source.
+type move struct {
+	source          string
+	after, revision exnode.Version
+}
+
+// applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
+func (f *Feed) applyRemovals(removals []*pb.Removal) {
+	clear(f.moves)
+	for _, removal := range removals {
+		source, isIncomplete := f.decodePath(removal.GetPath()), removal.GetIsIncomplete()
+		for _, span := range f.spans {
+			isIncomplete = isIncomplete || span.hasMissed(removal)
+		}
+		if hiding := f.findUnreadable(source); hiding != nil && exnode.Version(removal.GetVersion()) > hiding.After {
+			// Of the removals that cannot be named, the first is enough to report.
+			isIncomplete, hiding.hasLoss = !hiding.hasLoss || !removal.GetIsApproximate(), hiding.hasLoss || source == string(hiding.Path)
+		}
+		switch {
+		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
+		case len(removal.GetDestination()) > 0:
+			f.followMove(source, removal, isIncomplete)
+		case removal.GetIsApproximate():
+			f.withLock(func() { f.scheduleRechecks(source) })
+			if isIncomplete {
+				f.consumer.ReportLoss(source, true)
+			}
+		default:
+			if undelivered := f.takeItems(source, removal.GetIsDirectory()); isIncomplete || len(undelivered) > 0 {
+				f.consumer.ReportLoss(source, false)
+			}
+		}
+	}
+	f.spans = nil
+}
+
+// findUnreadable returns the unreadable item at or above entryPath that is furthest behind, or nil.
+func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for ; ; entryPath = path.Dir(entryPath) {
+		if found := f.backlog[entryPath]; found != nil && found.IsUnreadable && (oldest == nil || found.After < oldest.After) {
+			oldest = found
+		}
+		if entryPath == f.root {
+			return oldest
+		}
+	}
+}
+
+// followMove leaves the destination to be delivered as new, unless the consumer has moved a copy of all of the source.
+// No delivery may be running.
+func (f *Feed) followMove(source string, removal *pb.Removal, isIncomplete bool) {
+	destination, isDirectory := f.decodePath(removal.GetDestination()), removal.GetIsDirectory()
+	// The copy of a file may hold an older content, which must not get the new name.
+	isMoved := (isDirectory || !isIncomplete && f.backlog[source] == nil) &&
+		f.consumer.IsRequired(destination, isDirectory) && f.consumer.MoveCopy(source, destination, isDirectory)
+	undelivered := f.takeItems(source, isDirectory)
+	if !isMoved || isIncomplete {
+		return
+	}
+	f.moves[destination] = move{source: source, after: f.revision, revision: exnode.Version(removal.GetRevision())}
+	f.withLock(func() {
+		for _, item := range undelivered {
+			item.Path, item.dueAt, item.wasAbsent = Path(listing.ReplaceRoot(string(item.Path), source, destination)), time.Now(), false
+			f.backlog[string(item.Path)] = item
+		}
+	})
+}
+
+// wasDeliveredAndMoved reports whether the consumer got an entry under its former path, or has it in the backlog.
+func (f *Feed) wasDeliveredAndMoved(e entry, after exnode.Version) bool {
+	for ancestor := e.Path; len(f.moves) > 0 && ancestor != f.root; ancestor = path.Dir(ancestor) {
+		if m, found := f.moves[ancestor]; found {
+			return m.revision == e.linkRevision && m.after == after &&
+				f.consumer.FindUnit(listing.ReplaceRoot(e.Path, ancestor, m.source), e.isDirectory()) != ""
+		}
+	}
+	return false
+}
+
+// takeItems takes a removed entry and its descendants out of the backlog. A running delivery stays, because it can still read from the trash.
+func (f *Feed) takeItems(removed string, isDirectory bool) (taken []*item) {
+	f.withLock(func() {
+		candidates := f.backlog
+		if !isDirectory {
+			candidates = map[string]*item{removed: f.backlog[removed]}
+		}
+		for itemPath, item := range candidates {
+			if item != nil && !item.isRunning && exnode.IsWithin(itemPath, removed) {
+				taken = append(taken, item)
+				delete(f.backlog, itemPath)
+			}
+		}
+	})
+	for _, item := range taken {
+		f.consumer.DiscardUnit(string(item.Path))
+	}
+	return taken
+}

@@ -1,0 +1,251 @@
+package download
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/fetch"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+// maxOpenOutputs bounds the directory outputs that are being completed, and again those that are being prefetched.
+const maxOpenOutputs = 32
+
+// outputFollower is the consumer of a subscription, whose unit is the output. It assembles a
+// directory output under a hidden name, starting while the output is still being uploaded.
+type outputFollower struct {
+	mirror
+	onDelivered func(delivery changefeed.Delivery, localName string)
+	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
+	prefetched  map[string]*stagedOutput
+	completions errgroup.Group // only limits concurrency
+}
+
+type stagedOutput struct {
+	*treeDownload
+	usedAt time.Time
+}
+
+// FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends or the directory takes no more
+// data. Of options it uses the patterns and OnNotice. onDelivered is called concurrently, and must finish the delivery.
+func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options,
+	onDelivered func(delivery changefeed.Delivery, localName string),
+) error {
+	_, err := e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
+		f := &outputFollower{mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered, prefetched: map[string]*stagedOutput{}}
+		f.completions.SetLimit(min(maxOpenOutputs, destination.GetSyncLimit()))
+		defer f.stopPrefetching(func(*stagedOutput) bool { return true })
+		// The tree has the name of a remote root that is a file. A directory is never declared under it.
+		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
+			return err
+		}
+		return f.pollUntilCancelled(ctx)
+	})
+	return err
+}
+
+// pollUntilCancelled outlasts any failure of the managers, and reports each new one.
+func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
+	for lastCode := connect.Code(0); ctx.Err() == nil; {
+		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
+		_, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
+		if err == nil || ctx.Err() != nil {
+			lastCode = 0
+			continue
+		}
+		if connect.CodeOf(err) != lastCode {
+			f.results.reportNotice(fmt.Sprintf("Cannot follow %q at present: %v", f.remoteRoot, errorkind.Classify(err)))
+		}
+		lastCode = connect.CodeOf(err)
+		_ = wait.Sleep(ctx, changefeed.MaxPollWait) // the loop's condition sees the cancellation
+	}
+	return ctx.Err()
+}
+
+// FindUnit returns the outermost entry that an include matches, or without includes the file itself.
+func (f *outputFollower) FindUnit(remotePath string, isDirectory bool) string {
+	hasIncludes := len(f.options.Include) > 0
+	if isDirectory && (!hasIncludes || remotePath == f.remoteRoot) || !f.isSelectedPath(remotePath, isDirectory) {
+		return ""
+	}
+	for hasIncludes && len(path.Dir(remotePath)) > len(f.remoteRoot) && f.isSelectedPath(path.Dir(remotePath), true) {
+		remotePath = path.Dir(remotePath)
+	}
+	return remotePath
+}
+
+// NeedsAgain announces a moved output under its new name, unless the user has deleted it.
+func (f *outputFollower) NeedsAgain(output string, wasMoved bool) bool {
+	return wasMoved && f.tree.HasEntry(f.getLocalName(output))
+}
+
+func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) {
+	if entry.Path != f.remoteRoot && f.prepareDestination(entry.File) {
+		// If this fails, so does the delivery of each output in the directory.
+		_ = f.tree.DeclareDirectory(f.getLocalName(entry.Path), f.catalog.newExNode(ctx, entry).Attributes)
+	}
+}
+
+func (f *outputFollower) Prefetch(ctx context.Context, entry listing.Entry, isPending bool) {
+	output := f.FindUnit(entry.Path, false)
+	if output == entry.Path {
+		f.mirror.Prefetch(ctx, entry, isPending)
+		return
+	}
+	if f.prefetched[output] == nil {
+		if len(f.prefetched) == maxOpenOutputs {
+			return
+		}
+		staging, err := f.openStaging(output)
+		if err != nil {
+			return // the delivery reports it
+		}
+		f.prefetched[output] = &stagedOutput{treeDownload: staging}
+	}
+	staged := f.prefetched[output]
+	if staged.usedAt = time.Now(); isPending {
+		staged.prefetchExtents(ctx, entry, f.writerSites)
+	} else {
+		staged.startFile(ctx, f.catalog.newExNode(ctx, entry), f.writerSites, func(error) {})
+	}
+}
+
+func (f *outputFollower) stopPrefetching(isSelected func(*stagedOutput) bool) {
+	for output, staged := range f.prefetched {
+		if isSelected(staged) {
+			staged.finishTree(false)
+			delete(f.prefetched, output)
+		}
+	}
+}
+
+// openStaging returns a download into the hidden directory of an output. The caller must call finishTree.
+func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
+	tree, err := f.tree.OpenStaging(f.getLocalName(output))
+	return &treeDownload{
+		pipeline: f.pipeline, selection: f.selection, remoteRoot: output, results: newResultCollector(nil, nil),
+		tree: tree, rootName: destination.RootName, pending: map[string]*pendingFile{},
+	}, err
+}
+
+func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
+	if delivery.Type != exnode.TypeDirectory {
+		f.deliverFile(ctx, delivery.Entry, func(err error) { f.finishDelivery(ctx, delivery, err) })
+		return
+	}
+	prefetched, writerSites := f.prefetched[delivery.Path], f.writerSites
+	delete(f.prefetched, delivery.Path)
+	f.jobs.Add(1)
+	f.completions.Go(func() error {
+		defer f.jobs.Done()
+		if prefetched != nil {
+			prefetched.finishTree(true)
+		}
+		f.finishDelivery(ctx, delivery, f.deliverDirectory(ctx, delivery, writerSites))
+		return nil
+	})
+}
+
+func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
+	switch code := connect.CodeOf(err); {
+	case err == nil:
+		f.onDelivered(delivery, f.getLocalName(delivery.Path))
+		return
+	case affectsEveryFile(err):
+		f.abort(err)
+	case ctx.Err() != nil:
+	case errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound: // the feed brings that change
+	default:
+		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))
+	}
+	f.feed.FinishDelivery(delivery, err)
+}
+
+func (f *outputFollower) deliverDirectory(ctx context.Context, delivery changefeed.Delivery, writerSites []exnode.Site) error {
+	name := f.getLocalName(delivery.Path)
+	if delivery.Tree.Version <= delivery.After && f.tree.HasEntry(name) { // it has only been moved
+		return nil
+	}
+	staging, err := f.openStaging(delivery.Path)
+	if err != nil {
+		return err
+	}
+	manifest, err := f.stageDirectory(ctx, staging, delivery, writerSites)
+	staging.finishTree(false)
+	if err := errors.Join(err, staging.results.toError()); err != nil {
+		return err
+	}
+	return f.tree.PublishStaging(name, manifest, delivery.IsReplacement, delivery.After)
+}
+
+// stageDirectory starts the download of what the local copy of an output lacks. It fails if the output is no longer that of delivery.
+func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownload, delivery changefeed.Delivery, writerSites []exnode.Site) (destination.Manifest, error) {
+	manifest, hasCopy := destination.Manifest{}, f.tree.HasEntry(f.getLocalName(delivery.Path))
+	for node, err := range f.catalog.listTree(ctx, delivery.ResolvedPath, listing.Options{}, true) {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		node.Path = listing.ReplaceRoot(node.Path, delivery.ResolvedPath, delivery.Path)
+		switch name := staging.getLocalName(node.Path); {
+		case !f.isSelected(node.File):
+		case node.Unreadable:
+			return nil, listing.NewUnreadableError(node.File)
+		case node.Type != exnode.TypeFile:
+			manifest[name] = true
+			staging.addEntry(ctx, node)
+		case hasCopy && f.hasIdenticalCopy(ctx, node):
+			manifest[name] = false
+		default:
+			manifest[name] = true
+			staging.startFile(ctx, node, writerSites, func(err error) {
+				if staging.results.addError(err); affectsEveryFile(err) {
+					f.abort(err)
+				}
+			})
+		}
+	}
+	current, err := f.catalog.Stat(ctx, delivery.ResolvedPath, false)
+	if err == nil && current.Tree.Version != delivery.Tree.Version {
+		err = fetch.ErrSuperseded
+	}
+	return manifest, err
+}
+
+// hasIdenticalCopy is false after an error, which the download of the file then meets again.
+func (f *outputFollower) hasIdenticalCopy(ctx context.Context, node exnode.ExNode) bool {
+	name := f.getLocalName(node.Path)
+	isIdentical, _ := destination.IsIdentical(ctx, f.directory+"/"+name, node)
+	return isIdentical && f.tree.HasEntry(name)
+}
+
+// MoveCopy follows only a move that keeps the bounds of outputs, so that a part of one never gets its name.
+func (f *outputFollower) MoveCopy(source, destination string, isDirectory bool) bool {
+	sourceUnit, destinationUnit := f.FindUnit(source, isDirectory), f.FindUnit(destination, isDirectory)
+	if sourceUnit+destinationUnit != "" && (sourceUnit != source || destinationUnit != destination) {
+		return false
+	}
+	f.stopPrefetching(func(staged *stagedOutput) bool { return exnode.IsWithin(staged.remoteRoot, source) })
+	return f.mirror.MoveCopy(source, destination, isDirectory)
+}
+
+func (f *outputFollower) DiscardUnit(output string) {
+	f.stopPrefetching(func(staged *stagedOutput) bool { return staged.remoteRoot == output })
+	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
+		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))
+	}
+}
+
+func (f *outputFollower) ReportLoss(remotePath string, isApproximate bool) {
+	f.results.reportNotice("Not delivered: " + describeLoss(remotePath, isApproximate))
+}
