@@ -5,10 +5,10 @@
 //
 //	go run ./bench/sites -network FILE -index N -binary OLD,NEW [-runs 3] [-scale 1] WORKLOAD...
 //
-// FILE lists the sites: [{"host": "a.example", "mbit": 800, "depots": 30, "manager": true}, ...].
+// FILE lists the sites: [{"host": "a.example", "mbit": 800, "depots": 30, "manager": true, "writer": true}, ...].
 //
 //	tcp        the volume of writers over plain TCP, with one connection for each pair of sites
-//	writers    every second site saves what its link carries in 10 s
+//	writers    each writer saves what its link carries in 10 s
 //	peak       the same, beside two readers for each site, of earlier runs chosen by Zipf's law
 //	broadcast  the slowest site of the faster half saves 1 GiB, which the rest of that half follow
 //	lone       the fastest site saves 1 GiB, and then the next one downloads it

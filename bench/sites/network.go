@@ -23,6 +23,7 @@ type site struct {
 	Mbit    float64 `json:"mbit"`
 	Depots  int     `json:"depots"`
 	Manager bool    `json:"manager"`
+	Writer  bool    `json:"writer"`
 }
 
 func (s site) getRate() float64 { return s.Mbit * 1e6 / 8 }

@@ -19,8 +19,8 @@ func (t *trial) measureTCP(ctx context.Context) error {
 	go discardConnections(listener)
 
 	var volume, totalWeight float64
-	for index, s := range t.sites {
-		if index%2 == 0 {
+	for _, s := range t.sites {
+		if s.Writer {
 			volume += (replicaCount - 1) * writerSeconds * s.getRate() * *scale
 		}
 		totalWeight += s.getRate() * (t.sites.sumRates() - s.getRate())

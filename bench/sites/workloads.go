@@ -41,9 +41,9 @@ func (t *trial) measureWriters(ctx context.Context) error {
 }
 
 func (t *trial) prepareWriters() (list taskList) {
-	for index := 0; index < len(t.sites); index += 2 {
-		saved := t.planRun(writerSeconds * t.sites[index].getRate())
-		if index == t.index {
+	for index, s := range t.sites {
+		saved := t.planRun(writerSeconds * s.getRate())
+		if index == t.index && s.Writer {
 			list.add(t.prepareSave(saved))
 		}
 	}
@@ -116,6 +116,14 @@ func (t *trial) measureLoneTransfers(ctx context.Context) error {
 
 // measureSiteLoss stops the nodes of the leader's site, which runs no client, without closing their connections.
 func (t *trial) measureSiteLoss(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(t.seed, uint64(t.index)))
+	for _, depot := range t.nodes[len(t.nodes)-t.sites[t.index].Depots:] {
+		if random.IntN(10) == 0 {
+			if err := depot.Process.Kill(); err != nil {
+				return err
+			}
+		}
+	}
 	list := t.preparePeak(ctx)
 	managers, err := queryRows[managerRow](ctx, t, "manager", "list")
 	if err != nil {
@@ -128,17 +136,11 @@ func (t *trial) measureSiteLoss(ctx context.Context) error {
 	if !slices.Contains(areLeaders, true) {
 		return errors.New("no site has the leader")
 	}
-	random := rand.New(rand.NewPCG(t.seed, uint64(t.index)))
-	for _, depot := range t.nodes[len(t.nodes)-t.sites[t.index].Depots:] {
-		if random.IntN(10) == 0 {
-			err = errors.Join(err, depot.Process.Kill())
-		}
-	}
 	if t.index == slices.Index(areLeaders, true) {
 		t.isLost = true
 		list.tasks = []task{{Name: "stop", execute: t.stopNodesLater}}
 	}
-	return errors.Join(err, t.measure(ctx, "loss", list))
+	return t.measure(ctx, "loss", list)
 }
 
 func (t *trial) stopNodesLater(context.Context) (err error) {
