@@ -1,7 +1,7 @@
 // Command catalog measures the catalog of a local cluster of five managers
-// with large objects or a failing leader.
+// with large objects, a failing leader, or many users at once.
 //
-//	go run ./bench/catalog [flags] extents|directory|failover
+//	go run ./bench/catalog [flags] extents|directory|failover|peak|flood
 package main
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/testbed"
 	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 )
 
@@ -27,6 +28,10 @@ type benchmark struct {
 	scratch  string
 	count    int
 	topology *localcluster.Topology
+	binary   string
+	// A run of the peak scenario has one file of runSize, and smallFileCount others.
+	runSize        units.Size
+	smallFileCount int
 }
 
 type scenario struct {
@@ -38,9 +43,17 @@ var scenarios = map[string]scenario{
 	"extents":   {(*benchmark).runLargeFile, 450_000},
 	"directory": {(*benchmark).runLargeDirectory, 1_000_000},
 	"failover":  {(*benchmark).runFailover, 100},
+	"peak":      {(*benchmark).runPeak, 60},
+	"flood":     {(*benchmark).runFlood, 8},
 }
 
 func main() {
+	b := &benchmark{runSize: 32 << 20}
+	flag.StringVar(&b.binary, "binary", "", "the depotfs program to measure (default: build this checkout)")
+	flag.Var(&b.runSize, "size", "peak only: size of each run's large file")
+	flag.IntVar(&b.smallFileCount, "files", 2000, "peak only: small files in each run")
+	siteCount := flag.Int("sites", localcluster.DefaultSites, "number of sites")
+	depotsPerSite := flag.Int("depots", localcluster.DefaultDepotsPerSite, "depots at each site")
 	count := flag.Int("count", 0, "extents of the file, files to save, or concurrent users (default: that of the scenario)")
 	nodes := flag.String("nodes", os.TempDir(), "directory for the cluster's data")
 	scratch := flag.String("scratch", os.TempDir(), "directory for local files")
@@ -50,11 +63,11 @@ func main() {
 	flag.Parse()
 	selected, found := scenarios[flag.Arg(0)]
 	if !found || flag.NArg() != 1 || *configPath != "" && flag.Arg(0) != "failover" {
-		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover")
+		fmt.Fprintln(os.Stderr, "usage: catalog [flags] extents|directory|failover|peak|flood")
 		os.Exit(2)
 	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
-	b := &benchmark{count: cmp.Or(*count, selected.defaultCount), topology: testbed.NewTopology(localcluster.DefaultSites, localcluster.DefaultDepotsPerSite, *wan)}
+	b.count, b.topology = cmp.Or(*count, selected.defaultCount), testbed.NewTopology(*siteCount, *depotsPerSite, *wan)
 	testbed.Main("catalog", func(ctx context.Context) error {
 		if *configPath != "" {
 			return observeFailover(ctx, *configPath, b.count, *duration)
@@ -73,12 +86,12 @@ func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesPar
 		return err
 	}
 	defer os.RemoveAll(nodesDirectory)
-	b.cluster, err = testbed.StartCluster(ctx, nodesDirectory, "", b.topology)
+	b.cluster, err = testbed.StartCluster(ctx, nodesDirectory, b.binary, b.topology)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Down()) }()
-	if b.client, err = b.logInUser(ctx, "other"); err != nil {
+	if b.client, err = b.addUser(ctx, "other", 0); err != nil {
 		return err
 	}
 	defer b.client.Close()

@@ -30,9 +30,11 @@ var operations = []string{"put", "stat", "ls", "read"}
 // userRoot is unique, so that several machines can run users on one cluster.
 var userRoot = "/users/" + rand.Text() + "/"
 
-// logInUser adds a user who is not an admin, and returns that user's client.
-func (b *benchmark) logInUser(ctx context.Context, name string) (*client.Client, error) {
-	site, configPath := b.cluster.Sites()[0], filepath.Join(b.scratch, name+".json")
+func (b *benchmark) getConfigPath(user string) string { return filepath.Join(b.scratch, user+".json") }
+
+// addUser adds a user who is not an admin at the site with siteIndex, which wraps around, and returns that user's client.
+func (b *benchmark) addUser(ctx context.Context, name string, siteIndex int) (*client.Client, error) {
+	site, configPath := b.cluster.Sites()[siteIndex%len(b.cluster.Sites())], b.getConfigPath(name)
 	token, err := exec.CommandContext(ctx, b.cluster.Binary(), "--config", b.cluster.ClientConfigPath(site), "user", "add", name, "--site", string(site)).Output()
 	if err != nil {
 		return nil, fmt.Errorf("add user %s: %w", name, err)
