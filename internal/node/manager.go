@@ -13,7 +13,7 @@ import (
 
 // managerMemoryLimit is a soft limit that keeps the heap, which includes the
 // catalog's cache, from doubling during a burst. GOMEMLIMIT overrides it.
-const managerMemoryLimit = 1792 << 20
+const managerMemoryLimit = 1088 << 20
 
 func (n *runningNode) runManager(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") == "" {

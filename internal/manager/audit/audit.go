@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
@@ -47,13 +48,18 @@ type Auditor struct {
 	suspects chan *pb.SuspectReplica
 	results  *prometheus.CounterVec
 	tasks    sync.Map // catalog.DepotNumber to *depotTasks
+	// clusterPace has one token for each microsecond, and limits the cycles of all depots together.
+	clusterPace *rate.Limiter
+	// scanMutex keeps the scans of many depots from taking more than one core, and the memory of an iterator each.
+	scanMutex sync.Mutex
 }
 
 // New returns an Auditor. The caller must call Run.
 func New(config Config) *Auditor {
 	return &Auditor{
-		config:   config,
-		suspects: make(chan *pb.SuspectReplica, maxQueuedSuspects),
+		config:      config,
+		clusterPace: rate.NewLimiter(1e6, 1e6),
+		suspects:    make(chan *pb.SuspectReplica, maxQueuedSuspects),
 		results: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "depotfs_audit_replicas_total", Help: "Replicas checked with their depot, by resulting state.",
 		}, []string{"state"}),
@@ -164,12 +170,18 @@ func (a *Auditor) queryDepot(ctx context.Context, depot exnode.Depot, checks []*
 // recordChanges commits the answers that differ from the catalog. If that
 // fails, the next audit of the replica repeats it.
 func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks []*check) {
-	command, lapses := &pb.MarkReplicasCommand{}, a.findLapses(ctx, depot, checks)
+	checks, err := a.omitFreedReplicas(ctx, checks)
+	if err != nil {
+		a.config.Logger.Warn("cannot check whether absent replicas are still listed", "depot", depot.ID, "error", err)
+		return
+	}
+	command, lapses, stateCounts := &pb.MarkReplicasCommand{}, a.findLapses(ctx, depot, checks), map[exnode.ReplicaState]int{}
 	for _, answered := range checks {
 		a.results.WithLabelValues(string(answered.state)).Inc()
 		if answered.state == exnode.StateUnreachable || answered.state == answered.stored.State {
 			continue
 		}
+		stateCounts[answered.state]++
 		command.Marks = append(command.Marks, &pb.MarkReplicasCommand_Mark{
 			Replica: answered.extent.EncodeReplicaReference(answered.stored.Depot, answered.stored.Key),
 			State:   pbconv.EncodeReplicaState(answered.state),
@@ -179,9 +191,27 @@ func (a *Auditor) recordChanges(ctx context.Context, depot exnode.Depot, checks 
 	if len(command.Marks) == 0 {
 		return
 	}
-	_, err := a.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
-	a.config.Logger.Warn("replicas changed state", "depot", depot.ID, "replica_count", len(command.Marks),
-		"first_state", pbconv.DecodeReplicaState(command.Marks[0].GetState()), "commit_error", err)
+	_, err = a.config.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: command}})
+	for state, count := range stateCounts {
+		a.config.Logger.Warn("replicas changed state", "depot", depot.ID, "replica_count", count, "state", state, "commit_error", err)
+	}
+}
+
+// omitFreedReplicas leaves out the absent replicas that are no longer listed. A trim or a purge may free a replica between
+// the scan that found it and the depot's answer. Its removal is committed first, so a linearizable view after the answer shows that.
+func (a *Auditor) omitFreedReplicas(ctx context.Context, checks []*check) ([]*check, error) {
+	if !slices.ContainsFunc(checks, func(answered *check) bool { return answered.state == exnode.StateAbsent }) {
+		return checks, nil
+	}
+	view, err := a.config.Catalog.OpenView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return slices.DeleteFunc(slices.Clone(checks), func(answered *check) bool {
+		_, extent, _, err := view.GetLiveExtent(answered.extent.ExtentID)
+		return err == nil && extent.FindReplica(answered.stored.Depot, answered.stored.Key) < 0
+	}), nil
 }
 
 // findLapses returns the set of the replicas that are absent because their lease ended.

@@ -1,15 +1,19 @@
 package audit_test
 
 import (
+	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/audit"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -136,4 +140,26 @@ func TestReadErrorIsUnknownAndNeverDisqualifiesTheLastReplica(t *testing.T) {
 	require.ElementsMatch(t, []exnode.ReplicaState{"unknown", "verified"}, listStoredStates(c))
 	require.Equal(t, []exnode.ReplicaState{"verified", "verified"}, verifyFile(t, c))
 	require.Equal(t, []exnode.ReplicaState{"verified", "verified"}, listStoredStates(c))
+}
+
+func TestReplicaTrimmedDuringItsAuditIsNotReportedAsLost(t *testing.T) {
+	t.Parallel()
+	c := audittest.Start(t, 2, 1<<20)
+	c.SaveFile("/file", 1, 1, 2)
+	var log bytes.Buffer
+	auditor := audit.New(audit.Config{Catalog: c.Catalog.Catalog, Resolver: c.Resolver, Depots: c.DepotClient, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	scanned := c.ListExtents("/file")
+	freeAndAudit := func(replica catalog.Replica) {
+		require.NoError(t, c.DepotClient.Free(t.Context(), c.Depots[replica.Depot].Depot, []exnode.ManageKey{replica.Key}))
+		auditor.VerifyExtents(t.Context(), c.Catalog.GetView().Depots(), scanned, true)
+	}
+
+	delisted := scanned[0].Replicas[0]
+	mark := &pb.MarkReplicasCommand_Mark{Replica: scanned[0].EncodeReplicaReference(delisted.Depot, delisted.Key), State: pb.ReplicaState_REPLICA_STATE_ABSENT}
+	c.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_MarkReplicas{MarkReplicas: &pb.MarkReplicasCommand{Marks: []*pb.MarkReplicasCommand_Mark{mark}}}})
+	freeAndAudit(delisted)
+	require.Empty(t, log.String())
+
+	freeAndAudit(scanned[0].Replicas[1])
+	require.Equal(t, 1, strings.Count(log.String(), "replica_count=1 state=absent"))
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/bits"
@@ -36,9 +37,10 @@ func (s shard) contains(key exnode.ManageKey) bool {
 
 // cycle is the audit schedule of one depot at one instant.
 type cycle struct {
-	periodNumber   uint64
-	shardCount     uint64
-	bytesPerSecond float64 // at which to read a shard
+	periodNumber uint64
+	shardCount   uint64
+	// The rates at which to read: of this depot, and of all depots together.
+	bytesPerSecond, replicasPerSecond float64
 }
 
 // planCycle does no I/O. The shard count is a power of two, so it seldom changes as a
@@ -53,7 +55,8 @@ func planCycle(now catalog.Time, repairWindow time.Duration, depot exnode.DepotI
 		periodNumber: (uint64(now) + binary.BigEndian.Uint64(depot[:])%uint64(period)) / uint64(period),
 		shardCount:   shardCount,
 		// Twice the average rate finishes a shard within half of its period, and lets a late depot catch up.
-		bytesPerSecond: 2 * max(depotBytesPerSecond, float64(depotBytes)/float64(shardCount)/period.Seconds()),
+		bytesPerSecond:    2 * max(depotBytesPerSecond, float64(depotBytes)/float64(shardCount)/period.Seconds()),
+		replicasPerSecond: 2 * max(clusterReplicasPerSecond, float64(clusterReplicas)/float64(shardCount)/period.Seconds()),
 	}
 }
 
@@ -70,10 +73,11 @@ func (c cycle) findDueShard(firstPeriod uint64) (due shard, periodNumber uint64,
 }
 
 // auditShard has a depot re-read one shard, and samples one block of each batch itself.
-func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard, bytesPerSecond float64) error {
-	pace := rate.NewLimiter(rate.Limit(bytesPerSecond), 2*exnode.MaxExtentSize)
+func (a *Auditor) auditShard(ctx context.Context, depot catalog.Depot, due shard, plan cycle) error {
+	pace := rate.NewLimiter(rate.Limit(plan.bytesPerSecond), 2*exnode.MaxExtentSize)
 	return a.scanReplicas(ctx, depot, due, readBatchLimits, func(batch replicaBatch) error {
-		if err := pace.WaitN(ctx, int(batch.byteCount)); err != nil {
+		clusterMicroseconds := int(1e6 * float64(len(batch.extents)) / plan.replicasPerSecond)
+		if err := cmp.Or(pace.WaitN(ctx, int(batch.byteCount)), a.clusterPace.WaitN(ctx, clusterMicroseconds)); err != nil {
 			return err
 		}
 		if err := a.checkBatch(ctx, batch, a.newIdleVerifyQuery()); err != nil {

@@ -34,9 +34,11 @@ var errNoAnswer = errors.New("the depot did not answer")
 func (a *Auditor) scanReplicas(ctx context.Context, depot catalog.Depot, selected shard, limits batchLimits, visit func(replicaBatch) error) error {
 	var cursor catalog.IndexRow
 	for ctx.Err() == nil {
+		a.scanMutex.Lock()
 		view := a.config.Catalog.OpenLocalView()
 		batch, err := readBatch(view, depot.Number, selected, limits, &cursor)
 		view.Close()
+		a.scanMutex.Unlock()
 		if err != nil || len(batch.extents) == 0 {
 			return err
 		}

@@ -16,6 +16,8 @@ import (
 
 const (
 	scheduleTick = time.Second
+	// Every depot is due at a new leader, which therefore resumes the cycles of rampDepotsPerTick more in each tick.
+	rampDepotsPerTick = 8
 	// A task that failed is repeated after retryDelay.
 	retryDelay = 5 * time.Second
 	// checkPauseFactor is the pause after a check of a whole depot, as a multiple of its
@@ -53,11 +55,16 @@ func (a *Auditor) getTasks(depot catalog.DepotNumber) *depotTasks {
 }
 
 func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
+	rampedCount := 0 // the depots, in order of number, whose cycle may run
 	for ticks := rate.NewLimiter(rate.Every(scheduleTick), 1); ticks.Wait(ctx) == nil; {
 		view, isLeader := a.config.Catalog.OpenLocalView(), a.config.Catalog.IsLeader()
-		for _, depot := range view.Depots().List() {
+		rampedCount += rampDepotsPerTick
+		if !isLeader {
+			rampedCount = 0
+		}
+		for index, depot := range view.Depots().List() {
 			plan := planCycle(view.Time(), view.Settings().RepairWindow, depot.ID, view.GetDepotUsage(depot.Number).Bytes, view.Counters().Allocations)
-			a.scheduleDepot(ctx, workers, depot, plan, isLeader)
+			a.scheduleDepot(ctx, workers, depot, plan, isLeader, index < rampedCount)
 		}
 		view.Close()
 	}
@@ -65,7 +72,7 @@ func (a *Auditor) runSchedule(ctx context.Context, workers *sync.WaitGroup) {
 
 // scheduleDepot starts the tasks that are due. Only the leader runs the cycle and acts on
 // heartbeats, but any manager checks a whole depot on which it has itself found corruption.
-func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, depot catalog.Depot, plan cycle, isLeader bool) {
+func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, depot catalog.Depot, plan cycle, isLeader, mayRunCycle bool) {
 	tasks, entry := a.getTasks(depot.Number), a.config.Resolver.Directory.Get(depot.ID)
 	// A new leader repeats the current period, which the previous one may not have finished.
 	if !isLeader || tasks.firstPeriod.Load() == 0 {
@@ -92,7 +99,7 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 		return a.checkDepot(ctx, depot, readBatchLimits, a.newIdleVerifyQuery())
 	})
 	due, periodNumber, isDue := plan.findDueShard(tasks.firstPeriod.Load())
-	tasks.cycle.isRequested.Store(isDue && isLeader)
+	tasks.cycle.isRequested.Store(isDue && mayRunCycle)
 	start("cycle", &tasks.cycle, 0, func() error {
 		err := a.auditShard(ctx, depot, due, plan.bytesPerSecond)
 		if err == nil {
