@@ -13,7 +13,7 @@ import (
 func TestIdleConnectionsGiveWayAtTheConnectionLimit(t *testing.T) {
 	const maxCount = 3
 	dialer := Dialer{Limit: NewConnectionLimit(maxCount)}
-	pool := &http.Transport{DialContext: dialer.dialTCP}
+	pool := &http.Transport{DialContext: dialer.newDialFunc()}
 	dialer.Limit.AddPool(pool.CloseIdleConnections)
 	var requests errgroup.Group
 	for range 4 * maxCount {

@@ -22,6 +22,10 @@ const (
 	serverIdleTimeout = 2 * clientIdleTimeout
 	// maxIdleConnectionsPerHost keeps every stream of a fast wide-area transfer warm.
 	maxIdleConnectionsPerHost = 256
+	// acknowledgmentTimeout ends a multiplexed connection, or its dial, when the peer's kernel is silent. After a partition,
+	// all requests would otherwise wait for TCP's backoff. Pings do the same more slowly where the system lacks the option.
+	acknowledgmentTimeout = 8 * time.Second
+	pingTimeout           = 30 * time.Second
 )
 
 // Dialer describes the local end of outgoing connections.
@@ -33,6 +37,8 @@ type Dialer struct {
 	Limit *ConnectionLimit
 	// HidesPaths makes InspectPath report every path as unknown. Tests set it to compress over loopback.
 	HidesPaths bool
+
+	isMultiplexed bool
 }
 
 // NewTransport returns an HTTP/1.1 transport, with a connection pool of its
@@ -45,7 +51,7 @@ func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
 		return d.Credentials.Certificate(), nil
 	}
 	transport := &http.Transport{
-		DialContext:         d.dialTCP,
+		DialContext:         d.newDialFunc(),
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     clientIdleTimeout,
@@ -56,27 +62,44 @@ func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
 	return transport
 }
 
-// NewClient returns an HTTP client on a new transport. It does not follow redirects.
+// NewMultiplexedTransport is like NewTransport, but keeps one HTTP/2 connection to each node. A request that
+// is cancelled leaves it open. So does a busy peer, whose kernel still acknowledges what it is sent.
+func (d Dialer) NewMultiplexedTransport(serverRole identity.Role) *http.Transport {
+	d.isMultiplexed = true
+	transport := d.NewTransport(serverRole)
+	transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
+	return transport
+}
+
+// NewClient returns an HTTP client on a new transport.
 func (d Dialer) NewClient(serverRole identity.Role) *http.Client {
-	return &http.Client{
-		Transport:     d.NewTransport(serverRole),
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	return NewClient(d.NewTransport(serverRole))
+}
+
+// NewClient returns an HTTP client that does not follow redirects.
+func NewClient(transport *http.Transport) *http.Client {
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 func (d Dialer) newNetDialer() *net.Dialer {
 	dialer := &net.Dialer{Timeout: handshakeTimeout}
+	if d.isMultiplexed {
+		dialer.Timeout, dialer.Control = acknowledgmentTimeout, setAcknowledgmentTimeout
+	}
 	if d.SourceAddress.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddress, 0))
 	}
 	return dialer
 }
 
-func (d Dialer) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := d.newNetDialer()
-	return wrapBulkConn(dialHedged(ctx, func(ctx context.Context) (net.Conn, error) {
-		return d.Limit.dialWithinLimit(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
-	}))
+func (d Dialer) newDialFunc() func(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer, hedgeBudget := d.newNetDialer(), newHedgeBudget()
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return wrapBulkConn(dialHedged(ctx, hedgeBudget, func(ctx context.Context) (net.Conn, error) {
+			return d.Limit.dialWithinLimit(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
+		}))
+	}
 }
 
 func newTLSConfig() *tls.Config {

@@ -4,14 +4,19 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // dialHedgeDelay exceeds most round trips, and is well below the one second after which TCP repeats a lost SYN.
 const dialHedgeDelay = 300 * time.Millisecond
 
-// dialHedged calls dial, and once more if that has not returned within dialHedgeDelay. It returns
+// newHedgeBudget returns the budget of one transport. On a congested link every dial is slow, and hedging all would double them.
+func newHedgeBudget() *rate.Limiter { return rate.NewLimiter(2, 8) }
+
+// dialHedged calls dial, and once more if that has not returned within dialHedgeDelay and budget allows. It returns
 // the first result. Otherwise one packet lost on a full link would make a healthy node look silent.
-func dialHedged(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+func dialHedged(ctx context.Context, budget *rate.Limiter, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	type dialResult struct {
 		conn net.Conn
 		err  error
@@ -31,7 +36,11 @@ func dialHedged(ctx context.Context, dial func(context.Context) (net.Conn, error
 		}
 	}
 	go attempt()
-	defer time.AfterFunc(dialHedgeDelay, attempt).Stop()
+	defer time.AfterFunc(dialHedgeDelay, func() {
+		if budget.Allow() {
+			attempt()
+		}
+	}).Stop()
 	result := <-results
 	return result.conn, result.err
 }

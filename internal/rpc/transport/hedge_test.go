@@ -17,7 +17,7 @@ func TestHedgedDialKeepsTheFirstConnectionAndClosesTheOther(t *testing.T) {
 		late, latePeer := net.Pipe()
 		prompt, _ := net.Pipe()
 		var attemptCount atomic.Int64
-		conn, err := dialHedged(t.Context(), func(context.Context) (net.Conn, error) {
+		conn, err := dialHedged(t.Context(), newHedgeBudget(), func(context.Context) (net.Conn, error) {
 			if attemptCount.Add(1) > 1 {
 				return prompt, nil
 			}

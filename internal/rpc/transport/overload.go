@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/base/fairqueue"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
@@ -43,7 +44,7 @@ func GetDescriptorShare() int { return max(1, platform.GetDescriptorLimit()/8) }
 type overloadGuard struct {
 	serverRole            identity.Role
 	connections           *inboundTable
-	requests, bufferBytes *budget
+	requests, bufferBytes *fairqueue.Queue[string] // by caller
 }
 
 func newOverloadGuard(serverRole identity.Role, limits Limits) *overloadGuard {
@@ -51,8 +52,8 @@ func newOverloadGuard(serverRole identity.Role, limits Limits) *overloadGuard {
 	return &overloadGuard{
 		serverRole:  serverRole,
 		connections: newInboundTable(cmp.Or(limits.ConnectionCount, min(maxConnectionCount, 4*GetDescriptorShare()))),
-		requests:    newBudget(requestCount, (requestCount+1)/2),
-		bufferBytes: newBudget(bufferedRequestBytes, bufferedRequestBytes/4),
+		requests:    fairqueue.New[string](fairqueue.Limits{Capacity: requestCount, FlowCapacity: (requestCount + 1) / 2, WaiterCount: int(requestCount+1) / 2}),
+		bufferBytes: fairqueue.New[string](fairqueue.Limits{Capacity: bufferedRequestBytes, FlowCapacity: bufferedRequestBytes / 4, WaiterCount: int(requestCount)}),
 	}
 }
 
@@ -89,16 +90,16 @@ func (g *overloadGuard) guardRequests(handler http.Handler) http.Handler {
 func (g *overloadGuard) acquireShares(request *http.Request, caller string) (release func(), resource string) {
 	ctx, cancel := context.WithTimeout(request.Context(), overloadTimeout)
 	defer cancel()
-	releaseRequest := g.requests.acquireAmount(ctx, caller, 1)
+	releaseRequest, err := g.requests.Acquire(ctx, caller, 1)
 	byteCount := request.ContentLength
 	if byteCount < 0 {
 		byteCount = largestRequestBytes
 	}
-	if releaseRequest == nil || byteCount <= smallRequestBytes || !strings.HasPrefix(request.URL.Path, rpcPathPrefix) {
+	if err != nil || byteCount <= smallRequestBytes || !strings.HasPrefix(request.URL.Path, rpcPathPrefix) {
 		return releaseRequest, "request slot"
 	}
-	releaseBytes := g.bufferBytes.acquireAmount(ctx, caller, min(byteCount, largestRequestBytes))
-	if releaseBytes == nil {
+	releaseBytes, err := g.bufferBytes.Acquire(ctx, caller, min(byteCount, largestRequestBytes))
+	if err != nil {
 		releaseRequest()
 		return nil, "memory"
 	}

@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,4 +134,27 @@ func TestUserGetsOnlyAShareOfRequestsAndMemory(t *testing.T) {
 			s.requireServed(identity.RoleUser, "greedy", path, body)
 		})
 	}
+}
+
+func TestMultiplexedRequestsShareOneConnectionThatOutlivesTheirTimeouts(t *testing.T) {
+	t.Parallel()
+	s := startLimitedServer(t, transport.Limits{})
+	dialer := transport.Dialer{Credentials: identitytest.Issue(t, s.authority, identity.RoleManager, "manager", "site-01")}
+	client := transport.NewClient(dialer.NewMultiplexedTransport(identity.RoleDepot))
+	const roundCount, requestCount = 2, 300
+	addresses := make([]string, roundCount*requestCount)
+	for round := range roundCount {
+		ctx, cancel := context.WithCancel(t.Context())
+		var requests sync.WaitGroup
+		for index := range requestCount {
+			trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { addresses[round*requestCount+index] = info.Conn.LocalAddr().String() }}
+			request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, "https://"+s.address+"/hold", nil)
+			require.NoError(t, err)
+			requests.Go(func() { _, _ = client.Do(request) }) //nolint:bodyclose // there is no response
+		}
+		require.Eventually(t, func() bool { return s.heldCount.Load() == int64(round+1)*requestCount }, time.Minute, time.Millisecond)
+		cancel()
+		requests.Wait()
+	}
+	require.Len(t, slices.Compact(addresses), 1)
 }

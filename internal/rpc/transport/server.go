@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	maxHeaderBytes  = 16 << 10
+	maxHeaderBytes = 16 << 10
+	// maxStreamCount exceeds what one caller has in flight, because a multiplexed transport opens no second connection.
+	maxStreamCount  = 4096
 	shutdownTimeout = time.Second
 )
 
@@ -41,6 +43,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	trackConnections(server)

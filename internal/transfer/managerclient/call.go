@@ -1,10 +1,11 @@
 package managerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -14,125 +15,95 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-// retryInterval is the least time between two attempts of one call at one manager.
-const retryInterval = 200 * time.Millisecond
+// The retry budget: a call that has failed at every manager pauses, for longer after each round. The pause grows to
+// maxSmallRetryDelay plus the time to send a round's requests at retryBytesPerSecond, up to maxRetryDelay.
+const (
+	minRetryDelay       = 200 * time.Millisecond
+	maxSmallRetryDelay  = 500 * time.Millisecond
+	maxRetryDelay       = 2 * time.Second
+	retryBytesPerSecond = 256 << 10
+)
 
-// call is one RPC, with at most one attempt in flight at each manager.
+// call is one RPC. It has one attempt in flight at a time.
 type call struct {
 	client  *Client
 	request *http.Request
 	body    []byte
-
-	idle      []int // indexes of the endpoints to try next, in order
-	outcomes  chan outcome
-	suspected chan struct{} // an attempt has failed, or its manager is not ready
-	retryable chan int      // index of an endpoint that may be tried again
-}
-
-type outcome struct {
-	index    int
-	response *http.Response
-	err      error
-}
-
-func newCall(client *Client, request *http.Request) (*call, error) {
-	c := &call{
-		client: client, request: request,
-		outcomes: make(chan outcome), suspected: make(chan struct{}), retryable: make(chan int),
-	}
-	preferred := int(client.preferred.Load())
-	for offset := range client.endpoints {
-		c.idle = append(c.idle, (preferred+offset)%len(client.endpoints))
-	}
-	if request.Body == nil {
-		return c, nil
-	}
-	defer request.Body.Close()
-	var err error
-	c.body, err = io.ReadAll(request.Body)
-	return c, err
 }
 
 // run gives up after timeout. It waits up to serverTime longer for an attempt at a manager that is still ready.
-func (c *call) run(ctx context.Context, timeout, serverTime time.Duration) (*http.Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	expired := make(chan struct{}, 1)
-	timer := wait.AfterRunning(timeout, func() { wait.Notify(expired) })
-	defer func() { timer.Stop() }()
-	firstIndex := c.idle[0]
-	lastErr := errors.New("no reply")
-	unsuspectedCount, isOverdue := 0, false
-	attemptCount, startedAt := 0, time.Now()
-	slowTimer := time.NewTimer(slowNoticeDelay + serverTime)
-	defer slowTimer.Stop()
-	for needsAttempt := true; !isOverdue || unsuspectedCount > 0; {
-		if needsAttempt && len(c.idle) > 0 && !isOverdue {
-			unsuspectedCount++
-			attemptCount++
-			go c.runAttempt(ctx, c.idle[0], attemptCount > len(c.client.endpoints))
-			c.idle, needsAttempt = c.idle[1:], false
+func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*http.Response, error) {
+	attemptCtx, _, stop := wait.WithStallTimeout(parent, timeout+serverTime, context.DeadlineExceeded)
+	defer stop()
+	retryCtx, _, stopRetries := wait.WithStallTimeout(attemptCtx, timeout, context.DeadlineExceeded)
+	defer stopRetries()
+	failures := c.client.startFailureLog(parent, serverTime)
+	defer failures.stop()
+
+	firstIndex, managerCount := int(c.client.preferred.Load()), len(c.client.endpoints)
+	for index, failureCount, moveCount := firstIndex, 0, 0; retryCtx.Err() == nil; {
+		response, err := c.runAttempt(attemptCtx, retryCtx, index, failureCount+moveCount >= managerCount, moveCount)
+		if err == nil {
+			c.client.preferred.CompareAndSwap(int64(firstIndex), int64(index)) // keeps a choice made meanwhile
+			c.client.followLeader(index, response.Header.Get(transport.LeaderHeader))
+			return response, nil
 		}
-		select {
-		case result := <-c.outcomes:
-			if result.err == nil {
-				c.client.preferred.CompareAndSwap(int64(firstIndex), int64(result.index)) // keeps a choice made meanwhile
-				c.client.followLeader(result.index, result.response.Header.Get(transport.LeaderHeader))
-				return result.response, nil
-			}
-			// A manager's own reason says more than the failure to reach another, which may be long retired.
-			if isReply(result.err) || !isReply(lastErr) {
-				lastErr = result.err
-			}
-		case <-c.suspected:
-			needsAttempt = true
-			unsuspectedCount--
-			if attemptCount-unsuspectedCount >= len(c.client.endpoints) && time.Since(startedAt) >= failedNoticeDelay {
-				c.client.reportWait(ctx, lastErr)
-			}
-		case <-slowTimer.C:
-			c.client.reportWait(ctx, lastErr)
-		case index := <-c.retryable:
-			c.idle = append(c.idle, index)
-		case <-expired:
-			if isOverdue {
-				unsuspectedCount = 0
-			}
-			isOverdue, timer = true, wait.AfterRunning(serverTime, func() { wait.Notify(expired) })
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if move, isMove := errors.AsType[moveError](err); isMove || attemptCtx.Err() != nil {
+			index, moveCount = move.index, moveCount+1
+			continue
+		}
+		index, failureCount = (index+1)%managerCount, failureCount+1
+		failures.recordFailure(err, failureCount+moveCount >= managerCount)
+		if failureCount%managerCount == 0 {
+			_ = wait.Sleep(retryCtx, c.computeRetryDelay(failureCount/managerCount-1)) // the loop checks retryCtx
 		}
 	}
-	// lastErr is not wrapped: a timeout inside it must not pass for the caller's deadline.
-	return nil, connect.NewError(connect.CodeUnavailable,
-		fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, lastErr.Error()))
+	// The cause is not wrapped: a timeout inside it must not pass for the caller's deadline.
+	return nil, cmp.Or[error](parent.Err(), connect.NewError(connect.CodeUnavailable,
+		fmt.Errorf("the catalog is unavailable: no manager answered within %v: %s", timeout, failures.getCause().Error())))
 }
 
-// runAttempt sends the request to one manager. Unless it succeeds first, it signals c.suspected exactly once.
-func (c *call) runAttempt(ctx context.Context, index int, isRepeated bool) {
-	endpoint := c.client.endpoints[index]
-	attemptCtx, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	go func() {
-		endpoint.waitUntilNotReady(attemptCtx)
-		sendValue(ctx, c.suspected, struct{}{})
-	}()
+// moveError ends an attempt, so that the call can continue at the manager with index.
+type moveError struct{ index int }
 
-	response, err := endpoint.sendRequest(ctx, c.request, c.body, isRepeated) //nolint:bodyclose // the body is in memory
-	if err == nil {
-		endpoint.failedAt.Store(nil)
-	} else if ctx.Err() == nil && !isReply(err) {
-		endpoint.recordFailure()
+func (moveError) Error() string { return "another manager is more responsive" }
+
+// runAttempt sends the request to the manager with index. It fails with a moveError
+// once there is a better manager, or once retryCtx has ended and this one is not ready.
+func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bool, moveCount int) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	current := c.client.endpoints[index]
+	searchCtx, stopSearch := context.WithCancel(retryCtx)
+	defer stopSearch()
+	defer time.AfterFunc(probeInterval, func() {
+		for ; searchCtx.Err() == nil; _ = wait.Sleep(searchCtx, probeInterval) {
+			if successor, isFound := c.client.findSuccessor(searchCtx, index, moveCount); isFound {
+				cancel(moveError{successor})
+				return
+			}
+		}
+		for ctx.Err() == nil && current.startProbe().waitForResult(ctx, probeTimeout) == ready {
+			_ = wait.Sleep(ctx, probeInterval) // the loop checks ctx
+		}
+		cancel(moveError{index})
+	}).Stop()
+
+	response, err := current.sendRequest(ctx, c.request, c.body, isRepeated)
+	switch {
+	case err == nil:
+		current.failedAt.Store(nil)
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case !isReply(err):
+		current.recordFailure()
 	}
-	sendValue(ctx, c.outcomes, outcome{index: index, response: response, err: err})
-	if err != nil {
-		time.AfterFunc(retryInterval, func() { sendValue(ctx, c.retryable, index) })
-	}
+	return response, err
 }
 
-func sendValue[T any](ctx context.Context, channel chan<- T, value T) {
-	select {
-	case channel <- value:
-	case <-ctx.Done():
-	}
+// computeRetryDelay is random, so that the clients of a group that has been unavailable do not return at once.
+func (c call) computeRetryDelay(roundIndex int) time.Duration {
+	sendTime := time.Duration(len(c.body)*len(c.client.endpoints)) * time.Second / retryBytesPerSecond
+	delay := wait.ComputeBackoff(minRetryDelay, roundIndex, min(maxSmallRetryDelay+sendTime, maxRetryDelay))
+	return delay - rand.N(delay/2)
 }

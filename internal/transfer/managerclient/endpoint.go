@@ -12,17 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-const (
-	probeInterval = 400 * time.Millisecond
-	// probeTimeout covers a round trip to the manager and its own to a quorum.
-	probeTimeout = 600 * time.Millisecond
-	// statusCanceled is the Connect protocol's status for a handler whose context ended.
-	statusCanceled = 499
-)
+// statusCanceled is the Connect protocol's status for a handler whose context ended.
+const statusCanceled = 499
 
 // endpoint is one manager.
 type endpoint struct {
@@ -33,9 +27,9 @@ type endpoint struct {
 	dialDuration   atomic.Int64 // of the last connection
 	failedAt       atomic.Pointer[time.Time]
 
-	probeMutex sync.Mutex // held during a probe, so that concurrent calls share it
-	probedAt   time.Time
-	wasReady   bool
+	lifetime   context.Context // of probes
+	probeMutex sync.Mutex      // guards lastProbe
+	lastProbe  *probe
 }
 
 // replyError is a manager's answer that it cannot serve a request.
@@ -73,39 +67,4 @@ func (e *endpoint) sendRequest(ctx context.Context, original *http.Request, body
 	}
 	response.Body = io.NopCloser(bytes.NewReader(reply))
 	return response, nil
-}
-
-// waitUntilNotReady returns when a readiness probe fails or ctx ends.
-func (e *endpoint) waitUntilNotReady(ctx context.Context) {
-	for wait.Sleep(ctx, probeInterval) == nil {
-		if !e.isReady() {
-			return
-		}
-	}
-}
-
-func (e *endpoint) isReady() bool {
-	e.probeMutex.Lock()
-	defer e.probeMutex.Unlock()
-	if time.Since(e.probedAt) >= probeInterval/2 {
-		e.wasReady = e.sendProbe(context.Background(), probeTimeout)
-		e.probedAt = time.Now()
-	}
-	return e.wasReady
-}
-
-// sendProbe reports whether the manager completes a linearizable read within timeout.
-func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+ReadyPath, nil)
-	if err != nil {
-		return false
-	}
-	client := http.Client{Transport: e.transport, Timeout: timeout}
-	response, err := client.Do(request)
-	if err != nil {
-		e.recordFailure()
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
 }

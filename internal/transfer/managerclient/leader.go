@@ -77,9 +77,9 @@ func (c *Client) followLeader(index int, leaderAddress string) {
 	}
 	go func() {
 		defer c.isMoving.Store(false)
-		if leader.sendProbe(context.Background(), selectionProbeTimeout) {
+		if leader.sendProbe(leader.lifetime, selectionProbeTimeout) == ready {
 			c.preferred.CompareAndSwap(int64(index), int64(leaderIndex))
-		} else {
+		} else if leader.lifetime.Err() == nil {
 			leader.recordFailure()
 		}
 	}()

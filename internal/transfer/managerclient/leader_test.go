@@ -16,10 +16,10 @@ const (
 )
 
 // newGroupClient returns a client of a follower and a leader, in that order, which are dialDuration away.
-func newGroupClient(dialDuration time.Duration, leader *fakeManager) *Client {
+func newGroupClient(t *testing.T, dialDuration time.Duration, leader *fakeManager) *Client {
 	follower := newDistantManager(followerLatency)
 	follower.leaderAddress, leader.leaderAddress = "manager-1.invalid", "manager-1.invalid"
-	client := newTestClient(follower, leader)
+	client := newTestClient(t, follower, leader)
 	for index, endpoint := range client.endpoints {
 		endpoint.address = fmt.Sprintf("manager-%d.invalid", index)
 		endpoint.dialDuration.Store(int64(dialDuration))
@@ -40,18 +40,18 @@ func requireLatencies(t *testing.T, client *Client, expectedLatencies ...time.Du
 
 func TestOnlyTheClientOfADistantFollowerMovesToTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		near := newGroupClient(maxNearRoundTrip, newDistantManager(leaderLatency))
+		near := newGroupClient(t, maxNearRoundTrip, newDistantManager(leaderLatency))
 		requireLatencies(t, near, followerLatency, followerLatency)
 		require.Zero(t, near.GetHistory())
 
-		distant := newGroupClient(80*time.Millisecond, newDistantManager(leaderLatency))
+		distant := newGroupClient(t, 80*time.Millisecond, newDistantManager(leaderLatency))
 		requireLatencies(t, distant, followerLatency, leaderLatency)
 
-		next := newGroupClient(80*time.Millisecond, newDistantManager(leaderLatency))
+		next := newGroupClient(t, 80*time.Millisecond, newDistantManager(leaderLatency))
 		next.RestoreHistory(distant.GetHistory())
 		requireLatencies(t, next, leaderLatency)
 
-		atFollowersSite := newGroupClient(80*time.Millisecond, newDistantManager(leaderLatency))
+		atFollowersSite := newGroupClient(t, 80*time.Millisecond, newDistantManager(leaderLatency))
 		atFollowersSite.endpoints[0].isAtClientSite = true
 		atFollowersSite.RestoreHistory(distant.GetHistory())
 		requireLatencies(t, atFollowersSite, followerLatency, followerLatency)
@@ -62,7 +62,7 @@ func TestUnreachableLeaderDelaysOneProcessAndIsTriedAgainLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		history := History{Leader: "manager-1.invalid"}
 		runProcess := func(leader *fakeManager, expectedLatency time.Duration) {
-			client := newGroupClient(80*time.Millisecond, leader)
+			client := newGroupClient(t, 80*time.Millisecond, leader)
 			client.RestoreHistory(history)
 			requireLatencies(t, client, expectedLatency)
 			history = client.GetHistory()

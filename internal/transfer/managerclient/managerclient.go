@@ -2,18 +2,19 @@
 //
 // A call starts at the manager that answered last, at the leader if that manager is
 // a distant follower, or at the one that [Client.SelectFastest] has chosen since.
-// It moves to another when that one fails, and is duplicated to
-// another when that one is slow and also fails a readiness probe. A merely slow
-// call is therefore neither abandoned nor repeated. Every manager RPC is safe to
-// repeat.
+// It moves to another when that one fails, or when another answers a readiness probe
+// much sooner. It is never at two managers at once, so a slow group receives no more
+// requests than a fast one. Every manager RPC is safe to repeat.
 //
 // A streaming RPC goes only to the manager that answered last, and its caller falls back on a unary one.
 package managerclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
@@ -38,10 +39,11 @@ type Manager struct {
 
 // Client is a [connect.HTTPClient] for a group of managers. It is safe for concurrent use.
 type Client struct {
-	transport *http.Transport
-	timeout   time.Duration
-	endpoints []*endpoint
-	preferred atomic.Int64 // index of the endpoint at which calls start
+	transport  *http.Transport
+	timeout    time.Duration
+	stopProbes context.CancelFunc
+	endpoints  []*endpoint
+	preferred  atomic.Int64 // index of the endpoint at which calls start
 
 	callCount  atomic.Int64              // see IsCalling
 	reportedAt atomic.Pointer[time.Time] // of the last wait
@@ -54,18 +56,14 @@ type Client struct {
 // New returns a client that prefers a manager at site. A call that no manager
 // answers within timeout fails with [connect.CodeUnavailable].
 func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout time.Duration) *Client {
-	httpTransport := dialer.NewTransport(identity.RoleManager)
-	// Concurrent calls share one connection, so they need one handshake in all.
-	// Pings retire a connection that a partition has left in TCP backoff.
-	httpTransport.ForceAttemptHTTP2 = true
-	httpTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second}
-
+	httpTransport := dialer.NewMultiplexedTransport(identity.RoleManager)
+	lifetime, stopProbes := context.WithCancel(context.Background())
 	managers = slices.Clone(managers)
 	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
-	client := &Client{transport: httpTransport, timeout: timeout}
+	client := &Client{transport: httpTransport, timeout: timeout, stopProbes: stopProbes}
 	httpTransport.DialContext = client.timeDials(httpTransport.DialContext)
 	for _, manager := range managers {
-		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, isAtClientSite: site != "" && manager.Site == site, transport: httpTransport})
+		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, isAtClientSite: site != "" && manager.Site == site, transport: httpTransport, lifetime: lifetime})
 	}
 	client.RestoreHistory(History{})
 	return client
@@ -101,7 +99,9 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	if isStream(request) {
 		return c.endpoints[c.preferred.Load()].openStream(request)
 	}
-	call, err := newCall(c, request)
+	source := cmp.Or[io.ReadCloser](request.Body, http.NoBody)
+	defer source.Close()
+	body, err := io.ReadAll(source)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		c.callCount.Add(1)
 		defer c.callCount.Add(-1)
 	}
-	return call.run(request.Context(), c.timeout, serverTime)
+	return call{c, request, body}.run(request.Context(), c.timeout, serverTime)
 }
 
 // ListAddresses returns the addresses of the managers that the client calls.
@@ -122,5 +122,8 @@ func (c *Client) ListAddresses() []string {
 	return addresses
 }
 
-// Close closes idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close ends the probes and closes idle connections.
+func (c *Client) Close() {
+	c.stopProbes()
+	c.transport.CloseIdleConnections()
+}

@@ -42,10 +42,10 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 }
 
-func newTestClient(managers ...*fakeManager) *Client {
+func newTestClient(t *testing.T, managers ...*fakeManager) *Client {
 	client := &Client{timeout: time.Minute}
 	for _, manager := range managers {
-		client.endpoints = append(client.endpoints, &endpoint{address: "manager.invalid", transport: manager})
+		client.endpoints = append(client.endpoints, &endpoint{address: "manager.invalid", transport: manager, lifetime: t.Context()})
 	}
 	return client
 }
@@ -64,7 +64,7 @@ func timeCall(t *testing.T, client *Client) (status int, elapsed time.Duration, 
 func TestCallSkipsFailedManagersAndRemembersTheOneThatAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		paused := &fakeManager{status: http.StatusOK, probeDelay: time.Hour, callDelay: time.Hour}
-		client := newTestClient(&fakeManager{}, paused, &fakeManager{status: http.StatusServiceUnavailable}, &fakeManager{status: http.StatusNotFound})
+		client := newTestClient(t, &fakeManager{}, paused, &fakeManager{status: http.StatusServiceUnavailable}, &fakeManager{status: http.StatusNotFound})
 		for _, expectedElapsed := range []time.Duration{probeInterval + probeTimeout, 0} {
 			status, elapsed, err := timeCall(t, client)
 			require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestCallSkipsFailedManagersAndRemembersTheOneThatAnswered(t *testing.T) {
 func TestSlowCallToReadyManagerIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		spare := &fakeManager{status: http.StatusOK}
-		_, _, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusOK, callDelay: 30 * time.Second}, spare))
+		_, _, err := timeCall(t, newTestClient(t, &fakeManager{status: http.StatusOK, callDelay: 30 * time.Second}, spare))
 		require.NoError(t, err)
 		require.Zero(t, spare.callCount.Load())
 	})
@@ -85,9 +85,35 @@ func TestSlowCallToReadyManagerIsNotRepeated(t *testing.T) {
 
 func TestCallFailsAsUnavailableAndNamesTheCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, elapsed, err := timeCall(t, newTestClient(&fakeManager{status: http.StatusServiceUnavailable, callDelay: 7 * time.Second}, &fakeManager{}))
+		_, elapsed, err := timeCall(t, newTestClient(t, &fakeManager{status: http.StatusServiceUnavailable, callDelay: 7 * time.Second}, &fakeManager{}))
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 		require.ErrorContains(t, err, "no leader")
 		require.Equal(t, time.Minute, elapsed)
 	})
+}
+
+func TestCallToABusyGroupIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var managers []*fakeManager
+		for _, probeDelay := range []time.Duration{3 * time.Second, 2 * time.Second, 4 * time.Second} {
+			managers = append(managers, &fakeManager{status: http.StatusOK, probeDelay: probeDelay, callDelay: 30 * time.Second})
+		}
+		_, elapsed, err := timeCall(t, newTestClient(t, managers...))
+		require.NoError(t, err)
+		require.Equal(t, 30*time.Second, elapsed)
+		require.Zero(t, managers[1].callCount.Load()+managers[2].callCount.Load())
+	})
+}
+
+func TestLongPollOutlastsTheTimeoutOnlyAtAReadyManager(t *testing.T) {
+	for probeDelay, expectedElapsed := range map[time.Duration]time.Duration{0: 90 * time.Second, time.Hour: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			request, err := http.NewRequestWithContext(WithServerTime(t.Context(), time.Minute), http.MethodPost, "https://manager.invalid/rpc", nil)
+			require.NoError(t, err)
+			start := time.Now()
+			_, err = newTestClient(t, &fakeManager{status: http.StatusOK, probeDelay: probeDelay, callDelay: 90 * time.Second}).Do(request) //nolint:bodyclose // it is in memory
+			require.Equal(t, probeDelay == 0, err == nil)
+			require.Equal(t, expectedElapsed, time.Since(start))
+		})
+	}
 }

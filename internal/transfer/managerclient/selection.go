@@ -38,7 +38,7 @@ func (e *endpoint) measureReadLatency(ctx context.Context) time.Duration {
 	var sentAt time.Time
 	for range 2 {
 		sentAt = time.Now()
-		if !e.sendProbe(ctx, selectionProbeTimeout) {
+		if e.sendProbe(ctx, selectionProbeTimeout) != ready {
 			return selectionProbeTimeout
 		}
 	}

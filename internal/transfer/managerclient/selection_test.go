@@ -20,7 +20,7 @@ func TestSelectFastestPrefersAReadyManagerThatSavesMinLatencyGain(t *testing.T) 
 		currentLatency - minLatencyGain/2: currentLatency,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			client := newTestClient(newDistantManager(currentLatency), &fakeManager{}, &fakeManager{status: http.StatusServiceUnavailable},
+			client := newTestClient(t, newDistantManager(currentLatency), &fakeManager{}, &fakeManager{status: http.StatusServiceUnavailable},
 				newDistantManager(time.Hour), newDistantManager(otherLatency))
 			client.SelectFastest(t.Context())
 			_, elapsed, err := timeCall(t, client)
@@ -33,7 +33,7 @@ func TestSelectFastestPrefersAReadyManagerThatSavesMinLatencyGain(t *testing.T) 
 func TestCallInFlightDoesNotUndoASelection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := &fakeManager{status: http.StatusOK, probeDelay: 100 * time.Millisecond, callDelay: time.Second}
-		client := newTestClient(slow, newDistantManager(0))
+		client := newTestClient(t, slow, newDistantManager(0))
 		go client.SelectFastest(t.Context())
 		for _, expectedElapsed := range []time.Duration{time.Second, 0} {
 			_, elapsed, err := timeCall(t, client)

@@ -2,6 +2,8 @@ package managerclient
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,3 +32,31 @@ func (c *Client) reportWait(ctx context.Context, reason error) {
 
 // IsCalling reports whether a call is in progress, other than one under [WithServerTime].
 func (c *Client) IsCalling() bool { return c.callCount.Load() > 0 }
+
+// failureLog keeps the most informative failure of one call, and reports it once the call has waited for long.
+type failureLog struct {
+	startedAt  time.Time
+	cause      atomic.Pointer[error]
+	reportWait func()
+	stop       func() bool
+}
+
+func (c *Client) startFailureLog(ctx context.Context, serverTime time.Duration) *failureLog {
+	log := &failureLog{startedAt: time.Now()}
+	log.cause.Store(new(errors.New("no reply")))
+	log.reportWait = func() { c.reportWait(ctx, log.getCause()) }
+	log.stop = time.AfterFunc(slowNoticeDelay+serverTime, log.reportWait).Stop
+	return log
+}
+
+func (l *failureLog) getCause() error { return *l.cause.Load() }
+
+func (l *failureLog) recordFailure(err error, hasTriedAllManagers bool) {
+	// A manager's own reason says more than the failure to reach another, which may be long retired.
+	if isReply(err) || !isReply(l.getCause()) {
+		l.cause.Store(&err)
+	}
+	if hasTriedAllManagers && time.Since(l.startedAt) >= failedNoticeDelay {
+		l.reportWait()
+	}
+}

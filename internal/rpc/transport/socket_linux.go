@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,4 +23,10 @@ func readKernelPath(conn *net.TCPConn) (path Path) {
 		}
 	})
 	return path
+}
+
+func setAcknowledgmentTimeout(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds())) // some sandboxes lack it
+	})
 }

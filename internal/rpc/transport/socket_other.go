@@ -1,0 +1,12 @@
+//go:build !linux
+
+package transport
+
+import (
+	"net"
+	"syscall"
+)
+
+func readKernelPath(*net.TCPConn) Path { return Path{} }
+
+func setAcknowledgmentTimeout(string, string, syscall.RawConn) error { return nil }
