@@ -90,6 +90,13 @@ func New(dialer transport.Dialer) *Client {
 	return client
 }
 
+// NewMultiplexed is like New, but all control requests to a depot share one connection, which outlives their timeouts.
+func NewMultiplexed(dialer transport.Dialer) *Client {
+	client := New(dialer)
+	client.control = transport.NewClient(dialer.NewMultiplexedTransport(identity.RoleDepot))
+	return client
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.control.CloseIdleConnections()

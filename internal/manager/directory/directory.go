@@ -22,7 +22,7 @@ const (
 	intervalPerDepot     = 10 * time.Millisecond
 	minHeartbeatInterval = time.Second
 	maxHeartbeatInterval = 10 * time.Second
-	// heartbeatGracePeriod is added to 1.25 intervals to give the silence timeout.
+	// heartbeatGracePeriod is added to 1.25 intervals and the delay allowance to give the silence timeout.
 	heartbeatGracePeriod = 3 * time.Second
 	silenceTick          = 250 * time.Millisecond
 
@@ -34,16 +34,17 @@ type record struct {
 	incarnation      uint64
 	uptime           time.Duration // in the last heartbeat
 	heartbeatCount   uint64
-	heardAt          time.Duration // in Directory.runningTime
+	heardAt          time.Duration // in Directory.listeningTime
 	renewalFailing   bool
 	isPortClosed     bool
-	heartbeatAt      time.Duration // in Directory.runningTime
-	firstLateGrantAt time.Duration // in Directory.runningTime; the first grant while a heartbeat was overdue
-	// isHeartbeatLate means that the depot may have abandoned its last heartbeat, as during a partition.
-	isHeartbeatLate bool
+	heartbeatAt      time.Duration // in Directory.listeningTime
+	firstLateGrantAt time.Duration // in Directory.listeningTime; the first grant while a heartbeat was overdue
+	// repliedAt is when the last direct heartbeat was or will be answered. The depot then sends the next.
+	repliedAt time.Time
+	isRelayed bool // the last heartbeat came through another manager
 	// directBeat is the last heartbeat that was not relayed, or nil once its connection has closed.
 	directBeat   *pb.HeartbeatRequest
-	directBeatAt time.Duration // in Directory.runningTime
+	directBeatAt time.Duration // in Directory.listeningTime
 }
 
 // Directory is one manager's list of depots. It is safe for concurrent use.
@@ -55,15 +56,16 @@ type Directory struct {
 
 	mutex   sync.RWMutex
 	records map[exnode.DepotID]*record
-	// runningTime counts ticks instead of reading a clock, so that a manager
-	// that was paused or starved does not mark the depots offline.
-	runningTime time.Duration
+	// The time since the start is split into these two, as of tickedAt; see listening.go.
+	listeningTime, excusedTime time.Duration
+	tickedAt                   time.Time
+	delayAllowance             time.Duration
 }
 
 // New returns an empty directory, in which a depot is offline once revocations has its node name.
 func New(logger *slog.Logger, revocations *identity.Revocations) *Directory {
 	return &Directory{
-		logger: logger, revocations: revocations, startedAt: time.Now(),
+		logger: logger, revocations: revocations, startedAt: time.Now(), tickedAt: time.Now(),
 		arrivals: make(chan struct{}, 1), records: make(map[exnode.DepotID]*record),
 	}
 }
@@ -88,7 +90,7 @@ func (d *Directory) getEntry(id exnode.DepotID) Entry {
 		}
 		return entry
 	}
-	if d.runningTime > d.getSilenceTimeout() {
+	if d.listeningTime > d.getSilenceTimeout() {
 		return Entry{OfflineSince: d.startedAt}
 	}
 	return Entry{}
@@ -135,7 +137,7 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 		if !d.acceptGrantAsHeartbeat(record) {
 			return
 		}
-		record.heardAt = max(record.heardAt, d.runningTime-age)
+		record.heardAt = max(record.heardAt, d.listeningTime-age)
 		if grantedAt.After(record.OfflineSince) {
 			record.isPortClosed = false
 			d.markOnline(id)
@@ -147,13 +149,13 @@ func (d *Directory) ReportGrant(id exnode.DepotID, grantedAt time.Time) {
 // the next heartbeat. A depot that cannot connect outward is renewed all the time, but cannot
 // be the source of a repair, so its outage must not start anew with each grant.
 func (d *Directory) acceptGrantAsHeartbeat(record *record) bool {
-	if d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+	if d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
 		return true
 	}
 	if record.firstLateGrantAt <= record.heartbeatAt {
-		record.firstLateGrantAt = d.runningTime
+		record.firstLateGrantAt = d.listeningTime
 	}
-	return d.runningTime-record.firstLateGrantAt <= d.getSilenceTimeout()
+	return d.listeningTime-record.firstLateGrantAt <= d.getSilenceTimeout()
 }
 
 // SetRenewalFailing keeps a depot offline, despite its heartbeats, while no
@@ -183,13 +185,13 @@ func (d *Directory) Run(ctx context.Context) {
 func (d *Directory) advanceTick() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.runningTime += silenceTick
+	d.advanceClock()
 	for id, record := range d.records {
 		switch {
 		case record.IsOffline():
 		case d.IsRevoked(record.NodeName):
 			d.markOffline(id, "it is revoked")
-		case d.runningTime-record.heardAt > d.getSilenceTimeout():
+		case d.listeningTime-record.heardAt > d.getSilenceTimeout():
 			d.markOffline(id, "heartbeat timeout")
 		case record.renewalFailing && time.Since(record.LastGrantAt) > d.getSilenceTimeout():
 			d.markOffline(id, reasonRenewalFailing)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -18,31 +19,43 @@ type heartbeat struct {
 	uptime      time.Duration
 	// direct is the request itself, unless another manager has relayed it.
 	direct *pb.HeartbeatRequest
+	isHeld bool // the reply waits until the next heartbeat is due
 }
 
-// recordHeartbeat returns the heartbeat's number and the time until the next is due. A heartbeat that
-// a later one has overtaken, as on a connection from before a partition, is ignored and has number zero.
-func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval time.Duration, err error) {
+// receipt says what to do with the request of a heartbeat.
+type receipt struct {
+	number   uint64
+	holdTime time.Duration
+	// A connection that closes before exitDeadline shows that the depot has exited. Later, a live one may have timed out.
+	exitDeadline time.Time
+}
+
+// recordHeartbeat ignores a heartbeat that a later one has overtaken, as on a connection from before a partition.
+func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record := d.ensureRecord(beat.depot.ID)
+	var result receipt
+	if beat.isHeld {
+		result.holdTime = computeHoldTime(beat.depot.ID, d.getHeartbeatInterval(), clock.Wall())
+	}
 	if record.incarnation == beat.incarnation && beat.uptime < record.uptime {
-		return 0, d.getHeartbeatInterval(), nil
+		return result, nil
 	}
 	// Two processes with one ID would each be renewed, and asked for the other's replicas, in turn.
-	if record.Online && record.Address != beat.depot.Address && d.runningTime-record.heartbeatAt <= d.getSilenceTimeout() {
-		return 0, 0, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
+	if record.Online && record.Address != beat.depot.Address && d.listeningTime-record.heartbeatAt <= d.getSilenceTimeout() {
+		return result, fmt.Errorf("depot %s is already online at %s; if this data directory is a copy, empty it", beat.depot.ID, record.Address)
 	}
 	if (!record.Online && record.getBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
-	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.runningTime
+	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.listeningTime
 	record.heartbeatCount++
-	if beat.direct != nil {
-		record.directBeat, record.directBeatAt = beat.direct, d.runningTime
+	result.number, record.isRelayed = record.heartbeatCount, beat.direct == nil
+	if !record.isRelayed {
+		result.exitDeadline = d.recordDirectHeartbeat(record, beat, result.holdTime).Add(d.getHeartbeatInterval() + heartbeatGracePeriod/2)
 	}
-	record.isHeartbeatLate = record.incarnation == beat.incarnation && d.runningTime-record.heartbeatAt > d.getSilenceTimeout()
-	record.heartbeatAt, record.uptime = d.runningTime, beat.uptime
+	record.heartbeatAt, record.uptime = d.listeningTime, beat.uptime
 	if record.incarnation != beat.incarnation {
 		record.incarnation, record.StartedAt = beat.incarnation, time.Now().Add(-beat.uptime)
 	}
@@ -51,15 +64,28 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (number uint64, interval tim
 		record.LastHealthyAt = time.Now()
 		d.markOnline(beat.depot.ID)
 	}
-	return record.heartbeatCount, d.getHeartbeatInterval(), nil
+	return result, nil
 }
 
-// recordDisconnect marks a depot offline, unless a later heartbeat has arrived
-// on another connection, or this one was so late that a live depot would have closed it too.
-func (d *Directory) recordDisconnect(id exnode.DepotID, heartbeatNumber uint64) {
+// recordDirectHeartbeat measures the heartbeat's delay, and returns the earliest time at which it was sent.
+func (d *Directory) recordDirectHeartbeat(record *record, beat heartbeat, holdTime time.Duration) (sentAt time.Time) {
+	now := time.Now()
+	var delay time.Duration
+	if record.incarnation == beat.incarnation && record.directBeat != nil {
+		delay = max(0, now.Sub(record.repliedAt))
+	}
+	if d.listeningTime-record.directBeatAt <= d.getSilenceTimeout() { // a longer silence was an outage
+		d.recordDelay(delay)
+	}
+	record.directBeat, record.directBeatAt, record.repliedAt = beat.direct, d.listeningTime, now.Add(holdTime)
+	return now.Add(-delay)
+}
+
+// recordDisconnect marks a depot offline if the close shows an exit and no later heartbeat has arrived on another connection.
+func (d *Directory) recordDisconnect(id exnode.DepotID, last receipt) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if record := d.records[id]; record.heartbeatCount == heartbeatNumber && !record.isHeartbeatLate {
+	if record := d.records[id]; record.heartbeatCount == last.number && time.Now().Before(last.exitDeadline) {
 		record.directBeat = nil
 		d.markOffline(id, "the heartbeat connection closed")
 	}
@@ -77,5 +103,5 @@ func (d *Directory) getHeartbeatInterval() time.Duration {
 }
 
 func (d *Directory) getSilenceTimeout() time.Duration {
-	return d.getHeartbeatInterval()*5/4 + heartbeatGracePeriod
+	return d.getHeartbeatInterval()*5/4 + heartbeatGracePeriod + d.delayAllowance
 }

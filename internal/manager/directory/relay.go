@@ -24,7 +24,7 @@ func (d *Directory) isHeard(record *record) bool {
 
 // isLate becomes true early enough for a relayed heartbeat to arrive before the silence timeout.
 func (d *Directory) isLate(heartbeatAt time.Duration) bool {
-	return d.runningTime-heartbeatAt > d.getSilenceTimeout()-heartbeatGracePeriod*3/4
+	return d.listeningTime-heartbeatAt > d.getSilenceTimeout()-heartbeatGracePeriod*3/4
 }
 
 // NeedsRelay reports whether the depot's last heartbeat, direct or relayed, is late.
@@ -64,6 +64,6 @@ func (d *Directory) RecordRelay(relayed *pb.RelayedHeartbeat) error {
 	if err != nil || d.IsRevoked(beat.nodeName) {
 		return err
 	}
-	_, _, err = d.recordHeartbeat(beat)
+	_, err = d.recordHeartbeat(beat)
 	return err
 }

@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	// heartbeatTimeout grows by the duration of the last successful request, because a timeout costs the manager a handshake.
 	heartbeatTimeout = maxHeartbeatInterval + heartbeatGracePeriod
 	minRetryDelay    = 100 * time.Millisecond
 	// maxRetryDelay is below the silence timeout, so that a restarted manager
@@ -141,9 +142,10 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 	client := pbconnect.NewDirectoryServiceClient(s.client, "https://"+manager,
 		connect.WithReadMaxBytes(maxResponseBytes), transport.WithoutCompression())
 	var clusterDigest []byte
-	failureCount := 0
+	failureCount, timeout := 0, heartbeatTimeout
 	for ctx.Err() == nil {
-		requestCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		sentAt := time.Now()
+		requestCtx, cancel := context.WithTimeout(ctx, timeout)
 		response, err := client.Heartbeat(requestCtx, s.buildRequest(clusterDigest))
 		cancel()
 		if err != nil {
@@ -152,10 +154,10 @@ func (s *senderSession) sendHeartbeats(ctx context.Context, manager string) {
 			}
 			retryDelay := wait.ComputeBackoff(minRetryDelay, failureCount, maxRetryDelay)
 			_ = wait.Sleep(ctx, retryDelay/2+rand.N(retryDelay/2)) // the loop checks ctx
-			failureCount++
+			failureCount, timeout = failureCount+1, heartbeatTimeout
 			continue
 		}
-		failureCount = 0
+		failureCount, timeout = 0, heartbeatTimeout+min(time.Since(sentAt), heartbeatTimeout)
 		s.problems.recordReply(s.Logger, manager, response.GetProblem())
 		if cluster := response.GetCluster(); cluster != nil {
 			clusterDigest = cluster.GetDigest()

@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
@@ -43,35 +42,34 @@ func (s *Service) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	beat.direct = request
-	number, interval, err := s.Directory.recordHeartbeat(beat)
+	cluster := s.describeCluster()
+	beat.direct, beat.isHeld = request, bytes.Equal(cluster.GetDigest(), request.GetClusterDigest())
+	recorded, err := s.Directory.recordHeartbeat(beat)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAlreadyExists, err)
 	}
-	s.watchConnection(ctx, beat.depot.ID, number, interval)
+	s.watchConnection(ctx, beat.depot.ID, recorded)
 	response := &pb.HeartbeatResponse{Problem: s.Directory.Get(beat.depot.ID).DescribeProblem(s.GetMinLease())}
-	if cluster := s.describeCluster(); !bytes.Equal(cluster.GetDigest(), request.GetClusterDigest()) {
+	if !beat.isHeld {
 		response.Cluster = cluster
 		return response, nil
 	}
 	select {
-	case <-time.After(computeHoldTime(beat.depot.ID, interval, clock.Wall())):
+	case <-time.After(recorded.holdTime):
 		return response, nil
 	case <-s.Stopping:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the manager is stopping"))
 	case <-ctx.Done():
-		s.Directory.recordDisconnect(beat.depot.ID, number)
+		s.Directory.recordDisconnect(beat.depot.ID, recorded)
 		return nil, ctx.Err()
 	}
 }
 
 // watchConnection notices a depot that exits after the reply to a heartbeat and before its next one.
-// It ignores a close that comes much later, because a live depot also closes after its timeout.
-func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, heartbeatNumber uint64, interval time.Duration) {
-	deadline := time.Now().Add(interval + heartbeatGracePeriod/2)
+func (s *Service) watchConnection(ctx context.Context, depot exnode.DepotID, recorded receipt) {
 	stop := context.AfterFunc(transport.GetConnectionContext(ctx), func() {
-		if time.Now().Before(deadline) && !s.isStopping() {
-			s.Directory.recordDisconnect(depot, heartbeatNumber)
+		if !s.isStopping() {
+			s.Directory.recordDisconnect(depot, recorded)
 		}
 	})
 	if stopPrevious, found := s.watches.Swap(depot, stop); found {

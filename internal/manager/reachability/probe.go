@@ -58,7 +58,7 @@ func (s Service) ListDepots() []catalog.Depot { return s.getDepotTable().List() 
 
 // ProbeDepots lists the depots that answer within probeTimeout, and counts those whose heartbeats also arrive.
 func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := s.Directory.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	table, answers := s.getDepotTable(), make(chan catalog.Depot, len(request.GetDepotNumbers()))
 	var probes sync.WaitGroup
@@ -89,7 +89,7 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 		}
 	}
 	response.SiteCount = uint32(len(sites))
-	if s.SilentSites != nil && !errors.Is(ctx.Err(), context.Canceled) {
+	if s.SilentSites != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
 		s.SilentSites.recordProbes(isSilent)
 	}
 	return response, nil

@@ -1,14 +1,11 @@
 package uploadservice
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -22,15 +19,6 @@ const (
 	// confirmTimeoutPerExtent is added, so that a large file does not make its depots look silent.
 	confirmTimeoutPerExtent = 20 * time.Microsecond
 )
-
-// depotAnswer is what one depot said about its claims.
-type depotAnswer struct {
-	depot          catalog.Depot
-	deadline       time.Time // the earliest of any claim that has not failed
-	failedKeys     [][]byte
-	hasNewReplicas bool
-	err            error // the depot gave no usable answer
-}
 
 // confirmation is the result of asking the depots of a plan.
 type confirmation struct {
@@ -57,15 +45,12 @@ func (s *Service) confirmPlan(ctx context.Context, plan *catalog.ConfirmationPla
 }
 
 // queryDepots asks all depots of a plan in parallel. It returns when each has
-// answered or failed, when every extent has reached its target without the
-// others, or after timeout. It does not ask silentDepots or revoked depots, whose replicas therefore do not count.
+// answered, failed or been silent for timeout, or when every extent has reached its target without the
+// others. It does not ask silentDepots or revoked depots, whose replicas therefore do not count.
 func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPlan, timeout time.Duration, silentDepots []uint32) map[catalog.DepotNumber]depotAnswer {
 	timeout = min(max(timeout, minConfirmTimeout), maxConfirmTimeout) + time.Duration(len(plan.DepotSets))*confirmTimeoutPerExtent
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// T must still be left after the wait for the other depots and the commit.
-	requiredDeadline := time.Now().Add(timeout + plan.MinLease*3/2)
-
 	results, outstanding := make(chan depotAnswer, len(plan.Claims)), 0
 	for number, claims := range plan.Claims {
 		depot, _ := plan.Depots.Get(number)
@@ -73,7 +58,7 @@ func (s *Service) queryDepots(ctx context.Context, plan *catalog.ConfirmationPla
 			continue
 		}
 		outstanding++
-		go func() { results <- s.confirmDepot(ctx, depot, claims, requiredDeadline) }()
+		go func() { results <- s.confirmWhileLive(ctx, depot, claims, timeout, plan.MinLease) }()
 	}
 	answers, incomplete := make(map[catalog.DepotNumber]depotAnswer, len(plan.Claims)), plan.DepotSets
 	for ; outstanding > 0 && len(incomplete) > 0; outstanding-- {
@@ -110,63 +95,4 @@ func (s *Service) encodeConfirmation(plan *catalog.ConfirmationPlan, answers map
 		})
 	}
 	return confirmation{answers: answers, message: message, encodedAt: now}
-}
-
-// confirmDepot checks the digests of a depot's unverified claims and the
-// leases of all. A refresh costs the depot an fsync, so new allocations get one
-// only if their leases end before requiredDeadline.
-func (s *Service) confirmDepot(ctx context.Context, depot catalog.Depot, claims *catalog.DepotClaims, requiredDeadline time.Time) depotAnswer {
-	var answer, refreshed depotAnswer
-	if len(claims.Verified) > 0 {
-		var probe sync.WaitGroup
-		probe.Go(func() { answer = s.probeClaims(ctx, depot, claims.Unverified) })
-		refreshed = s.refreshClaims(ctx, depot, claims)
-		probe.Wait()
-	} else {
-		answer = s.probeClaims(ctx, depot, claims.Unverified)
-		if answer.err != nil || answer.deadline.After(requiredDeadline) {
-			return answer
-		}
-		refreshed = s.refreshClaims(ctx, depot, claims)
-	}
-	answer.err = cmp.Or(answer.err, refreshed.err)
-	answer.deadline, answer.failedKeys = refreshed.deadline, append(answer.failedKeys, refreshed.failedKeys...)
-	return answer
-}
-
-func (s *Service) probeClaims(ctx context.Context, depot catalog.Depot, claims []catalog.Claim) depotAnswer {
-	answer := depotAnswer{depot: depot}
-	if len(claims) == 0 {
-		return answer
-	}
-	readKeys := make([]exnode.ReadKey, len(claims))
-	for index, claim := range claims {
-		readKeys[index] = claim.Key.ReadKey()
-	}
-	allocations, err := s.depots.Probe(ctx, depot.Depot, readKeys)
-	if err != nil {
-		return depotAnswer{err: err}
-	}
-	for index, allocation := range allocations {
-		claim := &claims[index]
-		if allocation.Check(claim.Length, claim.Digest) != nil {
-			answer.failedKeys = append(answer.failedKeys, claim.Key[:])
-		} else if !answer.hasNewReplicas || allocation.Deadline.Before(answer.deadline) {
-			answer.deadline, answer.hasNewReplicas = allocation.Deadline, true
-		}
-	}
-	return answer
-}
-
-func (s *Service) refreshClaims(ctx context.Context, depot catalog.Depot, claims *catalog.DepotClaims) depotAnswer {
-	manageKeys := slices.Clip(claims.Verified)
-	for _, claim := range claims.Unverified {
-		manageKeys = append(manageKeys, claim.Key)
-	}
-	result, err := s.depots.Refresh(ctx, depot.Depot, manageKeys, depotclient.LongestLease)
-	answer := depotAnswer{deadline: result.Deadline, err: err}
-	for _, exception := range result.Exceptions {
-		answer.failedKeys = append(answer.failedKeys, manageKeys[exception.Index][:])
-	}
-	return answer
 }

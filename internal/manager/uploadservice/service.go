@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/renewal"
@@ -31,6 +32,9 @@ type Service struct {
 	resolver *renewal.Resolver
 	depots   *depotclient.Client
 
+	probes, refreshes batcher[exnode.ManageKey, depotclient.Allocation]
+	livenessChecks    batcher[struct{}, struct{}]
+
 	savedFiles       prometheus.Counter
 	deficientExtents prometheus.Counter
 }
@@ -40,7 +44,7 @@ var _ pbconnect.UploadServiceHandler = (*Service)(nil)
 // New returns a Service.
 func New(config Config) *Service {
 	metrics := promauto.With(config.Registerer)
-	return &Service{
+	s := &Service{
 		catalog: config.Catalog, resolver: config.Resolver, depots: config.Depots,
 		savedFiles: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "depotfs_upload_saved_files_total", Help: "Entries committed through this manager.",
@@ -49,6 +53,8 @@ func New(config Config) *Service {
 			Name: "depotfs_upload_deficient_extents_total", Help: "Extents returned to a client for lack of confirmed replicas.",
 		}),
 	}
+	s.probes.sendBatch, s.refreshes.sendBatch, s.livenessChecks.sendBatch = s.sendProbe, s.sendRefresh, s.sendLivenessCheck
+	return s
 }
 
 // OpenUpload reserves space for a new or resumed upload.
