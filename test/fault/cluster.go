@@ -33,7 +33,8 @@ import (
 const diskOverhead = 16 << 20
 
 func startCluster(ctx context.Context, o options, l layout.Layout) (*localcluster.Cluster, error) {
-	if err := nemesis.EnableLoopback(); err != nil {
+	environment, err := nemesis.PrepareEnvironment(o.directory)
+	if err := errors.Join(err, nemesis.EnableLoopback()); err != nil {
 		return nil, err
 	}
 	topology := new(localcluster.Topology)
@@ -45,7 +46,7 @@ func startCluster(ctx context.Context, o options, l layout.Layout) (*localcluste
 		})
 	}
 	cluster, err := localcluster.Up(ctx, localcluster.Options{
-		Directory: filepath.Join(o.directory, "cluster"), Binary: o.binary, Environment: []string{"DEPOTFS_CLOCK_OFFSETS=" + o.directory},
+		Directory: filepath.Join(o.directory, "cluster"), Binary: o.binary, Environment: environment,
 		Topology: topology, Replicas: layout.MinReplicas, MinLease: layout.MinLease, RepairWindow: l.RepairWindow,
 	})
 	if err != nil {
@@ -143,21 +144,32 @@ func describeFreeSpace(ctx context.Context, admin *client.Client) string {
 	return fmt.Sprintf("%s; the site caches have served %d MiB of hits and %d MiB of misses", strings.Join(words, " "), hitBytes>>20, missBytes>>20)
 }
 
+// logEntry is one line of a node's log.
+type logEntry struct {
+	Time        time.Time
+	Msg         string
+	Allocations []exnode.AllocationID
+}
+
+func readLog(node localcluster.Node) (entries []logEntry, err error) {
+	log, err := os.ReadFile(node.LogPath())
+	for line := range bytes.Lines(log) {
+		if entry := (logEntry{}); json.Unmarshal(line, &entry) == nil { // a kill can leave a partial line
+			entries = append(entries, entry)
+		}
+	}
+	return entries, err
+}
+
 // readExpiries adds the expiry records in the depots' logs to the history.
 func readExpiries(cluster *localcluster.Cluster, record *history.History) error {
 	for _, depot := range cluster.Depots() {
-		log, err := os.ReadFile(depot.LogPath())
+		entries, err := readLog(depot)
 		if err != nil {
 			return err
 		}
-		for line := range bytes.Lines(log) {
-			var entry struct {
-				Time        time.Time
-				Msg         string
-				Allocations []exnode.AllocationID
-			}
-			// A kill can leave a partial line.
-			if json.Unmarshal(line, &entry) != nil || entry.Msg != "allocations expired" {
+		for _, entry := range entries {
+			if entry.Msg != "allocations expired" {
 				continue
 			}
 			for _, allocation := range entry.Allocations {

@@ -51,7 +51,7 @@ func runLocalScenario(ctx context.Context, o options, record *history.History) e
 	}
 	record.Start, record.MinReplicas = time.Now(), layout.MinReplicas
 	record.MinLease, record.MaxLease, record.RepairWindow = layout.MinLease, layout.ShortestLease, l.RepairWindow
-	s := &scenario{cluster: cluster, record: record, injector: nemesis.Injector{Cluster: cluster, History: record, ClockDirectory: o.directory}}
+	s := &scenario{cluster: cluster, record: record, injector: nemesis.Injector{Cluster: cluster, History: record, Directory: o.directory}}
 	if err = s.prepare(ctx, o, l, random); err == nil {
 		err = s.load.RunDuring(ctx, func() error {
 			if o.deadDepotCount > 0 {
@@ -96,10 +96,12 @@ func (s *scenario) prepare(ctx context.Context, o options, l layout.Layout, rand
 }
 
 func (s *scenario) runRounds(ctx context.Context, duration time.Duration) error {
-	end := time.Now().Add(duration)
 	time.Sleep(layout.ShortestLease / 4) // the first faults should find shared files to damage
 	err := s.waitUntilReady(ctx)
-	for err == nil && time.Now().Before(end) {
+	if err == nil {
+		err = s.runStarved(ctx)
+	}
+	for end := time.Now().Add(duration); err == nil && time.Now().Before(end); {
 		err = s.runRound(ctx)
 	}
 	return err

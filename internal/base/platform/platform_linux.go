@@ -14,6 +14,7 @@ import (
 
 // SyncData makes a file's content and size durable.
 func SyncData(file *os.File) error {
+	DelaySync()
 	for {
 		if err := unix.Fdatasync(int(file.Fd())); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("fdatasync", err)

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/suvela/depotfs/internal/base/platform"
 )
 
 var diskErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}
@@ -67,9 +69,15 @@ func (f *file) Write(data []byte) (int, error) {
 	return count, f.owner.checkError(err)
 }
 
-func (f *file) Sync() error { return f.owner.checkError(f.File.Sync()) }
+func (f *file) Sync() error {
+	platform.DelaySync()
+	return f.owner.checkError(f.File.Sync())
+}
 
-func (f *file) SyncData() error { return f.owner.checkError(f.File.SyncData()) }
+func (f *file) SyncData() error {
+	platform.DelaySync()
+	return f.owner.checkError(f.File.SyncData())
+}
 
 func (f *file) SyncTo(length int64) (bool, error) {
 	isFullSync, err := f.File.SyncTo(length)

@@ -45,6 +45,9 @@ func (h *History) Check() []Result {
 		{"requests on trees succeed", h.checkTreeAvailability},
 		{string(TreesAreWhole), h.checkAssertions},
 		{string(ArchiveIsIntact), h.checkAssertions},
+		{string(RemovedSourcesAreSaved), h.checkAssertions},
+		{string(CachesAreCurrent), h.checkAssertions},
+		{string(LoadIsNotFailure), h.checkStarvation},
 		{string(QuotasHold), h.checkAssertions},
 		{string(PermissionsHold), h.checkAssertions},
 		{string(CatalogIsAvailable), h.checkAssertions},
@@ -62,6 +65,17 @@ func (h *History) checkAssertions(result *Result) {
 	for _, assertion := range h.Assertions {
 		if string(assertion.Claim) == result.Name {
 			result.require(assertion.Violation == "", "at %v: %s", assertion.At, assertion.Violation)
+		}
+	}
+}
+
+// checkStarvation requires that no request failed for lack of cores or disk time.
+func (h *History) checkStarvation(result *Result) {
+	h.checkAssertions(result)
+	for _, operation := range h.Operations {
+		if h.Starvation.From < operation.To && operation.To < h.Starvation.To {
+			isWronglyRefused := operation.Kind == Put && operation.Outcome == Refused && !slices.ContainsFunc(h.Shortages, operation.overlaps)
+			result.require(operation.Outcome != Unknown && operation.Outcome != Missing && !isWronglyRefused, "%+v", operation)
 		}
 	}
 }

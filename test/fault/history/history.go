@@ -29,6 +29,8 @@ type History struct {
 	Expiries       []Expiry
 	// Shortages are the times at which the pool may have had too little space or too few sites for a request.
 	Shortages []Interval
+	// Starvation is the time for which every node was starved, with no fault.
+	Starvation Interval
 	// Assertions are the results that a client could judge by itself.
 	Assertions []Assertion
 }
@@ -169,12 +171,15 @@ type Claim string
 
 // The claims.
 const (
-	AdmissionIsExact   Claim = "what is admitted can be repaired"
-	ArchiveIsIntact    Claim = "the archive is intact at the end"
-	TreesAreWhole      Claim = "a finished tree is whole"
-	QuotasHold         Claim = "quotas hold"
-	PermissionsHold    Claim = "permissions hold"
-	CatalogIsAvailable Claim = "the catalog recovers by itself"
+	AdmissionIsExact       Claim = "what is admitted can be repaired"
+	ArchiveIsIntact        Claim = "the archive is intact at the end"
+	TreesAreWhole          Claim = "a finished tree is whole"
+	RemovedSourcesAreSaved Claim = "removed sources are saved"
+	CachesAreCurrent       Claim = "caches show acknowledged changes"
+	LoadIsNotFailure       Claim = "load is not failure"
+	QuotasHold             Claim = "quotas hold"
+	PermissionsHold        Claim = "permissions hold"
+	CatalogIsAvailable     Claim = "the catalog recovers by itself"
 )
 
 // Assertion is one case of a claim.

@@ -29,8 +29,20 @@ const (
 type Injector struct {
 	Cluster *localcluster.Cluster
 	History *history.History
-	// ClockDirectory is the nodes' DEPOTFS_CLOCK_OFFSETS.
-	ClockDirectory string
+	// Directory is the argument of the call of PrepareEnvironment for the nodes.
+	Directory string
+}
+
+// In a build with the tag "faults", each of these variables names a directory with a duration for some process IDs.
+const clockOffsetsVariable, syncDelaysVariable = "DEPOTFS_CLOCK_OFFSETS", "DEPOTFS_SYNC_DELAYS"
+
+// PrepareEnvironment returns the environment that makes nodes obey an Injector with directory.
+func PrepareEnvironment(directory string) (environment []string, err error) {
+	for _, variable := range []string{clockOffsetsVariable, syncDelaysVariable} {
+		path := filepath.Join(directory, variable)
+		environment, err = append(environment, variable+"="+path), errors.Join(err, os.Mkdir(path, 0o700))
+	}
+	return environment, err
 }
 
 // RunRound injects the faults of round, and calls check once its tracks have ended. It then heals the lasting faults.
@@ -103,6 +115,9 @@ func (i Injector) RecordFault(step Step, run func() error) error {
 // runStep evaluates the arguments of each errors.Join in order: inject, wait, heal.
 func (i Injector) runStep(ctx context.Context, step Step, waitForEnd func() error) error {
 	cluster, nodes := i.Cluster, step.Nodes
+	setUntilEnd := func(variable string, value time.Duration) error {
+		return errors.Join(i.setDurations(nodes, variable, value), waitForEnd(), i.setDurations(nodes, variable, 0))
+	}
 	switch step.Kind {
 	case Kill:
 		return errors.Join(cluster.Kill(nodes...), waitForEnd(), cluster.Start(ctx, nodes...))
@@ -117,6 +132,10 @@ func (i Injector) runStep(ctx context.Context, step Step, waitForEnd func() erro
 			err = errors.Join(cluster.Pause(nodes...), wait.Sleep(ctx, slowPauseTime), cluster.Resume(nodes...), wait.Sleep(ctx, slowRunTime))
 		}
 		return err
+	case StarveCores:
+		return i.starveCores(ctx, step)
+	case StarveDisk:
+		return setUntilEnd(syncDelaysVariable, maxSyncDelay)
 	case Wipe:
 		return errors.Join(cluster.Kill(nodes...), applyToDisks(nodes, emptyDirectory), waitForEnd(), cluster.Start(ctx, nodes...))
 	case RollBack:
@@ -132,19 +151,19 @@ func (i Injector) runStep(ctx context.Context, step Step, waitForEnd func() erro
 	case Fill:
 		return errors.Join(applyToDisks(nodes, fillDisk), waitForEnd(), applyToDisks(nodes, removeFiller))
 	case StepClockBack:
-		return errors.Join(i.setClocks(nodes, -clockStep), waitForEnd(), i.setClocks(nodes, 0))
+		return setUntilEnd(clockOffsetsVariable, -clockStep)
 	case StepClockForward:
-		return errors.Join(i.setClocks(nodes, clockStep), waitForEnd(), i.setClocks(nodes, 0))
+		return setUntilEnd(clockOffsetsVariable, clockStep)
 	default:
 		return errors.Join(addFirewallRules(step, cluster.Depots()), waitForEnd(), removeFirewallRules(step))
 	}
 }
 
-func (i Injector) setClocks(nodes []localcluster.Node, offset time.Duration) error {
+func (i Injector) setDurations(nodes []localcluster.Node, variable string, value time.Duration) error {
 	for _, node := range nodes {
 		process, err := node.Directory.InspectProcess()
 		if err == nil {
-			err = os.WriteFile(filepath.Join(i.ClockDirectory, strconv.Itoa(process.PID)), []byte(offset.String()), 0o600)
+			err = os.WriteFile(filepath.Join(i.Directory, variable, strconv.Itoa(process.PID)), []byte(value.String()), 0o600)
 		}
 		if err != nil {
 			return err

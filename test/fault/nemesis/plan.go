@@ -188,6 +188,17 @@ func (p *Planner) PlanManagerFaults() (tracks []Track) {
 	return tracks
 }
 
+// PlanStarvation returns steps that starve the cores of every node, and then their disks.
+func (p *Planner) PlanStarvation() []Track {
+	var track Track
+	for _, kind := range []Kind{StarveCores, StarveDisk} {
+		step := p.planShortStep(kind, p.ListNodes())
+		step.Duration += shortestLease / 3
+		track = append(track, step)
+	}
+	return []Track{track}
+}
+
 // PlanDepotLoss returns a step that kills depotCount random depots.
 func (p *Planner) PlanDepotLoss(depotCount int, duration time.Duration) Step {
 	return Step{Kind: Kill, Nodes: chooseSome(p.random, filterRole(p.ListNodes(), identity.RoleDepot), depotCount), Duration: duration}

@@ -18,6 +18,8 @@ const (
 	Kill             Kind = "kill"
 	Pause            Kind = "pause"
 	Slow             Kind = "slow"
+	StarveCores      Kind = "starve cores"
+	StarveDisk       Kind = "starve disk"
 	Lose             Kind = "lose"      // kill permanently
 	Wipe             Kind = "wipe"      // restart with an empty disk
 	RollBack         Kind = "roll back" // restart with the disk as it was when the fault began
@@ -45,7 +47,7 @@ var (
 	networkKinds  = []Kind{Partition, BlockInbound, BlockOutbound}
 	depotCutKinds = []Kind{BlockFromDepots, BlockToDepots}
 	outageKinds   = slices.Concat([]Kind{Kill, Pause}, networkKinds)
-	nodeKinds     = slices.Concat(outageKinds, []Kind{Slow, Wipe, RollBack, StepClockBack, StepClockForward})
+	nodeKinds     = slices.Concat(outageKinds, []Kind{Slow, StarveDisk, Wipe, RollBack, StepClockBack, StepClockForward})
 	managerKinds  = slices.Concat(nodeKinds, depotCutKinds)
 	siteKinds     = slices.Concat(nodeKinds, depotKinds)
 )

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +28,8 @@ const (
 	meanFileSize = maxFileSize / 3
 )
 
-// Workload is a set of clients that share a few busy files, projects whose trees they move, an archive that never changes, and other users who interfere.
+// Workload is a set of clients that share a few busy files, projects whose trees they move, an archive that
+// never changes, watches that remove their sources, caches under read leases, and other users who interfere.
 type Workload struct {
 	*Observer
 	options   Options
@@ -38,6 +38,7 @@ type Workload struct {
 	archive   *archive
 	projects  *projects
 	workers   []*worker
+	watchers  []*watcher
 	usedSizes sync.Map
 }
 
@@ -126,12 +127,16 @@ func (w *Workload) SaveInitialFiles(ctx context.Context) error {
 // RunDuring sends requests and observes until scenario returns, then lets the requests in progress finish.
 func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 	defer w.retries.Wait()
-	neighbors, neighborErr := w.enrollNeighbors(ctx)
-	treeClients, err := w.projects.enrollClients(ctx)
-	if err = errors.Join(err, neighborErr); err != nil {
-		return err
+	cached := &cachedTree{Workload: w, root: w.options.Root + "/cached"}
+	defer cached.closeCaches()
+	var senders []func(context.Context) error
+	for _, enroll := range []func(context.Context) ([]func(context.Context) error, error){w.enrollNeighbors, w.projects.enrollClients, w.enrollWatchers, cached.enrollClients} {
+		enrolled, err := enroll(ctx)
+		if err != nil {
+			return err
+		}
+		senders = append(senders, enrolled...)
 	}
-	senders := slices.Concat(neighbors, treeClients)
 	for _, worker := range w.workers {
 		senders = append(senders, worker.sendRandomRequest)
 	}
@@ -149,7 +154,7 @@ func (w *Workload) RunDuring(ctx context.Context, scenario func() error) error {
 			return err
 		})
 	}
-	err = scenario()
+	err := scenario()
 	stop()
 	return errors.Join(err, group.Wait())
 }
@@ -191,6 +196,11 @@ func (w *Workload) ReadAllFiles(ctx context.Context) error {
 	w.history.Assert(history.ArchiveIsIntact, w.archive.compareDownload(ctx))
 	var group errgroup.Group
 	group.Go(func() error { return w.projects.readAll(ctx) })
+	for _, watcher := range w.watchers {
+		for _, job := range watcher.jobs {
+			job.checkRemovedSources(ctx, true)
+		}
+	}
 	for _, worker := range w.workers {
 		reader := *worker
 		reader.isFinal = true
