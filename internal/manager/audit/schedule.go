@@ -101,7 +101,7 @@ func (a *Auditor) scheduleDepot(ctx context.Context, workers *sync.WaitGroup, de
 	due, periodNumber, isDue := plan.findDueShard(tasks.firstPeriod.Load())
 	tasks.cycle.isRequested.Store(isDue && mayRunCycle)
 	start("cycle", &tasks.cycle, 0, func() error {
-		err := a.auditShard(ctx, depot, due, plan.bytesPerSecond)
+		err := a.auditShard(ctx, depot, due, plan)
 		if err == nil {
 			tasks.firstPeriod.Store(periodNumber + 1)
 		}

@@ -74,7 +74,7 @@ func TestEachCheckDetectsItsViolationAlone(t *testing.T) {
 			h.Operations[2].IsPastPromise, h.Operations[2].MissingOffsets = true, []int64{0}
 		},
 	}
-	for _, claim := range []Claim{TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact} {
+	for _, claim := range []Claim{TreesAreWhole, ArchiveIsIntact, QuotasHold, PermissionsHold, CatalogIsAvailable, AdmissionIsExact, RemovedSourcesAreSaved, CachesAreCurrent, LoadIsNotFailure} {
 		violations[string(claim)] = func(h *History, _ *ObservedReplica) { h.Assert(claim, errors.New("violated")) }
 	}
 	require.Len(t, violations, len(newValidHistory().Check()))
@@ -154,4 +154,13 @@ func TestWipedDepotCountsAsSavedOnlyIfTheUploadHadStarted(t *testing.T) {
 
 	h.Faults[0].Interval = Interval{-time.Second, 2}
 	require.Equal(t, []string{"saved means k sites with T left"}, listFailedChecks(h))
+}
+
+func TestOneFailedRequestDuringStarvationIsAViolation(t *testing.T) {
+	h := newValidHistory()
+	h.Operations = append(h.Operations, slices.Repeat(h.Operations[2:], 9)...)
+	h.Operations[2].Outcome = Unknown
+	require.Empty(t, listFailedChecks(h))
+	h.Starvation = Interval{4, 7}
+	require.Equal(t, []string{string(LoadIsNotFailure)}, listFailedChecks(h))
 }
