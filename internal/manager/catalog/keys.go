@@ -11,8 +11,10 @@ import (
 const (
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID
+	tableTombstone    = 'F' // period, path of a directory that was moved or removed -> EntryRecord
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableMark         = 'M' // upload, directory -> MarkRecord
+	tableMissing      = 'O' // upload, directory, declared name
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept
 	tableReadLease    = 'E' // -> time of the last grant

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -64,7 +65,7 @@ func (s *Store) updateReadLeases(t *transaction) {
 
 // AffectsEntries reports whether a cached listing may be out of date after the change.
 func (c Change) AffectsEntries() bool {
-	return c.Kind == EntryWritten || c.Kind == EntryRemoved || c.Kind == TreeExposed || c.Kind == MarkerChanged
+	return c.Kind != ExtentRegistered && c.Kind != UploadChanged
 }
 
 // loadReadLeases is called when the state has been read from the database.
@@ -81,7 +82,8 @@ func (c *Catalog) waitForLeaseHolders(ctx context.Context, command *pb.Command, 
 	if command.GetCaller() == nil || command.GetRevalidate() != nil { // nobody is told of a manager's own commands
 		return nil
 	}
-	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision()); err != nil {
+	confirmedPath := cmp.Or(string(command.GetMakeDirectory().GetPath()), string(command.GetChangeAccess().GetPath()))
+	if err := c.store.readLeases.WaitForHolders(ctx, result.GetRevision(), confirmedPath); err != nil {
 		return wrapUnavailable(err)
 	}
 	return nil

@@ -61,13 +61,11 @@ func (t *transaction) saveFiles(command *pb.SaveFilesCommand) (*pb.SaveFilesResp
 	if err := t.prefetchFileKeys(upload, command.GetFiles()); err != nil {
 		return nil, err
 	}
-	if upload.isTree() {
-		t.uploadedTree = upload.Root
-	}
 	saver := fileSaver{transaction: t, upload: upload, confirmed: confirmed, leastLease: unlimitedLease}
 	results := make([]*pb.FileResult, len(command.GetFiles()))
 	for index, update := range command.GetFiles() {
 		result := &pb.FileResult{}
+		t.saving = savedFile{upload, update.GetClosedBits(), result}
 		if err := saver.saveFile(update, result); errors.Is(err, rowstore.ErrStorage) {
 			return nil, err
 		} else if err != nil {
@@ -94,6 +92,15 @@ func (s *fileSaver) saveFile(update *pb.FileUpdate, result *pb.FileResult) error
 	}
 	if progress := update.GetProgress(); progress != pb.DirectoryProgress_DIRECTORY_PROGRESS_UNSPECIFIED {
 		return s.recordProgress(path, progress)
+	}
+	if update.GetDeclaration() != nil {
+		if err = s.declareDirectory(path, update); err == nil {
+			result.Version = uint64(s.revision)
+		}
+		return err
+	}
+	if len(update.GetRenamedFrom()) > 0 {
+		return s.renameEntry(string(update.GetRenamedFrom()), path)
 	}
 	if commit == nil || commit.GetAttributes().GetType() == pb.FileType_FILE_TYPE_FILE && commit.GetKeepContentId() == 0 {
 		return s.updateContent(update, extents, result)
@@ -165,7 +172,7 @@ func (s *fileSaver) registerExtents(update *pb.FileUpdate, extents []Extent) (co
 	}
 	content.Policy = s.upload.getFilePolicy(update)
 	if update.PendingMode != nil {
-		content.pendingMode = update.GetPendingMode() & modeMask
+		content.pendingMode = update.GetPendingMode() & modeMask &^ update.GetClosedBits()
 	}
 	registrations, err := s.prepareRegistrations(s.upload.Epoch, &content, extents, s.confirmed)
 	if err != nil {
