@@ -89,7 +89,7 @@ func (c *Client) Get(ctx context.Context, remotePath, localPath string, options 
 	if options.OnDryRun == nil {
 		c.hints.PrepareDownload()
 	}
-	defer c.depots.startDownloadSpeedReports(options, c.managers.IsCalling)()
+	defer startSpeedReports(c.depots.network.Receive, options.OnSpeedReport)()
 	result, err := c.downloads.Get(ctx, remotePath, localPath, options.toInternal())
 	c.hints.RecordDownload(result.TransferredBytes)
 	return GetResult(result), classifyError(err)
@@ -123,7 +123,7 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 		Depots: depots, Site: config.Site, Timeout: config.Timeout, Network: depots.network,
 	})
 	defer engine.Close()
-	defer depots.startDownloadSpeedReports(options, func() bool { return false })()
+	defer startSpeedReports(depots.network.Receive, options.OnSpeedReport)()
 	result, err := engine.GetPortable(ctx, portable, localPath, options.toInternal())
 	return GetResult(result), classifyError(err)
 }

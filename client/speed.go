@@ -1,28 +1,26 @@
 package client
 
 import (
-	"fmt"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/link"
-	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 const (
-	sampleInterval   = 20 * time.Millisecond
-	samplesPerReport = 50
 	// A report covers the time of this many earlier ones.
 	reportsPerWindow = 5
+	// A rate limit or the cores are named if saturatedShare of them was used for at least minDiagnosedTime.
+	saturatedShare   = 0.85
+	minDiagnosedTime = 2 * time.Second
 )
 
-// SpeedReport says how fast the transfers of one direction went, and why not faster. It covers all of a client's concurrent transfers.
+// SpeedReport says how fast the transfers of one direction went. It covers all of a client's concurrent transfers.
 type SpeedReport struct {
-	// Bottleneck is a phrase such as "the source disk". It is empty unless the measurements show one.
+	// Bottleneck is "--bwlimit" or "this host's CPU" if that was used up, and otherwise empty.
 	Bottleneck string
 	// SiteRates are the bytes per second that went to, or came from, the depots of each site.
 	SiteRates map[exnode.Site]float64
@@ -30,65 +28,55 @@ type SpeedReport struct {
 	IsFinal bool
 }
 
-// startSpeedReports calls onReport, unless it is nil, every second and from stop. localDisk names the local side of the flow.
-func startSpeedReports(flow *link.Flow, localDisk string, isCallingManager func() bool, onReport func(SpeedReport)) (stop func()) {
+// speedSample has the totals of a flow and of the process at one time.
+type speedSample struct {
+	takenAt     time.Time
+	cpuTime     time.Duration
+	streamBytes int64
+	siteBytes   map[exnode.Site]int64
+}
+
+func takeSpeedSample(flow *link.Flow) speedSample {
+	streamBytes, siteBytes := flow.CountBytes()
+	return speedSample{time.Now(), platform.GetProcessTime(), streamBytes, siteBytes}
+}
+
+func (s speedSample) reportSince(earlier speedSample, maxRate int64) SpeedReport {
+	report, elapsed := SpeedReport{SiteRates: map[exnode.Site]float64{}}, max(s.takenAt.Sub(earlier.takenAt), 1)
+	for site, byteCount := range s.siteBytes {
+		if byteCount > earlier.siteBytes[site] {
+			report.SiteRates[site] = float64(byteCount-earlier.siteBytes[site]) / elapsed.Seconds()
+		}
+	}
+	switch saturatedSeconds := saturatedShare * elapsed.Seconds(); {
+	case elapsed < minDiagnosedTime:
+	case maxRate > 0 && float64(s.streamBytes-earlier.streamBytes) >= float64(maxRate)*saturatedSeconds:
+		report.Bottleneck = "--bwlimit"
+	case (s.cpuTime - earlier.cpuTime).Seconds() >= float64(runtime.GOMAXPROCS(0))*saturatedSeconds:
+		report.Bottleneck = "this host's CPU"
+	}
+	return report
+}
+
+// startSpeedReports calls onReport, unless it is nil, every second and from stop.
+func startSpeedReports(flow *link.Flow, onReport func(SpeedReport)) (stop func()) {
 	if onReport == nil {
 		return func() {}
 	}
-	sampler := flow.NewSampler()
-	getProfile := func() link.Profile { return sampler.GetProfile(platform.GetProcessTime(), runtime.GOMAXPROCS(0)) }
-	report := func(profile link.Profile, isFinal bool) {
-		rates := map[exnode.Site]float64{}
-		for site, measured := range profile.Sites {
-			if measured.DepotBytes > 0 && profile.Seconds > 0 {
-				rates[site] = measured.DepotBytes / profile.Seconds
-			}
-		}
-		onReport(SpeedReport{Bottleneck: describeBottleneck(link.FindBottleneck(profile), localDisk), SiteRates: rates, IsFinal: isFinal})
-	}
-	first, sampledAt, sampleCount := getProfile(), time.Now(), 0
-	addSample := func() {
-		now := time.Now()
-		sampler.AddSample(now.Sub(sampledAt), isCallingManager())
-		sampledAt, sampleCount = now, sampleCount+1
-	}
-	window := []link.Profile{first}
-	stopSampling := wait.RunPeriodically(sampleInterval, func() {
-		addSample()
-		if sampleCount%samplesPerReport == 0 {
-			window = append(window[max(0, len(window)-reportsPerWindow):], getProfile())
-			report(window[len(window)-1].Subtract(window[0]), false)
-		}
+	first := takeSpeedSample(flow)
+	window := []speedSample{first}
+	stopSampling := wait.RunPeriodically(time.Second, func() {
+		window = append(window[max(0, len(window)-reportsPerWindow):], takeSpeedSample(flow))
+		onReport(window[len(window)-1].reportSince(window[0], flow.GetMaxRate()))
 	})
 	return func() {
 		stopSampling()
-		addSample()
-		report(getProfile().Subtract(first), true)
+		report := takeSpeedSample(flow).reportSince(first, flow.GetMaxRate())
+		report.IsFinal = true
+		onReport(report)
 	}
 }
 
 func (c *Client) startUploadSpeedReports(options PutOptions) (stop func()) {
-	return startSpeedReports(c.depots.network.Send, "the source disk", c.managers.IsCalling, options.OnSpeedReport)
-}
-
-func (d depotLinks) startDownloadSpeedReports(options GetOptions, isCallingManager func() bool) (stop func()) {
-	return startSpeedReports(d.network.Receive, "the destination disk", isCallingManager, options.OnSpeedReport)
-}
-
-func describeBottleneck(found link.Bottleneck, localDisk string) string {
-	depot, sites := "several depots", strings.Join(pbconv.ConvertStrings[string](found.Sites), ", ")
-	if found.Depot != (exnode.Depot{}) {
-		depot = fmt.Sprintf("depot %s at %s", found.Depot.Address, found.Depot.Site)
-	}
-	return map[link.Cause]string{
-		link.CauseRateLimit:      "--bwlimit",
-		link.CauseCPU:            "this host's CPU",
-		link.CauseLocalDisk:      localDisk,
-		link.CauseManagers:       "the managers",
-		link.CauseDepotRateLimit: "the --bwlimit of " + depot,
-		link.CauseDepotDisk:      "disk writes on " + depot,
-		link.CauseLocalLink:      "the local link, or the links of all remote sites",
-		link.CauseSiteLink:       "the path to " + sites,
-		link.CauseSlowSite:       "site " + sites,
-	}[found.Cause]
+	return startSpeedReports(c.depots.network.Send, options.OnSpeedReport)
 }

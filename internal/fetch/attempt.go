@@ -64,7 +64,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	if replicas := a.requests[0].task.Extent.Replicas; a.source.kind == kindSiteCache {
 		a.stream = a.job.flow.StartRelayedStream(a.source.Depot, replicas[rand.IntN(len(replicas))].Depot, a.expectedBytes)
 	} else {
-		a.stream = a.job.flow.StartStream([]exnode.Depot{a.source.Depot}, a.expectedBytes)
+		a.stream = a.job.flow.StartStream(a.source.Depot, a.expectedBytes)
 	}
 	a.lastBlockAt = now
 	a.job.flow.Charge(a.expectedBytes)
@@ -101,7 +101,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 		a.job.timeouts.times.Delete(a.source.Depot.ID)
 	}
 	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
-	a.stream.Advance(0, a.receivedBytes)
+	a.stream.Advance(a.receivedBytes)
 	if isNew = target.acceptBlock(offset, block); isNew {
 		a.job.idleTime, a.job.hasReachedCatalog = 0, false
 		a.job.operation.recordBytes()
@@ -111,7 +111,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 
 // checkProgress decides whether a running attempt is late, and cancels it once it is no longer needed.
 func (a *attempt) checkProgress() {
-	delay := a.stream.AssessDelay(true)
+	delay := a.stream.AssessDelay()
 	if a.source.kind == kindSiteCache {
 		delay = a.assessSiteCacheDelay()
 	}
@@ -140,7 +140,7 @@ func (a *attempt) applyResults(ctx context.Context) {
 	switch health := a.job.health; {
 	case ctx.Err() != nil:
 	case a.err == nil:
-		health.RecordSuccess(a.source.Depot.ID, a.stream.IsPrompt())
+		health.RecordSuccess(a.source.Depot.ID, a.stream.IsOnTime())
 	case errors.Is(a.err, depotclient.ErrUnreachable):
 		health.RecordFailure(a.source.Depot, link.FailureUnreachable)
 	case a.isSilent: // the depot may only have been waiting for its own source

@@ -43,8 +43,8 @@ func (a *attempt) reportSuspect(id exnode.AllocationID) {
 	}
 }
 
-// assessSiteCacheDelay does not compare rates: the cache replaces its own slow sources, and a reader
-// that left it on a congested link would add load. It is late only if it has stopped, or gets nothing.
+// assessSiteCacheDelay does not compare its requests with each other: the cache replaces its own slow sources, and a reader
+// that left it on a congested link would add load. It is late only if it has stopped, gets nothing, or is slower than the link.
 func (a *attempt) assessSiteCacheDelay() link.Delay {
 	if min(time.Since(a.lastKeepaliveAt), time.Since(a.lastBlockAt)) >= link.BaseStallTimeout {
 		if !a.isSilent {
@@ -57,6 +57,9 @@ func (a *attempt) assessSiteCacheDelay() link.Delay {
 			request.task.skipsSiteCache = true
 		}
 		return link.Delay{Lateness: maxLateness, IsSilent: true}
+	}
+	if a.stream.IsSlowerThanRemote() {
+		return link.Delay{Lateness: 1}
 	}
 	return link.Delay{}
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/suvela/depotfs/exnode"
 )
 
 const (
@@ -153,25 +151,18 @@ type choice struct {
 
 // listChoices also returns the exhausted tasks: those whose every source has failed or stalled.
 func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
-	slowSites := sync.OnceValue(j.listSlowSites)
+	isLocalSiteSlow := sync.OnceValue(j.flow.IsLocalSiteSlow)
 	for _, task := range j.tasks {
 		if task.hasRunningAttempt(func(a *attempt) bool { return !a.isLate }) {
 			continue
 		}
 		if sources := j.listUntriedSources(task, now); len(sources) > 0 {
-			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites, slowSites())})
+			choices = append(choices, choice{task, j.listBestRanked(sources, task.AvoidedSites, isLocalSiteSlow())})
 		} else if !task.hasRunningAttempt(func(a *attempt) bool { return !a.isSilent }) {
 			exhausted = append(exhausted, task)
 		}
 	}
 	return choices, exhausted
-}
-
-func (f *Fetcher) listSlowSites() []exnode.Site {
-	if f.flow.IsLocalSiteSlow() {
-		return append(f.flow.ListSlowSites(), f.config.Site)
-	}
-	return f.flow.ListSlowSites()
 }
 
 func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }

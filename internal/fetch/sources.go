@@ -11,7 +11,7 @@ import (
 )
 
 // costJitter spreads readers of one file over sources that seem equally good.
-const costJitter = 0.25
+const costJitter = 0.1
 
 // source is a depot that can be asked for an extent, and the key to ask with.
 type source struct {
@@ -78,13 +78,13 @@ const (
 	rankLocal       rank = iota // uses no wide-area link
 	rankSiteCache               // uses the site's link once for all its readers
 	rankRemote                  // at another site
-	rankSlow                    // at a site that has its share of streams, or on a depot that was late
+	rankSlow                    // on a depot that was late, or on a local one that is slower than the link
 	rankAvoided                 // at one of Range.AvoidedSites
 	rankUnreachable             // by the catalog or a recent request
 	rankBad                     // the catalog lists it as absent or corrupt
 )
 
-func (f *Fetcher) rankSource(candidate source, avoidedSites, slowSites []exnode.Site) rank {
+func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLocalSiteSlow bool) rank {
 	switch condition, site := f.health.GetCondition(candidate.Depot), candidate.Depot.Site; {
 	case candidate.State == exnode.StateAbsent || candidate.State == exnode.StateCorrupt:
 		return rankBad
@@ -92,7 +92,7 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites, slowSites []exnode.
 		return rankUnreachable
 	case site != f.config.Site && slices.Contains(avoidedSites, site):
 		return rankAvoided
-	case condition == link.Avoided || slices.Contains(slowSites, site):
+	case condition == link.Avoided || isLocalSiteSlow && site == f.config.Site:
 		return rankSlow
 	case candidate.kind == kindSiteCache:
 		return rankSiteCache
@@ -104,10 +104,10 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites, slowSites []exnode.
 }
 
 // listBestRanked returns the sources that share the best rank.
-func (f *Fetcher) listBestRanked(sources []source, avoidedSites, slowSites []exnode.Site) (best []source) {
+func (f *Fetcher) listBestRanked(sources []source, avoidedSites []exnode.Site, isLocalSiteSlow bool) (best []source) {
 	bestRank := rankBad
 	for _, candidate := range sources {
-		switch rank := f.rankSource(candidate, avoidedSites, slowSites); {
+		switch rank := f.rankSource(candidate, avoidedSites, isLocalSiteSlow); {
 		case rank < bestRank:
 			best, bestRank = append(best[:0], candidate), rank
 		case rank == bestRank:

@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -19,38 +18,30 @@ const (
 	unitRoundTrips = 16
 	// slowStartBytes is the smallest unit until a stream has completed. A new connection moves it in seven round trips.
 	slowStartBytes = 1 << 20
-	// A short transfer has two units for each stream, down to shortTransferUnitBytes. A connection that loses
-	// packets in slow start takes three times as long as the others, and must not have an equal share.
-	shortTransferUnitBytes = 512 << 10
 	// The streams in use move endingBytesPerStream each before a new one has left slow start.
 	endingBytesPerStream = 2 * slowStartBytes
 	// Below minWideAreaRoundTrip one stream is fast, and small units gain nothing.
 	minWideAreaRoundTrip = 2 * time.Millisecond
-
-	// From diskBoundShare of the streams on, the waits for the depots' disks count as a bottleneck. Each unit
-	// costs a depot several syncs, so units then stay large for diskBoundRetention.
-	diskBoundShare     = 0.33
-	diskBoundRetention = 15 * time.Second
 	// coldIntervals are ignored if no stream completes in them.
 	coldIntervals = 4
 )
 
 // Flow measures the streams of one direction, and decides their number and size. It is safe for concurrent use.
 type Flow struct {
+	pacer
 	ctx    context.Context
 	config Config
 	paths  *pathTable
 
-	mutex    sync.Mutex
-	limit    *Limit
-	raised   chan struct{}
-	streams  []*Stream
-	all      meter
-	pacer    pacer
-	profiler profiler
+	mutex   sync.Mutex
+	limit   *Limit
+	raised  chan struct{}
+	streams []*Stream
+	all     meter
 	// Local streams would make every remote one look late, so each kind has its own baseline.
 	local, remote baseline
 	sites         map[exnode.Site]*meter
+	siteBytes     map[exnode.Site]int64
 	// unitRate is a moving average over the wide-area streams of at least minUnitBytes. Smaller ones take mostly round trips.
 	unitRate float64
 	// hasClearPaths means that the probes of the last interval met no queue.
@@ -58,9 +49,8 @@ type Flow struct {
 
 	intervalStart  meter // f.all at the start of the interval
 	queueDelays    []time.Duration
-	unstartedBytes int64     // as of the last unit
-	diskBoundAt    time.Time // the end of the last interval with IsOnDepotDisks
-	hasMeasured    bool      // MeasurePath has sent its probes
+	unstartedBytes int64 // as of the last unit
+	hasMeasured    bool  // MeasurePath has sent its probes
 	isProbing      bool
 	isLocal        bool // a path has needed no probes, so a round trip of zero is true
 }
@@ -68,7 +58,7 @@ type Flow struct {
 func newFlow(ctx context.Context, config Config, paths *pathTable, baseStreams int) *Flow {
 	return &Flow{
 		ctx: ctx, config: config, paths: paths, limit: NewLimit(baseStreams, config.MaxStreams),
-		pacer: pacer{maxRate: config.MaxRate}, raised: make(chan struct{}), sites: map[exnode.Site]*meter{},
+		pacer: newPacer(config.MaxRate), raised: make(chan struct{}), sites: map[exnode.Site]*meter{}, siteBytes: map[exnode.Site]int64{},
 	}
 }
 
@@ -86,6 +76,9 @@ func (f *Flow) WatchLimit() (value int, raised <-chan struct{}) {
 	return f.limit.Get(), f.raised
 }
 
+// GetMaxRate returns Config.MaxRate.
+func (f *Flow) GetMaxRate() int64 { return f.config.MaxRate }
+
 // CountStreams returns the number of streams in flight.
 func (f *Flow) CountStreams() int {
 	f.mutex.Lock()
@@ -98,12 +91,6 @@ func (f *Flow) GetRoundTrip() time.Duration { return f.paths.getTypicalRoundTrip
 
 // ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
 func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
-	return f.ChooseUnitForPart(unstartedBytes, unstartedBytes, math.MaxInt64)
-}
-
-// ChooseUnitForPart is ChooseUnit for a transfer of totalBytes whose requests cannot be resumed elsewhere.
-// It spreads only workBytes of unstartedBytes. The units then shrink, so that the streams end together.
-func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.unstartedBytes = unstartedBytes
@@ -111,27 +98,12 @@ func (f *Flow) ChooseUnitForPart(workBytes, unstartedBytes, totalBytes int64) in
 	streamCount := int64(max(f.limit.value, f.limit.baseStreams, f.limit.getInitialStreams()))
 	smallest, roundTrip := int64(maxMinUnitBytes), f.GetRoundTrip()
 	if roundTrip == 0 && !f.isLocal {
-		return f.pacer.limitUnit(slowStartBytes) // the path is unknown
-	} else if roundTrip >= minWideAreaRoundTrip && time.Since(f.diskBoundAt) > diskBoundRetention {
+		return f.limitUnit(slowStartBytes) // the path is unknown
+	} else if roundTrip >= minWideAreaRoundTrip {
 		streamBytes := int64(f.unitRate * unitRoundTrips * roundTrip.Seconds())
-		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), max(totalBytes/streamCount/2, shortTransferUnitBytes), smallest)
+		smallest = min(max(cmp.Or(streamBytes, slowStartBytes), minUnitBytes), smallest)
 	}
-	return units.RoundDownToPowerOfTwo(f.pacer.limitUnit(max(workBytes/streamCount, smallest)))
-}
-
-// EstimateCost orders the sites from which byteCount bytes could come. It grows with the time
-// that a stream takes there, and with the streams that share the site's link.
-func (f *Flow) EstimateCost(site exnode.Site, byteCount int64) float64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	rate, streamCount := cmp.Or(f.remote.getStreamRate(), initialResumableRate), 0
-	if measured := f.sites[site]; measured != nil {
-		streamCount = measured.streamCount
-		if measured.totalBytes >= maxMinUnitBytes {
-			rate = measured.getStreamRate()
-		}
-	}
-	return (f.paths.getRoundTrip(site).Seconds() + float64(byteCount)/max(rate, 1)) * float64(1+streamCount)
+	return units.RoundDownToPowerOfTwo(f.limitUnit(max(unstartedBytes/streamCount, smallest)))
 }
 
 // updateLimit calls change, ends the interval if it is over, and announces a limit that has risen. It requires f.mutex.
@@ -143,9 +115,6 @@ func (f *Flow) updateLimit(change func()) {
 			Goodput:     float64(f.all.totalBytes-f.intervalStart.totalBytes) / seconds,
 			MeanStreams: (f.all.totalStreamSeconds - f.intervalStart.totalStreamSeconds) / seconds,
 			IsEnding:    f.unstartedBytes < int64(f.limit.Get())*endingBytesPerStream,
-		}
-		if measured.IsOnDepotDisks = float64(f.countDiskWaits()) > diskBoundShare*float64(f.limit.Get()); measured.IsOnDepotDisks {
-			f.diskBoundAt = time.Now()
 		}
 		if len(f.queueDelays) > 0 {
 			// A low percentile ignores jitter, and the full links of single sites.

@@ -1,7 +1,9 @@
 package link
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,73 +20,69 @@ func newWideAreaFlow(t *testing.T) *Flow {
 	return NewNetwork(t.Context(), Config{MeasureRoundTrip: func(context.Context, string) (time.Duration, error) { return testRoundTrip, nil }}).Send
 }
 
-// runStreams runs streamCount streams to each site for three seconds, at the given bytes per second in all.
-func runStreams(flow *Flow, siteRates map[exnode.Site]int64, streamCount int) map[exnode.Site][]*Stream {
-	const stepCount, step = 30, 100 * time.Millisecond
-	streams := map[exnode.Site][]*Stream{}
-	for site := range siteRates {
-		for range streamCount {
-			streams[site] = append(streams[site], flow.StartStream([]exnode.Depot{{Site: site}}, 64<<20))
+// runStreams keeps 60 streams of 1 MiB running for 20 s, each at the site that chooseSite returns. The streams of a site
+// share its bytes per second. For the second half, it returns the share of each site's rate that they used, and the longest stream.
+func runStreams(flow *Flow, siteRates map[exnode.Site]int64, chooseSite func() exnode.Site) (usedShares map[exnode.Site]float64, longest time.Duration) {
+	const stepCount, stepsPerSecond = 1000, 50
+	usedShares = map[exnode.Site]float64{}
+	var streams []*Stream
+	for step := range stepCount {
+		for flow.ChooseUnit(1 << 30); len(streams) < 60; {
+			streams = append(streams, flow.StartRelayedStream(exnode.Depot{Site: chooseSite()}, exnode.Depot{Site: "far"}, 1<<20))
 		}
-	}
-	for index := range int64(stepCount) {
-		time.Sleep(step)
-		for site, rate := range siteRates {
-			for _, stream := range streams[site] {
-				stream.Advance(0, (index+1)*rate/10/int64(streamCount))
+		if step == stepCount/2 {
+			usedShares, longest = map[exnode.Site]float64{}, 0
+		}
+		time.Sleep(time.Second / stepsPerSecond)
+		streamCounts := map[exnode.Site]int64{}
+		for _, stream := range streams {
+			streamCounts[stream.site]++
+		}
+		streams = slices.DeleteFunc(streams, func(stream *Stream) bool {
+			byteCount := min(siteRates[stream.site]/stepsPerSecond/streamCounts[stream.site], stream.size-stream.deliveredBytes)
+			usedShares[stream.site] += float64(2*byteCount*stepsPerSecond) / float64(siteRates[stream.site]*stepCount)
+			if stream.Advance(stream.deliveredBytes + byteCount); stream.deliveredBytes < stream.size {
+				return false
 			}
-		}
+			stream.Finish(true)
+			longest = max(longest, time.Since(stream.startedAt))
+			return true
+		})
 	}
-	return streams
+	return usedShares, longest
 }
 
 func TestSlowSiteKeepsOnlyTheStreamsThatFitItsLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flow := newWideAreaFlow(t)
-		streams := runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "medium": 10e6, "slow": 5e6}, 10)
-		require.Equal(t, []exnode.Site{"slow", "medium"}, flow.ListSlowSites())
-
-		for _, stream := range streams["medium"][2:] {
-			stream.Finish(false)
+		usedShares, longest := runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "medium": 10e6, "slow": 5e6}, func() exnode.Site {
+			return slices.MinFunc([]exnode.Site{"fast", "medium", "slow"}, func(a, b exnode.Site) int {
+				return cmp.Compare(flow.EstimateCost(a, 1<<20), flow.EstimateCost(b, 1<<20))
+			})
+		})
+		for site, share := range usedShares {
+			require.Greater(t, share, 0.9, site)
 		}
-		require.Equal(t, []exnode.Site{"slow"}, flow.ListSlowSites())
-		require.ElementsMatch(t, []exnode.Site{"slow", "medium"}, flow.ListTailSites())
-
-		drawCounts := map[exnode.Site]int{}
-		for range 2100 {
-			drawCounts[flow.DrawByGoodput([]exnode.Depot{{Site: "slow"}, {Site: "fast"}}).Site]++
-		}
-		require.InDelta(t, 100, drawCounts["slow"], 60)
+		require.Less(t, longest, 1500*time.Millisecond, "the mean stream takes 0.55 s")
 	})
 }
 
-func TestSlowSiteStaysSlowWhenMostChainsCrossIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		flow := newWideAreaFlow(t)
-		for _, streams := range runStreams(flow, map[exnode.Site]int64{"fast": 100e6, "slow": 10e6}, 20) {
-			for _, stream := range streams {
-				stream.Finish(false)
-			}
-		}
-		var chains []*Stream
-		for range 50 {
-			chains = append(chains, flow.StartStream([]exnode.Depot{{Site: "fast"}, {Site: "slow"}}, 64<<20))
-		}
-		for step := range int64(100) {
-			time.Sleep(100 * time.Millisecond)
-			for _, chain := range chains {
-				chain.Advance(0, (step+1)*10e6/10/50)
-				chain.Advance(1, (step+1)*10e6/10/50)
-			}
-			require.Equal(t, []exnode.Site{"slow"}, flow.ListSlowSites(), "step %d", step)
-		}
-	})
+func TestLocalSiteIsLeftOnlyIfItIsSlowerThanTheLink(t *testing.T) {
+	for localRate, isSlow := range map[int64]bool{10e6: true, 5000e6: false} {
+		synctest.Test(t, func(t *testing.T) {
+			flow := newWideAreaFlow(t)
+			usedShares, _ := runStreams(flow, map[exnode.Site]int64{"": localRate, "far": 50e6}, func() exnode.Site {
+				return map[bool]exnode.Site{true: "far"}[flow.IsLocalSiteSlow()]
+			})
+			require.InDelta(t, map[bool]float64{true: 0.85}[isSlow], usedShares["far"], map[bool]float64{true: 0.2}[isSlow])
+		})
+	}
 }
 
 func TestUnitsShrinkWithTheWorkButNotBelowTheMinimum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flow := newWideAreaFlow(t)
-		stream := flow.StartStream([]exnode.Depot{{Site: "far"}}, 1<<20)
+		stream := flow.StartStream(exnode.Depot{Site: "far"}, 1<<20)
 		time.Sleep(10 * time.Second)
 		stream.Finish(true)
 		previous := flow.ChooseUnit(1 << 40)
@@ -98,53 +96,34 @@ func TestUnitsShrinkWithTheWorkButNotBelowTheMinimum(t *testing.T) {
 
 func TestOnlyAStreamThatFallsBehindItsPeersIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		flow, depots := newWideAreaFlow(t), []exnode.Depot{{Site: "far"}}
+		flow, depot := newWideAreaFlow(t), exnode.Depot{Site: "far"}
 		// Each stream takes 20 s, which is slow, but no reason to replace any of them.
 		runPeer := func() {
-			stream := flow.StartStream(depots, 200<<10)
+			stream := flow.StartStream(depot, 200<<10)
 			for step := range int64(200) {
 				time.Sleep(100 * time.Millisecond)
-				stream.Advance(0, (step+1)<<10)
+				stream.Advance((step + 1) << 10)
 			}
 			stream.Finish(true)
 		}
 		runPeer()
-		steady, stuck := flow.StartStream(depots, 200<<10), flow.StartStream(depots, 200<<10)
+		steady, stuck := flow.StartStream(depot, 200<<10), flow.StartStream(depot, 200<<10)
 		for step := range int64(150) {
 			time.Sleep(100 * time.Millisecond)
-			steady.Advance(0, (step+1)<<10)
-			require.Less(t, steady.AssessDelay(true).Lateness, 1.0)
+			steady.Advance((step + 1) << 10)
+			require.Less(t, steady.AssessDelay().Lateness, 1.0)
 		}
-		require.GreaterOrEqual(t, stuck.AssessDelay(false).Lateness, 1.0)
-		require.True(t, stuck.AssessDelay(false).IsSilent)
+		require.GreaterOrEqual(t, stuck.AssessDelay().Lateness, 1.0)
+		require.True(t, stuck.AssessDelay().IsSilent)
 	})
 }
 
 func TestTinyStreamDoesNotShrinkUnits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flow := newWideAreaFlow(t)
-		stream := flow.StartStream([]exnode.Depot{{Site: "far"}}, 100)
+		stream := flow.StartStream(exnode.Depot{Site: "far"}, 100)
 		time.Sleep(testRoundTrip)
 		stream.Finish(true)
-		require.EqualValues(t, slowStartBytes, flow.ChooseUnit(1))
-	})
-}
-
-func TestUnitsStayLargeWhileDepotsWaitForTheirDisks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		flow := newWideAreaFlow(t)
-		var streams []*Stream
-		for range 40 {
-			streams = append(streams, flow.StartStream([]exnode.Depot{{Site: "far"}}, 1<<20))
-		}
-		for range 20 {
-			time.Sleep(100 * time.Millisecond)
-			for _, stream := range streams {
-				stream.RecordDepotWait(0, false, true)
-			}
-		}
-		require.EqualValues(t, maxMinUnitBytes, flow.ChooseUnit(1))
-		time.Sleep(2 * diskBoundRetention)
 		require.EqualValues(t, slowStartBytes, flow.ChooseUnit(1))
 	})
 }
@@ -163,15 +142,4 @@ func TestRememberedRoundTripTellsAnIdlePathFromAFullOne(t *testing.T) {
 			require.Equal(t, RoundTrips{"far": min(testRoundTrip, remembered*9/8)}, network.ListRoundTrips())
 		})
 	}
-}
-
-func TestShortTransferHasTwoUnitsForEachStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		flow := newWideAreaFlow(t)
-		flow.MeasurePath(exnode.Depot{Site: "far"})
-		time.Sleep(time.Second)
-		for totalBytes, expected := range map[int64]int64{1 << 20: 512 << 10, 48 << 20: 512 << 10, 100 << 20: 1 << 20, 400 << 20: 1 << 20} {
-			require.Equal(t, expected, flow.ChooseUnitForPart(1, totalBytes, totalBytes), "%d bytes", totalBytes)
-		}
-	})
 }

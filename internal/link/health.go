@@ -136,20 +136,20 @@ func (h *Health) RequireProbe(depot exnode.Depot) {
 }
 
 // RecordSuccess resets the backoff of a depot that has completed a request. If that
-// was prompt, an earlier late request was not the depot's fault.
-func (h *Health) RecordSuccess(id exnode.DepotID, isPrompt bool) {
+// was on time, an earlier late request was not the depot's fault.
+func (h *Health) RecordSuccess(id exnode.DepotID, isOnTime bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.stallTimeout = max(BaseStallTimeout, h.stallTimeout-h.stallTimeout/stallDecayDivisor)
 	if entry := h.suspects[id]; entry != nil && entry.hasAnswered {
 		delete(h.suspects, id)
 	}
-	if isPrompt && h.avoided[id].isForLateness {
+	if isOnTime && h.avoided[id].isForLateness {
 		delete(h.avoided, id)
 	}
 }
 
-// RecordLate avoids a depot whose request had to be replaced, until another of its requests is prompt.
+// RecordLate avoids a depot whose request had to be replaced, until another of its requests is on time.
 func (h *Health) RecordLate(id exnode.DepotID) { h.avoid(id, MinAvoidance, true) }
 
 // Avoid prefers other depots for at least duration. That doubles if the depot has to be avoided again soon afterwards.

@@ -55,8 +55,6 @@ type Interval struct {
 	MeanStreams float64
 	// QueueDelay is the queueing that nearly all paths in use had.
 	QueueDelay time.Duration
-	// IsOnDepotDisks means that many streams waited for the disk of a depot.
-	IsOnDepotDisks bool
 	// IsEnding means that little work is left for each stream.
 	IsEnding bool
 }
@@ -137,7 +135,6 @@ func (l *Limit) Update(measured Interval) {
 	switch {
 	case l.isFull(measured.QueueDelay):
 		l.yieldToQueue()
-	case measured.IsOnDepotDisks && goodput < holdTolerance*l.peakGoodput: // more streams would only lengthen the disks' queues
 	case measured.MeanStreams < busyShare*float64(l.Get()):
 	case maxRaise*l.value <= l.baseStreams:
 		// Large windows show that few others share the link, even if no probe has found it idle.

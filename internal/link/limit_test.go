@@ -137,19 +137,3 @@ func TestShortTransferEndsOnItsFirstStreams(t *testing.T) {
 	limit.Update(ending)
 	require.Greater(t, limit.Get(), initial)
 }
-
-func TestStalledDisksDoNotRaiseTheLimit(t *testing.T) {
-	limit := NewLimit(baseSendStreams, 0)
-	limit.SetRoundTrip(80 * time.Millisecond)
-	limit.RecordIdlePath()
-	initial := limit.Get()
-	limit.Update(Interval{Goodput: 50e6, MeanStreams: float64(initial), QueueDelay: 50 * time.Millisecond})
-	stalled := Interval{Goodput: 20e6, MeanStreams: float64(initial), IsOnDepotDisks: true}
-	for range 20 {
-		limit.Update(stalled)
-		require.LessOrEqual(t, limit.Get(), initial)
-	}
-	stalled.IsOnDepotDisks = false
-	limit.Update(stalled)
-	require.Greater(t, limit.Get(), initial)
-}

@@ -94,18 +94,6 @@ func (t *pathTable) getQueueDelay() time.Duration {
 	return t.typicalQueueDelay
 }
 
-// findLongestQueue returns the most queueing that the last samples of the depots' sites have shown.
-func (t *pathTable) findLongestQueue(depots []exnode.Depot) (longest time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, depot := range depots {
-		if p := t.bySite[depot.Site]; p != nil {
-			longest = max(longest, p.roundTrips[len(p.roundTrips)-1]-slices.Min(p.roundTrips))
-		}
-	}
-	return longest
-}
-
 // listRoundTrips returns the remembered round trips, corrected by this process's samples.
 func (t *pathTable) listRoundTrips() RoundTrips {
 	t.mutex.Lock()

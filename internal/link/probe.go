@@ -52,17 +52,15 @@ func (f *Flow) skipLocalPath(depot exnode.Depot) bool {
 	return false
 }
 
-// startProbes probes the sites of a new stream that have not been used before, which finds their
-// round trips before the stream adds a queue, and makes sure that sampling runs. It requires f.mutex.
-func (f *Flow) startProbes(s *Stream) {
-	if f.skipLocalPath(s.probed[0]) {
+// startProbes probes the site of a new stream if it has not been used before, which finds its
+// round trip before the stream adds a queue, and makes sure that sampling runs. It requires f.mutex.
+func (f *Flow) startProbes(depot exnode.Depot) {
+	if f.skipLocalPath(depot) {
 		return
 	}
-	for _, depot := range s.probed {
-		if f.sites[depot.Site] == nil {
-			f.sites[depot.Site] = &meter{}
-			go f.probePath(depot)
-		}
+	if f.sites[depot.Site] == nil {
+		f.sites[depot.Site] = &meter{}
+		go f.probePath(depot)
 	}
 	if !f.isProbing {
 		f.isProbing = true
@@ -78,16 +76,15 @@ func (f *Flow) sampleStreams() {
 			f.mutex.Unlock()
 			return
 		}
-		depots := f.streams[rand.IntN(len(f.streams))].probed
+		depot := f.streams[rand.IntN(len(f.streams))].farEnd
 		interval = max(minProbeInterval, f.limit.GetInterval()/probesPerInterval)
 		f.mutex.Unlock()
-		go f.probePath(depots[rand.IntN(len(depots))], depots...)
+		go f.probePath(depot)
 	}
 }
 
-// probePath ignores a failure, which is no evidence of a queue. If depot is a hop of chain, the sample
-// is the longest queue at any hop, since that one limits the stream.
-func (f *Flow) probePath(depot exnode.Depot, chain ...exnode.Depot) {
+// probePath ignores a failure, which is no evidence of a queue.
+func (f *Flow) probePath(depot exnode.Depot) {
 	ctx, cancel := context.WithTimeout(f.ctx, pathProbeTimeout)
 	defer cancel()
 	roundTrip, err := f.config.MeasureRoundTrip(ctx, depot.Address)
@@ -100,8 +97,7 @@ func (f *Flow) probePath(depot exnode.Depot, chain ...exnode.Depot) {
 		queueDelay, isKnown := f.paths.addSample(depot.Site, roundTrip)
 		f.limit.SetRoundTrip(f.GetRoundTrip())
 		if isKnown {
-			f.queueDelays = append(f.queueDelays, max(queueDelay, f.paths.findLongestQueue(chain)))
-			f.profiler.recordProbe(depot.Site, queueDelay)
+			f.queueDelays = append(f.queueDelays, queueDelay)
 		}
 		if isKnown && max(queueDelay, f.paths.getQueueDelay()) < idleThreshold || f.paths.isAsRemembered(depot.Site, roundTrip) {
 			f.limit.RecordIdlePath()

@@ -2,49 +2,31 @@ package link
 
 import (
 	"cmp"
-	"math/rand/v2"
-	"slices"
+	"maps"
+	"math"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
 )
 
-const (
-	// A site limits its streams if they get less than laggingStreamShare of the mean stream's rate.
-	laggingStreamShare = 0.7
-	// A site is slow if one more stream would leave each of its streams less than slowSiteShare of what the flow can give one.
-	slowSiteShare = 0.5
-	// slowSiteRetention is how long an unused site stays slow before it is measured again.
-	slowSiteRetention = 15 * time.Second
-)
+// rateRetention is how long the measured rate of an unused site stands, before the site is tried again.
+const rateRetention = 15 * time.Second
 
-// ListSlowSites returns, slowest first, the sites that should get no further stream while another site will do. Streams
-// thus run at similar rates everywhere: a slow site takes a share that fits its link, and never the tail of a transfer.
-func (f *Flow) ListSlowSites() []exnode.Site { return f.listSlowSites(false) }
-
-// ListTailSites is ListSlowSites for the last units of a transfer that cannot resume them elsewhere.
-// It also has the lagging sites that have room for a stream, which would end after all others.
-func (f *Flow) ListTailSites() []exnode.Site { return f.listSlowSites(true) }
-
-func (f *Flow) listSlowSites(includesLagging bool) (sites []exnode.Site) {
+// EstimateCost orders the sites from which byteCount bytes could come. It is the time that a stream takes there,
+// so streams run at similar rates everywhere: a slow site gets a share that fits its link, and is no long tail.
+// It grows weakly with a site's streams, which spreads them over the sites that are equally fast.
+func (f *Flow) EstimateCost(site exnode.Site, byteCount int64) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	// The present mean would not do: once most streams cross a slow site, it is that site's own.
-	attainableRate := f.remote.getPeakGoodput() / float64(max(f.limit.Get(), f.remote.streamCount))
-	now := time.Now()
-	for site, measured := range f.sites {
-		measured.advanceTime(now)
-		if site == f.config.Site || measured.totalActiveSeconds < f.limit.GetInterval().Seconds() || now.Sub(measured.updatedAt) > slowSiteRetention {
-			continue
-		}
-		if f.predictStreamRate(measured) < slowSiteShare*attainableRate || includesLagging && f.isLagging(measured) {
-			sites = append(sites, site)
+	rate, streamCount := cmp.Or(f.remote.getStreamRate(), initialRate), 0
+	if measured := f.sites[site]; measured != nil {
+		measured.advanceTime(time.Now())
+		streamCount = measured.streamCount
+		if measured.totalActiveSeconds >= f.limit.GetInterval().Seconds() && time.Since(measured.updatedAt) < rateRetention {
+			rate = measured.predictStreamRate()
 		}
 	}
-	slices.SortFunc(sites, func(a, b exnode.Site) int {
-		return cmp.Compare(f.predictStreamRate(f.sites[a]), f.predictStreamRate(f.sites[b]))
-	})
-	return sites
+	return (f.paths.getRoundTrip(site).Seconds() + float64(byteCount)/max(rate, 1)) * math.Cbrt(float64(1+streamCount))
 }
 
 // IsLocalSiteSlow reports whether the next stream should go to another site although a local depot could serve it:
@@ -61,42 +43,23 @@ func (f *Flow) IsLocalSiteSlow() bool {
 		return false
 	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
 		return false
-	case now.Sub(f.remote.updatedAt) < slowSiteRetention:
-		return f.local.getStreamRate() < slowSiteShare*f.remote.getStreamRate()
+	case now.Sub(f.remote.updatedAt) < rateRetention:
+		return idleLateFactor*f.local.predictStreamRate() < f.remote.getStreamRate()
 	default:
 		return f.hasClearPaths && f.local.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
 	}
 }
 
-func (f *Flow) isLagging(site *meter) bool {
-	return site.getStreamRate() < laggingStreamShare*f.remote.getStreamRate()
-}
-
-// predictStreamRate returns what a site could give each of its streams if it had one more. Unless it lags,
-// its present goodput may be limited elsewhere, such as at another hop of its chains.
-func (f *Flow) predictStreamRate(site *meter) float64 {
-	capacity := site.getPeakGoodput()
-	if f.isLagging(site) {
-		capacity = site.getGoodput()
-	}
-	return capacity / float64(site.streamCount+1)
-}
-
-// DrawByGoodput returns one of depots, which must not be empty, with a probability in proportion to
-// the goodput of its site. A site that has not been used counts as the fastest.
-func (f *Flow) DrawByGoodput(depots []exnode.Depot) (drawn exnode.Depot) {
+// RecordPulledBytes counts bytes that a depot at site has received for this flow from another depot.
+func (f *Flow) RecordPulledBytes(site exnode.Site, byteCount int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	var totalWeight float64
-	for _, depot := range depots {
-		weight := 1 + f.all.getGoodput()
-		if measured := f.sites[depot.Site]; measured != nil {
-			weight = 1 + measured.getGoodput()
-		}
-		totalWeight += weight
-		if rand.Float64()*totalWeight <= weight {
-			drawn = depot
-		}
-	}
-	return drawn
+	f.siteBytes[site] += byteCount
+}
+
+// CountBytes returns the bytes of the flow's streams so far, and those that went to or came from the depots of each site.
+func (f *Flow) CountBytes() (streamBytes int64, siteBytes map[exnode.Site]int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.all.totalBytes, maps.Clone(f.siteBytes)
 }

@@ -10,14 +10,12 @@ import (
 )
 
 const (
-	// A healthy stream is expected to show progress within minStartupTime and startupRoundTrips. Before any
-	// has completed, it gets coldStartupFactor times that, since its connections are new.
+	// A healthy stream is expected to show progress within minStartupTime and startupRoundTrips.
 	minStartupTime    = 125 * time.Millisecond
 	startupRoundTrips = 4
-	coldStartupFactor = 2
 	maxStartupTime    = 2500 * time.Millisecond
-	// These rates, in bytes per second, are assumed until a stream has completed. Replacing a resumable one by mistake costs little.
-	initialRate, initialResumableRate = 512 << 10, 8 << 20
+	// initialRate, in bytes per second, is assumed until a stream has completed. Replacing one by mistake costs little.
+	initialRate = 8 << 20
 	// A stream's remaining time is extrapolated to at most this many times its age.
 	maxExtrapolation = 4
 
@@ -35,14 +33,6 @@ type baseline struct {
 	silence, silenceDeviation time.Duration
 }
 
-func (s *Stream) addRateSample() {
-	rate := statistics.ComputeRate(s.size, time.Since(s.startedAt))
-	s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, rate)
-	if s.size >= minUnitBytes && s.probed[0].Site != s.flow.config.Site {
-		s.flow.unitRate = statistics.UpdateMovingAverage(s.flow.unitRate, rate)
-	}
-}
-
 func (b *baseline) addSilenceSample(sample, roundTrip time.Duration) {
 	sample = max(1, min(sample, 4*b.getStartupTime(roundTrip))) // one long pause must not blind the next detection
 	b.silenceDeviation = statistics.UpdateMovingAverage(b.silenceDeviation, (sample - cmp.Or(b.silence, sample/2)).Abs())
@@ -52,54 +42,41 @@ func (b *baseline) addSilenceSample(sample, roundTrip time.Duration) {
 func (b *baseline) getStartupTime(roundTrip time.Duration) time.Duration {
 	least := minStartupTime + startupRoundTrips*roundTrip
 	if b.silence == 0 {
-		return coldStartupFactor * least
+		return 2 * least // no stream has completed, so the connections are new
 	}
 	return max(least, min(b.silence+2*b.silenceDeviation, maxStartupTime))
 }
 
 // Stream is one request in flight. The flow's mutex guards it.
 type Stream struct {
-	flow     *Flow
-	depots   []exnode.Depot // without those at the local site, unless there are no others
-	probed   []exnode.Depot
-	hops     []exnode.Depot // all of them
-	waits    []depotWait    // by hop
-	baseline *baseline
-	size     int64
+	flow *Flow
+	site exnode.Site
+	// farEnd is the depot whose path is probed.
+	farEnd               exnode.Depot
+	baseline             *baseline
+	size, deliveredBytes int64
 
 	startedAt, progressedAt time.Time
 	longestSilence          time.Duration
-	// hopBytes have reached each depot of a chain. The least of them are delivered, and their mean
-	// counts as goodput, which shows a change sooner and more smoothly.
-	hopBytes                     []int64
-	deliveredBytes, countedBytes int64
 }
 
-// StartStream records a request that moves size bytes through all of depots. The caller must call Finish once.
-func (f *Flow) StartStream(depots []exnode.Depot, size int64) *Stream {
-	return f.startStream(depots, nil, size)
+// StartStream records a request that moves size bytes to or from depot. The caller must call Finish once.
+func (f *Flow) StartStream(depot exnode.Depot, size int64) *Stream {
+	return f.StartRelayedStream(depot, depot, size)
 }
 
 // StartRelayedStream is StartStream for a request to a local depot that reads from others, such as origin.
 // Each causes a stream across the site's link, so the path to origin decides their number and size.
 func (f *Flow) StartRelayedStream(relay, origin exnode.Depot, size int64) *Stream {
-	return f.startStream([]exnode.Depot{relay}, []exnode.Depot{origin}, size)
-}
-
-func (f *Flow) startStream(depots, origins []exnode.Depot, size int64) *Stream {
 	now := time.Now()
-	s := &Stream{flow: f, probed: origins, baseline: &f.remote, size: size, startedAt: now, progressedAt: now, hopBytes: make([]int64, len(depots))}
-	s.hops, s.waits = depots, make([]depotWait, len(depots))
-	if s.depots = slices.DeleteFunc(slices.Clone(depots), func(depot exnode.Depot) bool { return depot.Site == f.config.Site }); len(s.depots) == 0 {
-		s.depots, s.baseline = depots, &f.local
-	}
-	if origins == nil {
-		s.probed = s.depots
+	s := &Stream{flow: f, site: relay.Site, farEnd: origin, baseline: &f.remote, size: size, startedAt: now, progressedAt: now}
+	if s.site == f.config.Site {
+		s.baseline = &f.local
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
-		f.startProbes(s)
+		f.startProbes(origin)
 		f.streams = append(f.streams, s)
 		s.updateMeters(now, 0, 1)
 	})
@@ -107,40 +84,29 @@ func (f *Flow) startStream(depots, origins []exnode.Depot, size int64) *Stream {
 }
 
 func (s *Stream) updateMeters(now time.Time, byteCount int64, streamCount int) {
-	s.flow.all.record(now, byteCount, streamCount)
-	s.baseline.record(now, byteCount, streamCount)
-	for _, depot := range s.depots {
-		if s.flow.sites[depot.Site] == nil {
-			s.flow.sites[depot.Site] = &meter{}
-		}
-		s.flow.sites[depot.Site].record(now, byteCount, streamCount)
+	f := s.flow
+	if f.sites[s.site] == nil {
+		f.sites[s.site] = &meter{}
 	}
+	for _, updated := range []*meter{&f.all, &s.baseline.meter, f.sites[s.site]} {
+		updated.record(now, byteCount, streamCount)
+	}
+	f.siteBytes[s.site] += byteCount
 }
 
-// Advance takes the number of bytes that have crossed one hop so far. A hop is an index in the stream's depots.
-func (s *Stream) Advance(hop int, byteCount int64) {
+// Advance takes the number of bytes that have been delivered so far.
+func (s *Stream) Advance(byteCount int64) {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	if byteCount = min(byteCount, s.size); byteCount > s.hopBytes[hop] {
-		s.setHopBytes(hop, byteCount)
-		s.flow.updateLimit(s.recordProgress)
+	if byteCount = min(byteCount, s.size); byteCount > s.deliveredBytes {
+		s.flow.updateLimit(func() { s.recordProgress(byteCount) })
 	}
 }
 
-func (s *Stream) setHopBytes(hop int, byteCount int64) {
-	s.flow.profiler.getSite(s.hops[hop].Site).DepotBytes += float64(byteCount - s.hopBytes[hop])
-	s.hopBytes[hop] = byteCount
-}
-
-func (s *Stream) recordProgress() {
-	var sum int64
-	for _, byteCount := range s.hopBytes {
-		sum += byteCount
-	}
-	now, mean := time.Now(), sum/int64(len(s.hopBytes))
-	s.updateMeters(now, mean-s.countedBytes, 0)
-	s.longestSilence, s.progressedAt = max(s.longestSilence, now.Sub(s.progressedAt)), now
-	s.deliveredBytes, s.countedBytes = slices.Min(s.hopBytes), mean
+func (s *Stream) recordProgress(deliveredBytes int64) {
+	now := time.Now()
+	s.updateMeters(now, deliveredBytes-s.deliveredBytes, 0)
+	s.longestSilence, s.progressedAt, s.deliveredBytes = max(s.longestSilence, now.Sub(s.progressedAt)), now, deliveredBytes
 }
 
 // Finish ends the stream. hasSucceeded means that all its bytes were delivered.
@@ -150,12 +116,13 @@ func (s *Stream) Finish(hasSucceeded bool) {
 	defer f.mutex.Unlock()
 	f.updateLimit(func() {
 		if hasSucceeded {
-			for hop := range s.hops {
-				s.setHopBytes(hop, s.size)
-			}
-			s.recordProgress()
-			s.addRateSample()
+			s.recordProgress(s.size)
+			rate := statistics.ComputeRate(s.size, time.Since(s.startedAt))
+			s.baseline.completedRate = statistics.UpdateMovingAverage(s.baseline.completedRate, rate)
 			s.baseline.addSilenceSample(s.longestSilence, s.getRoundTrip())
+			if s.size >= minUnitBytes && s.farEnd.Site != f.config.Site {
+				f.unitRate = statistics.UpdateMovingAverage(f.unitRate, rate)
+			}
 		}
 		s.updateMeters(time.Now(), 0, -1)
 		index := slices.Index(f.streams, s)
@@ -163,19 +130,16 @@ func (s *Stream) Finish(hasSucceeded bool) {
 	})
 }
 
-// IsPrompt reports whether the stream's size and age so far give at least half the usual rate.
-func (s *Stream) IsPrompt() bool {
+// IsOnTime reports whether the stream's size and age so far give at least half the usual rate.
+func (s *Stream) IsOnTime() bool {
 	s.flow.mutex.Lock()
 	defer s.flow.mutex.Unlock()
-	return 2*statistics.ComputeRate(s.size, time.Since(s.startedAt)) >= s.baseline.completedRate
+	return idleLateFactor*statistics.ComputeRate(s.size, time.Since(s.startedAt)) >= s.baseline.completedRate
 }
 
-// getRoundTrip returns that of the stream's farthest site, with queues.
-func (s *Stream) getRoundTrip() (longest time.Duration) {
-	for _, depot := range s.depots {
-		longest = max(longest, s.flow.paths.getRoundTrip(depot.Site))
-	}
-	return longest + s.flow.paths.getQueueDelay()
+// getRoundTrip includes the queues.
+func (s *Stream) getRoundTrip() time.Duration {
+	return s.flow.paths.getRoundTrip(s.site) + s.flow.paths.getQueueDelay()
 }
 
 // Delay says how a stream compares with the others.
@@ -186,9 +150,8 @@ type Delay struct {
 	IsSilent bool
 }
 
-// AssessDelay compares the stream's remaining time with that of a new one. A new one
-// continues from the delivered bytes if isResumable, and otherwise repeats them.
-func (s *Stream) AssessDelay(isResumable bool) Delay {
+// AssessDelay compares the stream's remaining time with that of a new one for its remaining bytes.
+func (s *Stream) AssessDelay() Delay {
 	f := s.flow
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -200,23 +163,25 @@ func (s *Stream) AssessDelay(isResumable bool) Delay {
 	if age < 2*startupTime {
 		return Delay{}
 	}
-	remainingBytes := float64(s.size - s.deliveredBytes)
+	remainingBytes, assumedRate := float64(s.size-s.deliveredBytes), float64(initialRate)
 	remainingSeconds := max(silence.Seconds(), age.Seconds()*min(remainingBytes/float64(s.deliveredBytes+1), maxExtrapolation))
-	newBytes, assumedRate := float64(s.size), float64(initialRate)
-	if isResumable {
-		newBytes, assumedRate = remainingBytes, initialResumableRate
-	}
 	if f.paths.getQueueDelay() > queueThreshold {
 		assumedRate = min(assumedRate, 1+peers.getStreamRate()) // on a full link, a new stream gets no more than the others
 	}
-	newSeconds := startupTime.Seconds() + newBytes/cmp.Or(peers.completedRate, assumedRate)
+	newSeconds := startupTime.Seconds() + remainingBytes/cmp.Or(peers.completedRate, assumedRate)
 	factor := float64(busyLateFactor)
 	if len(f.streams) <= (f.limit.Get()+1)/2 {
 		factor = idleLateFactor
 	}
-	delay := Delay{Lateness: remainingSeconds / newSeconds / factor, IsSilent: silence >= 2*startupTime}
-	if isResumable {
-		delay.Lateness = max(delay.Lateness, silence.Seconds()/(2*startupTime.Seconds()))
-	}
-	return delay
+	return Delay{Lateness: max(remainingSeconds/newSeconds/factor, silence.Seconds()/(2*startupTime.Seconds())), IsSilent: silence >= 2*startupTime}
+}
+
+// IsSlowerThanRemote reports whether a new stream to another site would deliver the rest of a local one much sooner.
+func (s *Stream) IsSlowerThanRemote() bool {
+	f := s.flow
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip())
+	return time.Since(f.remote.updatedAt) < rateRetention && time.Since(s.startedAt) > startupTime &&
+		remainingBytes/f.local.predictStreamRate() > idleLateFactor*(startupTime.Seconds()+remainingBytes/f.remote.getStreamRate())
 }

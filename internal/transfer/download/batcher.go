@@ -114,8 +114,6 @@ func (b *batcher) fetchBatch(ctx context.Context, batch []*piece, size int64) {
 		ranges[index] = &piece.Range
 	}
 	b.fetcher.Fetch(ctx, ranges)
-	b.flow.StartDiskWait()
-	defer b.flow.FinishDiskWait()
 	for _, piece := range batch {
 		piece.onFinish(&piece.Range)
 	}

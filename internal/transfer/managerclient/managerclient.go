@@ -45,7 +45,6 @@ type Client struct {
 	endpoints  []*endpoint
 	preferred  atomic.Int64 // index of the endpoint at which calls start
 
-	callCount  atomic.Int64              // see IsCalling
 	reportedAt atomic.Pointer[time.Time] // of the last wait
 
 	distantLeader       atomic.Pointer[endpoint] // as named by the last distant manager that answered
@@ -106,10 +105,6 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	serverTime, _ := request.Context().Value(serverTimeKey{}).(time.Duration)
-	if serverTime == 0 {
-		c.callCount.Add(1)
-		defer c.callCount.Add(-1)
-	}
 	return call{c, request, body}.run(request.Context(), c.timeout, serverTime)
 }
 

@@ -30,9 +30,6 @@ func (c *Client) reportWait(ctx context.Context, reason error) {
 	}
 }
 
-// IsCalling reports whether a call is in progress, other than one under [WithServerTime].
-func (c *Client) IsCalling() bool { return c.callCount.Load() > 0 }
-
 // failureLog keeps the most informative failure of one call, and reports it once the call has waited for long.
 type failureLog struct {
 	startedAt  time.Time

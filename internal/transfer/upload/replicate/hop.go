@@ -57,7 +57,7 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 	stream, outcomes := s.startStream(h, b.byteCount), make([]outcome, len(h.extents))
 	request := depotclient.StoreRequest{Chain: []exnode.Depot{h.target.Depot}, Tag: s.config.Epoch, StallTimeout: stallTimeout}
 	request.OnProgress = func(progress depotclient.HopProgress) {
-		stream.Advance(0, progress.ReceivedBytes)
+		stream.Advance(progress.ReceivedBytes)
 		s.update(func() { s.recordProgress(b, h, progress.ReceivedBytes) })
 	}
 	bodies := newBodyReaders(h.extents, outcomes)
@@ -140,7 +140,7 @@ func (s *Scheduler) listFillItems(b *batch, h *hop) []depotclient.FillItem {
 func (s *Scheduler) startStream(h *hop, byteCount int64) *link.Stream {
 	s.streamCount++
 	s.flow.Charge(byteCount)
-	return s.flow.StartStream([]exnode.Depot{h.target.Depot}, byteCount)
+	return s.flow.StartStream(h.target.Depot, byteCount)
 }
 
 // recordProgress takes a report of the depot of h. It requires s.mutex.

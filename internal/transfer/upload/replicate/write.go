@@ -20,9 +20,7 @@ func (s *Scheduler) startHashing(b *batch) {
 	extent := b.extents[0]
 	b.isHashing = true
 	s.goroutines.Go(func() {
-		s.flow.StartDiskWait()
 		hashes, err := computeHashes(io.NewSectionReader(extent.Data, extent.Offset, extent.Length))
-		s.flow.FinishDiskWait()
 		s.update(func() {
 			if b.isHashing = false; err == nil {
 				extent.hashes, err = hashes, extent.setDigest(hashes.Digest())
@@ -69,7 +67,7 @@ func (s *Scheduler) writeRange(h *hop, written byteRange, stream *link.Stream) {
 	body := &bodyReader{input: io.NewSectionReader(extent.Data, extent.Offset+written.start, length), length: length, outcome: &result}
 	err := s.config.Depots.Write(h.ctx, depotclient.WriteRequest{
 		Target: h.target.Depot, Key: h.replicas[0].Key.WriteKey(), Offset: written.start, Length: length, Body: body,
-		OnProgress: func(sentBytes int64) { stream.Advance(0, sentBytes) },
+		OnProgress: func(sentBytes int64) { stream.Advance(sentBytes) },
 	})
 	if stream.Finish(err == nil); err == nil {
 		result.readBytes = length
