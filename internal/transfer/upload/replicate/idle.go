@@ -22,7 +22,9 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 	s.blockedErr = nil
 	isIdle := len(s.batches) > 0
 	for _, b := range s.batches {
-		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool { return now.Sub(h.progressedAt) < link.BaseStallTimeout })
+		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool {
+			return (h.receivedBytes > 0 || b.lastErr == nil) && now.Sub(h.progressedAt) < link.BaseStallTimeout
+		})
 		isWaitingForStream := len(b.hops) == 0 && b.blockedErr == nil && !s.hasFreeStream()
 		if isMoving || isWaitingForStream || s.splitBatch(b, now) {
 			isIdle = false
