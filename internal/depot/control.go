@@ -132,7 +132,7 @@ func (s controlService) GetDepotStatus(context.Context, *pb.GetDepotStatusReques
 		AllocationCount: status.AllocationCount,
 		MaxLeaseNanos:   int64(status.MaxLease),
 		ActiveTransfers: uint32(status.ActiveTransfers),
-		Load:            s.load.getLoad(),
+		Load:            s.getLoad(),
 	}, nil
 }
 

@@ -30,16 +30,22 @@ func (t *loadTracker) getLoad() *pb.DepotLoad {
 	return t.meter.GetLoad(time.Now())
 }
 
+func (s *Server) getLoad() *pb.DepotLoad {
+	load := s.load.getLoad()
+	load.FreeBytes = s.store.GetUsage().FreeBytes
+	return load
+}
+
 func (t *loadTracker) addWaits(waitCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.meter.AddWaits(time.Now(), waitCount)
 }
 
-func (t *loadTracker) recordSent(byteCount, loadCount int) {
+func (t *loadTracker) recordSent(byteCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.meter.RecordSent(time.Now(), int64(byteCount), loadCount)
+	t.meter.RecordSent(time.Now(), int64(byteCount))
 }
 
 // fillCall is the state of one Fill. Its unsealed allocations end with it.
@@ -67,7 +73,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	}
 	call := &fillCall{server: s.Server, request: request, items: items, byteCount: byteCount, missingBytes: byteCount, isComplete: make(chan struct{})}
 	if !call.enterQueue() {
-		return stream.Send(&pb.FillResponse{Refused: true, Load: s.load.getLoad()})
+		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getLoad()})
 	}
 	idleTimeout := min(cmp.Or(time.Duration(request.IdleTimeoutNanos), peerIdleTimeout), peerIdleTimeout)
 	ctx, reportBlock, stopTimeout := wait.WithStallTimeout(ctx, idleTimeout, errNoBlock)
@@ -75,7 +81,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 	call.batch, call.transfer = s.store.NewBatch(request.Tag), s.traffic.beginTransfer(ctx, request.Background, s.metrics.receivedBytes)
 	defer call.transfer.end()
 	sendProgress := func(progress *pb.DepotProgress) {
-		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.load.getLoad()}) // a failure also ends ctx
+		_ = stream.Send(&pb.FillResponse{Progress: progress, Load: s.getLoad()}) // a failure also ends ctx
 	}
 	pulled, hasFill := call.addFills(reportBlock)
 	if hasFill {
@@ -127,7 +133,7 @@ func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCo
 }
 
 func (c *fillCall) describe() placement.Fill {
-	return placement.Fill{Size: c.byteCount, IsLocal: c.request.Local, IsRelay: c.request.Relay, IsBackground: c.request.Background}
+	return placement.Fill{Size: c.byteCount, IsLocal: c.request.Local, IsRelay: c.request.Relay, IsBackground: c.request.Background, WriterRate: c.request.WriterRate}
 }
 
 func (c *fillCall) countReceivedBytes() int64 {
@@ -199,7 +205,7 @@ func (c *fillCall) sealItems(receivedAt time.Time) *pb.FillResponse {
 	c.transfer.setActivity(depotclient.ActivityDisk)
 	outcomes, deadline := c.server.commitBatch(c.batch, time.Duration(c.request.LeaseNanos))
 	c.leaveQueue()
-	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.load.getLoad()}
+	response := &pb.FillResponse{LeaseNanos: encodeLease(deadline, receivedAt), Load: c.server.getLoad()}
 	for index, outcome := range outcomes {
 		response.Results = append(response.Results, &pb.FillResponse_Result{Outcome: outcome, Sources: encodeSourceOutcomes(c.items[index].Sources, c.ranges[index].Failures)})
 	}

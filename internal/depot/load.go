@@ -39,8 +39,6 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 	defer load.close()
 	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
 		load.link = &s.load
-		s.load.recordSent(0, 1)
-		defer s.load.recordSent(0, -1)
 	}
 	load.reader.Wait = func(changed <-chan struct{}) error {
 		select {
@@ -125,7 +123,7 @@ func (l loadResponse) writeSection(section *io.SectionReader) error {
 			return err
 		}
 		if l.link != nil {
-			l.link.recordSent(len(data), 0)
+			l.link.recordSent(len(data))
 		}
 		offset += int64(len(data))
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// measurementWindow is the time over which a rate or a utilisation is averaged.
-	measurementWindow = 500 * time.Millisecond
+	measurementWindow = time.Second
 	// A rate needs minMeasuredBytes, of fills that are too large to take only round trips.
 	minMeasuredBytes, minMeasuredFillSize = 1 << 20, 256 << 10
 	// linkRateTimeConstant is the time with transfers in progress over which a depot forgets its peak rate.
@@ -52,26 +52,22 @@ func (m *RateMeter) Record(now time.Time, byteCount int64, transferCount int) {
 
 // GetRate returns bytes per second, or zero if too few bytes have moved.
 func (m *RateMeter) GetRate() float64 {
-	if m.peakRate == 0 && m.windowBytes >= minMeasuredBytes {
-		return float64(m.windowBytes) / max(m.windowTime, measurementWindow/2).Seconds()
+	switch {
+	case m.windowBytes < minMeasuredBytes:
+		return m.peakRate
+	case m.peakRate == 0:
+		return float64(m.windowBytes) / max(m.windowTime, measurementWindow/10).Seconds()
+	default:
+		return max(m.peakRate, float64(m.windowBytes)/measurementWindow.Seconds())
 	}
-	return m.peakRate
-}
-
-// getRecentRate is GetRate, but first forgets a peak after which nothing has moved for retention.
-func (m *RateMeter) getRecentRate(now time.Time, retention time.Duration) float64 {
-	if now.Sub(m.updatedAt) > retention {
-		m.peakRate, m.windowTime, m.windowBytes = 0, 0, 0
-	}
-	return m.GetRate()
 }
 
 // LoadMeter is a depot's account of its fills. It is not safe for concurrent use.
 type LoadMeter struct {
-	// A link is taken to have the same rate in both directions. The peak of sent is soon
-	// forgotten, because socket buffers take bursts that the link cannot carry.
-	received, sent          RateMeter
-	queuedBytes             int64
+	received    RateMeter
+	queuedBytes int64
+	// writerRate shows the link's rate sooner than received, if that is the same in both directions.
+	writerRate              int64
 	outboundBytes           float64
 	outboundAt, localFillAt time.Time
 
@@ -82,13 +78,14 @@ type LoadMeter struct {
 
 // NewLoadMeter returns the meter of an idle depot.
 func NewLoadMeter() *LoadMeter {
-	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}, sent: RateMeter{TimeConstant: reportRetention}}
+	return &LoadMeter{received: RateMeter{TimeConstant: linkRateTimeConstant}}
 }
 
 // Fill describes a fill to a LoadMeter.
 type Fill struct {
 	Size                           int64
 	IsLocal, IsRelay, IsBackground bool
+	WriterRate                     int64
 }
 
 // RecordFill takes the changes in the bytes that fill expects, in those that it has received, and in the number of fills.
@@ -97,7 +94,9 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, queuedBytes, receivedBy
 		m.addOutboundBytes(now, queuedBytes)
 	}
 	if fill.IsLocal {
-		m.localFillAt = now
+		if m.localFillAt = now; fillCount > 0 {
+			m.writerRate = fill.WriterRate
+		}
 		return
 	}
 	if fill.Size >= minMeasuredFillSize {
@@ -108,11 +107,8 @@ func (m *LoadMeter) RecordFill(now time.Time, fill Fill, queuedBytes, receivedBy
 	}
 }
 
-// RecordSent takes bytes that the depot has sent to another site, and the change in the number of such loads.
-func (m *LoadMeter) RecordSent(now time.Time, byteCount int64, loadCount int) {
-	m.addOutboundBytes(now, -byteCount)
-	m.sent.Record(now, byteCount, loadCount)
-}
+// RecordSent takes bytes that the depot has sent to another site.
+func (m *LoadMeter) RecordSent(now time.Time, byteCount int64) { m.addOutboundBytes(now, -byteCount) }
 
 // addOutboundBytes also lets the sum decay, because an announced pull may never come.
 func (m *LoadMeter) addOutboundBytes(now time.Time, byteCount int64) {
@@ -122,7 +118,7 @@ func (m *LoadMeter) addOutboundBytes(now time.Time, byteCount int64) {
 
 // AddWaits takes waits for the depot's disk or rate limit that have started or, if negative, ended.
 func (m *LoadMeter) AddWaits(now time.Time, waitCount int) {
-	decay := math.Exp(-now.Sub(m.waitsChangeAt).Seconds() / measurementWindow.Seconds())
+	decay := math.Exp(-2 * now.Sub(m.waitsChangeAt).Seconds() / measurementWindow.Seconds())
 	m.utilization = decay*m.utilization + (1-decay)*float64(min(m.waitCount, 1))
 	m.waitsChangeAt, m.waitCount = now, m.waitCount+waitCount
 }
@@ -131,11 +127,17 @@ func (m *LoadMeter) AddWaits(now time.Time, waitCount int) {
 func (m *LoadMeter) GetLoad(now time.Time) *pb.DepotLoad {
 	m.AddWaits(now, 0)
 	m.addOutboundBytes(now, 0)
-	linkRate := max(m.received.getRecentRate(now, linkRateRetention), m.sent.getRecentRate(now, reportRetention))
-	return &pb.DepotLoad{
-		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(linkRate),
+	if now.Sub(m.received.updatedAt) > linkRateRetention {
+		m.received.peakRate = 0
+	}
+	load := &pb.DepotLoad{
+		QueuedBytes: m.queuedBytes, OutboundBytes: int64(m.outboundBytes), LinkRate: int64(m.received.GetRate()),
 		Saturated: m.utilization > saturatedUtilization, HasWriter: now.Sub(m.localFillAt) < reportRetention,
 	}
+	if load.HasWriter {
+		load.LinkRate = max(load.LinkRate, m.writerRate)
+	}
+	return load
 }
 
 // Admits reports whether the depot takes a fill with the given max_queued_bytes, which may be nil.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,10 +13,10 @@ import (
 type Pool struct {
 	random       *rand.Rand
 	sites        []*sitePool
+	sitesByName  map[exnode.Site]*sitePool
 	depots       map[exnode.DepotID]*pooledDepot
 	ownTransfers map[exnode.DepotID]int    // outlives Update
-	links        map[exnode.Site]*siteLink // outlives Update
-	saturatedAt  map[exnode.DepotID]time.Time
+	reports      map[exnode.DepotID]report // outlives Update
 	maxLinkRate  float64
 	longLease    time.Duration // the median MaxLease
 }
@@ -26,7 +25,9 @@ type sitePool struct {
 	usage
 	name   exnode.Site
 	depots []*pooledDepot
-	link   *siteLink
+	// linkRate is the highest rate of its depots, in bytes per second. Only those in reporting have sent a report.
+	linkRate  float64
+	reporting []exnode.DepotID
 }
 
 type pooledDepot struct {
@@ -55,7 +56,7 @@ func (u *usage) computeCost() float64 {
 
 // NewPool returns a pool of the given candidates, which draws from random.
 func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
-	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, links: map[exnode.Site]*siteLink{}, saturatedAt: map[exnode.DepotID]time.Time{}}
+	pool := &Pool{random: random, ownTransfers: map[exnode.DepotID]int{}, reports: map[exnode.DepotID]report{}}
 	pool.Update(candidates)
 	return pool
 }
@@ -64,13 +65,12 @@ func NewPool(candidates []Candidate, random *rand.Rand) *Pool {
 func (p *Pool) Update(candidates []Candidate) {
 	p.sites, p.depots = nil, make(map[exnode.DepotID]*pooledDepot, len(candidates))
 	sitesByName := map[exnode.Site]*sitePool{}
+	p.sitesByName, p.maxLinkRate = sitesByName, 0
 	leases := make([]time.Duration, 0, len(candidates))
 	for _, candidate := range candidates {
 		site := sitesByName[candidate.Site]
 		if site == nil {
-			p.links[candidate.Site] = cmp.Or(p.links[candidate.Site], &siteLink{})
-			site = &sitePool{name: candidate.Site, link: p.links[candidate.Site]}
-			site.link.listedRate = 0
+			site = &sitePool{name: candidate.Site}
 			sitesByName[candidate.Site], p.sites = site, append(p.sites, site)
 		}
 		depot := &pooledDepot{candidate: candidate, site: site}
@@ -80,8 +80,11 @@ func (p *Pool) Update(candidates []Candidate) {
 			freeBytes:     candidate.FreeBytes,
 			transfers:     candidate.ActiveTransfers + p.ownTransfers[candidate.ID],
 		})
-		site.link.listedRate = max(site.link.listedRate, float64(candidate.LinkRate))
-		p.maxLinkRate = max(p.maxLinkRate, site.link.getRate())
+		p.raiseLinkRate(site, candidate.LinkRate)
+		if reported, exists := p.reports[candidate.ID]; exists {
+			site.reporting = append(site.reporting, candidate.ID)
+			p.raiseLinkRate(site, reported.load.GetLinkRate())
+		}
 		leases = append(leases, candidate.MaxLease)
 	}
 	if len(leases) > 0 {

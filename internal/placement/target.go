@@ -18,6 +18,9 @@ import (
 const (
 	// QueueTime is how much work, in time at its peak rate, a link should have ahead of it.
 	QueueTime = time.Second
+	// A depot is passed over once it has room for fewer than minFreeExtents. Its report of that stands for spaceRetention, which exceeds the age of a directory.
+	minFreeExtents = 2
+	spaceRetention = 30 * time.Second
 	// orderPeriod is how long the order of each site's depots stays the same.
 	orderPeriod = 10 * time.Minute
 	// relayPreference makes a site without a writer likelier to feed another site, and less likely to be the last.
@@ -28,60 +31,81 @@ const (
 	remainingTimeShare = 0.33
 )
 
-// siteLink is what is known of the link of a site.
-type siteLink struct {
-	listedRate, reportedRate float64 // bytes per second, from the directory and from a depot itself
-	load                     *pb.DepotLoad
-	reportedAt, writerSeenAt time.Time
+// report is the last load that a depot has sent.
+type report struct {
+	load       *pb.DepotLoad
+	receivedAt time.Time
 }
 
-func (l *siteLink) getRate() float64 { return max(l.listedRate, l.reportedRate) }
+// RecordLoad takes a depot's own report.
+func (p *Pool) RecordLoad(now time.Time, depot exnode.DepotID, load *pb.DepotLoad) {
+	if pooled := p.depots[depot]; pooled != nil && load != nil {
+		if _, exists := p.reports[depot]; !exists {
+			pooled.site.reporting = append(pooled.site.reporting, depot)
+		}
+		p.reports[depot] = report{load, now}
+		p.raiseLinkRate(pooled.site, load.GetLinkRate())
+	}
+}
+
+// getLoad returns nil unless the depot's last report is younger than maxAge.
+func (p *Pool) getLoad(now time.Time, depot exnode.DepotID, maxAge time.Duration) *pb.DepotLoad {
+	if reported := p.reports[depot]; now.Sub(reported.receivedAt) < maxAge {
+		return reported.load
+	}
+	return nil
+}
+
+func (p *Pool) raiseLinkRate(site *sitePool, rate int64) {
+	site.linkRate = max(site.linkRate, float64(rate))
+	p.maxLinkRate = max(p.maxLinkRate, site.linkRate)
+}
+
+// GetLinkRate returns the bytes per second that the link of site is known to carry, or zero.
+func (p *Pool) GetLinkRate(site exnode.Site) float64 {
+	return cmp.Or(p.sitesByName[site], &sitePool{}).linkRate
+}
 
 // getAssumedRate takes a site without a rate for fast, so that it gets measured.
-func (p *Pool) getAssumedRate(site *sitePool) float64 {
-	return cmp.Or(site.link.getRate(), p.maxLinkRate, 1)
+func (p *Pool) getAssumedRate(site *sitePool) float64 { return cmp.Or(site.linkRate, p.maxLinkRate, 1) }
+
+// siteLoad is the sum of the recent reports of a site's depots.
+type siteLoad struct {
+	queuedBytes, outboundBytes int64
+	hasWriter                  bool
 }
 
-// estimateSeconds returns the times in which site would receive, and then send, its queues and byteCount more bytes.
-func (p *Pool) estimateSeconds(now time.Time, link *siteLink, byteCount int64) (inbound, outbound float64) {
-	rate, load := cmp.Or(link.getRate(), p.maxLinkRate, 1), link.load
-	if now.Sub(link.reportedAt) > reportRetention {
-		load = nil
+func (p *Pool) sumLoads(now time.Time, site *sitePool) (sum siteLoad) {
+	for _, id := range site.reporting {
+		load := p.getLoad(now, id, reportRetention)
+		sum = siteLoad{sum.queuedBytes + load.GetQueuedBytes(), sum.outboundBytes + load.GetOutboundBytes(), sum.hasWriter || load.GetHasWriter()}
 	}
-	return float64(load.GetQueuedBytes()+byteCount) / rate, float64(load.GetOutboundBytes()+byteCount) / rate
+	return sum
 }
 
 // EstimateSendTime returns how long site would take to send its queue, which includes a replica of byteCount bytes. It is zero if that is unknown.
 func (p *Pool) EstimateSendTime(now time.Time, site exnode.Site, byteCount int64) time.Duration {
-	if p.GetLinkRate(site) == 0 {
+	rate := p.GetLinkRate(site)
+	if rate == 0 {
 		return 0
 	}
-	_, seconds := p.estimateSeconds(now, p.links[site], 0)
-	return time.Duration(max(seconds, float64(byteCount)/p.GetLinkRate(site)) * float64(time.Second))
-}
-
-// RecordLoad takes a depot's own report.
-func (p *Pool) RecordLoad(now time.Time, depot exnode.Depot, load *pb.DepotLoad) {
-	link := p.links[depot.Site]
-	link.load, link.reportedAt = load, now
-	link.reportedRate = cmp.Or(float64(load.GetLinkRate()), link.reportedRate)
-	p.maxLinkRate = max(p.maxLinkRate, link.reportedRate)
-	if load.GetHasWriter() {
-		link.writerSeenAt = now
-	}
-	if delete(p.saturatedAt, depot.ID); load.GetSaturated() {
-		p.saturatedAt[depot.ID] = now
-	}
-}
-
-// GetLinkRate returns the bytes per second that site is known to receive, or zero.
-func (p *Pool) GetLinkRate(site exnode.Site) float64 {
-	return cmp.Or(p.links[site], &siteLink{}).getRate()
+	return time.Duration(float64(max(p.sumLoads(now, p.sitesByName[site]).outboundBytes, byteCount)) / rate * float64(time.Second))
 }
 
 // IsSaturated reports whether depot has lately been limited by its own disk or rate limit.
 func (p *Pool) IsSaturated(now time.Time, depot exnode.DepotID) bool {
-	return now.Sub(p.saturatedAt[depot]) < QueueTime
+	return p.getLoad(now, depot, QueueTime).GetSaturated()
+}
+
+// listTargets is listDepots without those that other uploads are about to fill, unless all are.
+func (p *Pool) listTargets(now time.Time, site *sitePool, request TargetRequest) []*pooledDepot {
+	return keepPreferred(p.listDepots(site, &request.Request, request.PrefersLongLease), func(depot *pooledDepot) bool {
+		freeBytes := depot.freeBytes
+		if load := p.getLoad(now, depot.candidate.ID, spaceRetention); load != nil {
+			freeBytes = min(freeBytes, load.GetFreeBytes())
+		}
+		return freeBytes >= minFreeExtents*GetExtentLimit(depot.capacityBytes)
+	})
 }
 
 // OrderDepots puts each site's depots in the order that all clients agree on at about that time. They use the first
@@ -129,10 +153,10 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 		site = required[0]
 	} else if site = p.drawSite(now, others, request); len(others) > request.Count {
 		// A site without a rate may have one batch queued.
-		rate := cmp.Or(site.link.getRate(), float64(request.Length)/maxQueueSeconds)
+		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
 		maxQueuedBytes = int64(rate * (maxQueueSeconds + request.RefusedTime.Seconds()))
 	}
-	depots := p.listDepots(site, &request.Request, request.PrefersLongLease)
+	depots := p.listTargets(now, site, request)
 	for _, depot := range depots {
 		if !p.IsSaturated(now, depot.candidate.ID) {
 			return Target{depot.candidate, &maxQueuedBytes}, nil
@@ -143,11 +167,11 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 
 func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest) *sitePool {
 	estimateSeconds := func(site *sitePool, byteCount int64) float64 {
-		inbound, outbound := p.estimateSeconds(now, site.link, byteCount)
-		if request.Count == 1 {
-			return inbound
+		load := p.sumLoads(now, site)
+		if request.Count > 1 {
+			byteCount += byteCount + load.outboundBytes
 		}
-		return inbound + outbound
+		return float64(load.queuedBytes+byteCount) / p.getAssumedRate(site)
 	}
 	leastSeconds := math.Inf(1)
 	for _, site := range sites {
@@ -158,7 +182,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 	})
 	getWeight := func(site *sitePool) float64 {
 		weight := p.getAssumedRate(site) * float64(site.freeBytes) / float64(max(site.capacityBytes, 1))
-		if hasWriter, isLast := now.Sub(site.link.writerSeenAt) < reportRetention, request.Count == 1; hasWriter == isLast {
+		if isLast := request.Count == 1; p.sumLoads(now, site).hasWriter == isLast {
 			weight *= relayPreference
 		}
 		return weight
@@ -167,10 +191,10 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 }
 
 // ListFirstDepots returns the depot that comes first at each site that request could use.
-func (p *Pool) ListFirstDepots(request Request) (depots []exnode.Depot) {
+func (p *Pool) ListFirstDepots(now time.Time, request Request) (depots []exnode.Depot) {
 	for _, site := range p.sites {
-		if index := slices.IndexFunc(site.depots, request.acceptsDepot); index >= 0 && !slices.Contains(request.ExcludedSites, site.name) {
-			depots = append(depots, site.depots[index].candidate.Depot)
+		if request.acceptsSite(site) {
+			depots = append(depots, p.listTargets(now, site, TargetRequest{Request: request})[0].candidate.Depot)
 		}
 	}
 	return depots

@@ -53,7 +53,7 @@ func TestSlowSiteIsDrawnRarelyAndNeverForTheTail(t *testing.T) {
 
 func TestSiteWithALongOutboundQueueIsLastRatherThanARelay(t *testing.T) {
 	pool := newPoolWithRates(1000, 1000, 1000)
-	pool.RecordLoad(testTime, exnode.Depot{Site: formatSite(0)}, &pb.DepotLoad{OutboundBytes: 10_000})
+	pool.RecordLoad(testTime, pool.sites[0].depots[0].candidate.ID, &pb.DepotLoad{OutboundBytes: 10_000})
 	require.Zero(t, countTargets(t, pool, TargetRequest{Request: Request{Count: 2, Length: 1000}})[formatSite(0)])
 	require.InDelta(t, 333, countTargets(t, pool, TargetRequest{Request: Request{Count: 1, Length: 1000}})[formatSite(0)], 60)
 }
@@ -68,7 +68,7 @@ func TestClientsUseTheSameDepotUntilItIsSaturated(t *testing.T) {
 			pool.OrderDepots(testTime)
 			target, err := pool.ChooseTarget(testTime, TargetRequest{Request: Request{Count: 1, Length: 1}})
 			require.NoError(t, err)
-			pool.RecordLoad(testTime, target.Depot, &pb.DepotLoad{Saturated: true})
+			pool.RecordLoad(testTime, target.ID, &pb.DepotLoad{FreeBytes: 1000, Saturated: true})
 			targets = append(targets, target)
 		}
 		if len(isUsed) == len(candidates) {
@@ -91,7 +91,7 @@ func TestLoadMeterReportsQueuesRateAndSaturation(t *testing.T) {
 	require.EqualValues(t, 90e6, load.GetLinkRate())
 	require.True(t, meter.Admits(now, Fill{}, new(int64(10e6))))
 	require.False(t, meter.Admits(now, fill, new(int64(10e6))), "the first relay has yet to be sent")
-	meter.RecordSent(now, fill.Size, 0)
+	meter.RecordSent(now, fill.Size)
 	require.True(t, meter.Admits(now, fill, new(int64(10e6))))
 
 	meter.AddWaits(now, 1)

@@ -29,6 +29,8 @@ type FillRequest struct {
 	IsLocal bool
 	// IsRelay means that another site is going to pull the items from Target.
 	IsRelay bool
+	// WriterRate, with IsLocal, is the bytes per second at which other sites have lately pulled the caller's upload.
+	WriterRate int64
 	// OnLoad, if set, receives the load in each of Target's messages.
 	OnLoad func(*pb.DepotLoad)
 	// From the first call of OnProgress on, the allocations accept writes and loads.
@@ -89,7 +91,7 @@ func (c *Client) Fill(ctx context.Context, request FillRequest) ([]FillResult, e
 func (r FillRequest) encode() *pb.FillRequest {
 	message := &pb.FillRequest{
 		LeaseNanos: int64(r.Lease), Tag: r.Tag, Background: r.Background,
-		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay,
+		IdleTimeoutNanos: int64(r.IdleTimeout), MaxQueuedBytes: r.MaxQueuedBytes, Local: r.IsLocal, Relay: r.IsRelay, WriterRate: r.WriterRate,
 	}
 	depotIndexes := map[exnode.Depot]uint32{}
 	for _, item := range r.Items {

@@ -991,7 +991,8 @@ type FillRequest struct {
 	MaxQueuedBytes *int64 `protobuf:"varint,7,opt,name=max_queued_bytes,json=maxQueuedBytes,proto3,oneof" json:"max_queued_bytes,omitempty"`
 	Local          bool   `protobuf:"varint,8,opt,name=local,proto3" json:"local,omitempty"` // the blocks come from the depot's own site, so they do not count in DepotLoad.queued_bytes
 	// Another site is going to pull the items from this depot. max_queued_bytes then also applies to DepotLoad.outbound_bytes.
-	Relay         bool `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay         bool  `protobuf:"varint,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	WriterRate    int64 `protobuf:"varint,10,opt,name=writer_rate,json=writerRate,proto3" json:"writer_rate,omitempty"` // with local: the bytes per second at which other sites have lately pulled the caller's upload
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1090,13 @@ func (x *FillRequest) GetRelay() bool {
 	return false
 }
 
+func (x *FillRequest) GetWriterRate() int64 {
+	if x != nil {
+		return x.WriterRate
+	}
+	return 0
+}
+
 // The first message is sent at once. The last has the results, or refused; the others have progress.
 type FillResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1170,10 +1178,11 @@ func (x *FillResponse) GetRefused() bool {
 type DepotLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	QueuedBytes   int64                  `protobuf:"varint,1,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`       // that fills in progress have yet to receive from other sites, except in the background
-	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`                // the recent peak of such bytes per second; zero if unknown
+	LinkRate      int64                  `protobuf:"varint,2,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`                // the recent peak of such bytes per second, or a higher FillRequest.writer_rate; zero if unknown
 	Saturated     bool                   `protobuf:"varint,3,opt,name=saturated,proto3" json:"saturated,omitempty"`                              // the depot's own disk or rate limit is the bottleneck
 	HasWriter     bool                   `protobuf:"varint,4,opt,name=has_writer,json=hasWriter,proto3" json:"has_writer,omitempty"`             // a client at the depot's site is uploading through it
 	OutboundBytes int64                  `protobuf:"varint,5,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"` // an estimate of what other sites have yet to pull of the fills with relay
+	FreeBytes     int64                  `protobuf:"varint,6,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1248,13 @@ func (x *DepotLoad) GetHasWriter() bool {
 func (x *DepotLoad) GetOutboundBytes() int64 {
 	if x != nil {
 		return x.OutboundBytes
+	}
+	return 0
+}
+
+func (x *DepotLoad) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
 	}
 	return 0
 }
@@ -2081,7 +2097,7 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06source\x12/\n" +
 	"\x06target\x18\x02 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\x06target\x12\x1f\n" +
 	"\vlease_nanos\x18\x03 \x01(\x03R\n" +
-	"leaseNanos\"\xc2\x05\n" +
+	"leaseNanos\"\xe3\x05\n" +
 	"\vFillRequest\x122\n" +
 	"\x05items\x18\x01 \x03(\v2\x1c.depotfs.v1.FillRequest.ItemR\x05items\x12H\n" +
 	"\rsource_depots\x18\x02 \x03(\v2#.depotfs.v1.FillRequest.SourceDepotR\fsourceDepots\x12\x1f\n" +
@@ -2094,7 +2110,10 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\x12idle_timeout_nanos\x18\x06 \x01(\x03R\x10idleTimeoutNanos\x12-\n" +
 	"\x10max_queued_bytes\x18\a \x01(\x03H\x00R\x0emaxQueuedBytes\x88\x01\x01\x12\x14\n" +
 	"\x05local\x18\b \x01(\bR\x05local\x12\x14\n" +
-	"\x05relay\x18\t \x01(\bR\x05relay\x1aK\n" +
+	"\x05relay\x18\t \x01(\bR\x05relay\x12\x1f\n" +
+	"\vwriter_rate\x18\n" +
+	" \x01(\x03R\n" +
+	"writerRate\x1aK\n" +
 	"\vSourceDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -2119,14 +2138,16 @@ const file_depotfs_v1_depot_proto_rawDesc = "" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x1an\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.depotfs.v1.ItemOutcomeR\aoutcome\x121\n" +
-	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xaf\x01\n" +
+	"\asources\x18\x02 \x03(\x0e2\x17.depotfs.v1.ItemOutcomeR\asources\"\xce\x01\n" +
 	"\tDepotLoad\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12\x1b\n" +
 	"\tlink_rate\x18\x02 \x01(\x03R\blinkRate\x12\x1c\n" +
 	"\tsaturated\x18\x03 \x01(\bR\tsaturated\x12\x1d\n" +
 	"\n" +
 	"has_writer\x18\x04 \x01(\bR\thasWriter\x12%\n" +
-	"\x0eoutbound_bytes\x18\x05 \x01(\x03R\routboundBytes\"\x17\n" +
+	"\x0eoutbound_bytes\x18\x05 \x01(\x03R\routboundBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x06 \x01(\x03R\tfreeBytes\"\x17\n" +
 	"\x15GetDepotStatusRequest\"\xb6\x02\n" +
 	"\x16GetDepotStatusResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +

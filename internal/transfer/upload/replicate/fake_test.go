@@ -269,7 +269,9 @@ func (f *fakeDepots) updateMeter(depot exnode.Depot, update func(*placement.Load
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	update(f.meters[depot.ID])
-	return f.meters[depot.ID].GetLoad(time.Now())
+	load := f.meters[depot.ID].GetLoad(time.Now())
+	load.FreeBytes = 1 << 40
+	return load
 }
 
 func (f *fakeDepots) getLoad(depot exnode.Depot) *pb.DepotLoad {
@@ -287,7 +289,7 @@ func (f *fakeDepots) admitFill(request depotclient.FillRequest) (fill *fakeFill,
 	for _, item := range request.Items {
 		fill.size += item.Length
 	}
-	described := placement.Fill{Size: fill.size, IsLocal: request.IsLocal, IsRelay: request.IsRelay}
+	described := placement.Fill{Size: fill.size, IsLocal: request.IsLocal, IsRelay: request.IsRelay, WriterRate: request.WriterRate}
 	recordLoad := func(queuedBytes, receivedBytes int64, transferCount int) func(*placement.LoadMeter) {
 		return func(meter *placement.LoadMeter) {
 			meter.RecordFill(time.Now(), described, queuedBytes, receivedBytes, transferCount)
@@ -338,13 +340,9 @@ func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) 
 	source := request.Items[0].Sources[0].Depot
 	flow := f.newFlow(source.Site, request.Target, fill, fill.size)
 	flow.startsAt = time.Now().Add(f.computeRequestTime(request.Target.ID.String(), request.Target.Site, source))
-	recordSent := func(byteCount int64, loadCount int) {
-		f.updateMeter(source, func(meter *placement.LoadMeter) { meter.RecordSent(time.Now(), byteCount, loadCount) })
-	}
-	recordSent(0, 1)
 	flow.onBytes = func(byteCount int64) {
 		fill.addBytes(byteCount)
-		recordSent(byteCount, 0)
+		f.updateMeter(source, func(meter *placement.LoadMeter) { meter.RecordSent(time.Now(), byteCount) })
 	}
 	flow.getLimit = func() (limit float64) {
 		for _, item := range request.Items {
@@ -356,11 +354,7 @@ func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) 
 		}
 		return limit
 	}
-	stopFlow := f.network.startFlow(flow)
-	return func() {
-		stopFlow()
-		recordSent(0, -1)
-	}
+	return f.network.startFlow(flow)
 }
 
 func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (results []depotclient.FillResult, err error) {

@@ -80,13 +80,15 @@ func (s *Scheduler) prepareStore(b *batch, h *hop, stallTimeout time.Duration) f
 func (s *Scheduler) prepareFill(b *batch, h *hop, stallTimeout time.Duration) func() []outcome {
 	request := depotclient.FillRequest{Target: h.target.Depot, Tag: s.config.Epoch, MaxQueuedBytes: h.target.MaxQueuedBytes, IsLocal: h.isLocal}
 	request.StallTimeout, request.IsRelay = stallTimeout, len(b.listSites())+1 < s.countRequiredSites(b)
-	if h.method == methodPull && h.upstream == nil {
+	if h.isLocal && request.IsRelay {
+		request.WriterRate = int64(s.goodput.GetRate())
+	} else if h.method == methodPull && h.upstream == nil {
 		request.IdleTimeout = min(stallTimeout, s.config.Timeout)
 	}
 	request.OnLoad = func(load *pb.DepotLoad) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.pool.RecordLoad(time.Now(), h.target.Depot, load)
+		s.pool.RecordLoad(time.Now(), h.target.ID, load)
 	}
 	request.OnProgress = func(receivedBytes int64) {
 		s.update(func() {

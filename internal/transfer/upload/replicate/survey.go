@@ -18,7 +18,7 @@ func (s *Scheduler) surveySites(now time.Time) {
 	}
 	s.surveyedAt = now
 	isUsable := func(id exnode.DepotID) bool { return s.health.GetCondition(s.known[id].Depot) == link.Healthy }
-	for _, depot := range s.pool.ListFirstDepots(placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
+	for _, depot := range s.pool.ListFirstDepots(now, placement.Request{Length: s.batches[0].byteCount, ExcludedSites: s.config.Policy.ExcludedSites, IsUsable: isUsable}) {
 		if !s.isSurveying[depot.ID] {
 			s.isSurveying[depot.ID] = true
 			s.goroutines.Go(func() { s.surveyDepot(depot) })
@@ -34,7 +34,7 @@ func (s *Scheduler) surveyDepot(depot exnode.Depot) {
 	defer s.mutex.Unlock()
 	delete(s.isSurveying, depot.ID)
 	if err == nil {
-		s.pool.RecordLoad(time.Now(), depot, status.GetLoad())
+		s.pool.RecordLoad(time.Now(), depot.ID, status.GetLoad())
 	} else if s.ctx.Err() == nil {
 		s.health.RequireProbe(depot)
 	}
