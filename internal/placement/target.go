@@ -25,10 +25,10 @@ const (
 	orderPeriod = 10 * time.Minute
 	// relayPreference makes a site without a writer likelier to feed another site, and less likely to be the last.
 	relayPreference = 5
-	// A replica joins no queue of more than maxQueueSeconds until it has been refused.
-	maxQueueSeconds = 2
+	// Until it has been refused, a replica joins no queue of more than maxQueueSeconds at the fastest site, or of more than QueueTime at a slow one.
+	maxQueueSeconds = 4
 	// A site is avoided if it would take more than remainingTimeShare of the upload's remaining time, and twice as long as the best.
-	remainingTimeShare = 0.33
+	remainingTimeShare = 0.5
 )
 
 // report is the last load that a depot has sent.
@@ -68,6 +68,24 @@ func (p *Pool) GetLinkRate(site exnode.Site) float64 {
 
 // getAssumedRate takes a site without a rate for fast, so that it gets measured.
 func (p *Pool) getAssumedRate(site *sitePool) float64 { return cmp.Or(site.linkRate, p.maxLinkRate, 1) }
+
+// getPreference is 1 for the fastest site, and less for slower ones: a fast link is the least likely
+// to have shown its whole rate, and a transfer over a slow one is the most likely to be the last.
+func (p *Pool) getPreference(site *sitePool) float64 {
+	return math.Sqrt(p.getAssumedRate(site) / max(p.maxLinkRate, 1))
+}
+
+// EstimateQueueTime returns the mean time that the links of the pool need for their inbound queues.
+func (p *Pool) EstimateQueueTime(now time.Time) time.Duration {
+	var queuedBytes, rate float64
+	for _, site := range p.sites {
+		queuedBytes, rate = queuedBytes+float64(p.sumLoads(now, site).queuedBytes), rate+p.getAssumedRate(site)
+	}
+	if p.maxLinkRate == 0 {
+		return 0
+	}
+	return time.Duration(queuedBytes / rate * float64(time.Second))
+}
 
 // siteLoad is the sum of the recent reports of a site's depots.
 type siteLoad struct {
@@ -154,7 +172,7 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 	} else if site = p.drawSite(now, others, request); len(others) > request.Count {
 		// A site without a rate may have one batch queued.
 		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
-		maxQueuedBytes = int64(rate * (maxQueueSeconds + request.RefusedTime.Seconds()))
+		maxQueuedBytes = int64(rate * (max(maxQueueSeconds*p.getPreference(site), QueueTime.Seconds()) + request.RefusedTime.Seconds()))
 	}
 	depots := p.listTargets(now, site, request)
 	for _, depot := range depots {
@@ -181,7 +199,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		return estimateSeconds(site, request.Length) <= max(remainingTimeShare*request.RemainingTime.Seconds(), 2*leastSeconds, QueueTime.Seconds()/2)
 	})
 	getWeight := func(site *sitePool) float64 {
-		weight := p.getAssumedRate(site) * float64(site.freeBytes) / float64(max(site.capacityBytes, 1))
+		weight := p.getAssumedRate(site) * p.getPreference(site) * float64(site.freeBytes) / float64(max(site.capacityBytes, 1))
 		if isLast := request.Count == 1; p.sumLoads(now, site).hasWriter == isLast {
 			weight *= relayPreference
 		}

@@ -16,9 +16,6 @@ const (
 	MaxBatchExtents = 1024
 )
 
-// overlapSeconds is how long before its end a hop starts to feed the next.
-const overlapSeconds = 2
-
 // batch is extents that go to the same depots. The scheduler's mutex guards it and its hops.
 type batch struct {
 	extents   []*Extent // they have the same Sites, and either all or none have Data
@@ -171,10 +168,4 @@ func (b *batch) newPart(extents []*Extent) *batch {
 		part.byteCount += extent.Length
 	}
 	return part
-}
-
-// canFeed reports whether the next hop should start to pull byteCount bytes from this one. It waits until this one
-// is about to end, because bytes that no source has yet would only lengthen the queue of its depot.
-func (h *hop) canFeed(byteCount int64, now time.Time) bool {
-	return h.isReadable && (h.isLocal || float64(byteCount-h.receivedBytes)*now.Sub(h.startedAt).Seconds() <= float64(h.receivedBytes)*overlapSeconds)
 }

@@ -74,7 +74,7 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 			s.dispatchAt(b.nextOfferAt)
 			return
 		}
-		h := s.planHop(b, now)
+		h := s.planHop(b)
 		if h == nil {
 			return
 		}
@@ -88,12 +88,12 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 }
 
 // planHop returns the next hop of b, without its target. It returns nil if that hop must wait.
-func (s *Scheduler) planHop(b *batch, now time.Time) *hop {
+func (s *Scheduler) planHop(b *batch) *hop {
 	if b.hasData() && b.byteCount <= maxDirectBytes {
 		return s.planPush(b)
 	}
 	upstream := b.findLastHop()
-	if upstream != nil && !upstream.canFeed(b.byteCount, now) || b.hasPartlyFailed() {
+	if upstream != nil && !upstream.isReadable || b.hasPartlyFailed() {
 		return nil
 	}
 	b.removeEndedExtents()
@@ -155,7 +155,11 @@ func (s *Scheduler) estimateRemainingTime() time.Duration {
 	if s.getLinkRate() == 0 {
 		return 0
 	}
-	return time.Duration(float64(s.config.GetRemainingBytes()) / s.getLinkRate() * float64(time.Second))
+	unsentBytes := s.config.GetRemainingBytes()
+	for _, b := range s.batches {
+		unsentBytes -= b.sentBytes
+	}
+	return time.Duration(float64(max(0, unsentBytes)) / s.getLinkRate() * float64(time.Second))
 }
 
 // chooseTarget uses an avoided depot only if there are too few others.

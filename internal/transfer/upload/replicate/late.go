@@ -12,12 +12,11 @@ import (
 const (
 	// A hop is late if it needs this many times as long as a new one. While other batches wait, a slow hop costs nothing.
 	tailLateFactor, busyLateFactor = 2, 8
-	// maxSlowHops are replaced at a time, because a replacement adds load. Silent hops are not limited.
-	maxSlowHops = 2
 	// maxExtrapolation bounds the time that a hop is thought to need, as a multiple of its age.
 	maxExtrapolation = 4
 	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
 	minAssumedGoodput = 1 << 20
+	minHopTime        = 750 * time.Millisecond
 	maxLateTime       = time.Hour
 )
 
@@ -25,12 +24,11 @@ const (
 
 // replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
 func (s *Scheduler) replaceLateHops(now time.Time) {
-	var unsentBytes int64
-	var slowCount int
+	var unsentBytes int64 // a duplicate counts too, so each makes the next less attractive
 	for _, b := range s.batches {
 		unsentBytes += b.byteCount - b.sentBytes
 		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
-			slowCount++
+			unsentBytes += b.byteCount
 		}
 	}
 	factor := time.Duration(busyLateFactor)
@@ -38,17 +36,21 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 		factor = tailLateFactor
 	}
 	for _, b := range s.batches {
-		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.goodput.GetRate(), minAssumedGoodput) * float64(time.Second))
+		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.getLinkRate(), minAssumedGoodput) * float64(time.Second))
 		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
-		maxTime := wait.ComputeBackoff(factor*max(sendTime, s.hopTime/2, placement.QueueTime), b.lateCount, maxLateTime)
+		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime, minHopTime), b.lateCount, maxLateTime)
 		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
 		for _, h := range b.hops {
 			if h.isWaitingForStream() {
 				h.progressedAt = now
 			}
 			isSilent := now.Sub(cmp.Or(h.answeredAt, h.startedAt)) > maxSilence
-			if h.isCounted() && (isSilent || slowCount < maxSlowHops && h.estimateRemainingTime(b.byteCount, now) > maxTime) && s.markLate(b, h, now) {
-				if slowCount++; isSilent {
+			isSlow := h.estimateRemainingTime(b.byteCount, now) > maxTime
+			if h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
+				isSlow = isSlow && now.Sub(h.startedAt) > factor*s.hopTime // the other depots' disks may be as slow
+			}
+			if h.isCounted() && (isSilent || isSlow) && s.markLate(b, h, now) {
+				if unsentBytes += b.byteCount; isSilent {
 					s.probeSite(h.target.Site)
 				}
 			}

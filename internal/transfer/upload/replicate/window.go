@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,9 +10,11 @@ import (
 
 // Few batches are open at a time: followers cannot read them yet, and an interrupt loses them.
 const (
-	// The open batches have windowSeconds of work left for the writer's link, and at least the minimums.
-	windowSeconds                    = 1.5
+	// The open batches have placement.QueueTime of work left for the writer's link, plus the wait in other sites' queues, within these limits.
+	maxWindowTime                    = 2500 * time.Millisecond
 	minWindowBytes, minWindowBatches = 16 << 20, 2
+	// Until the link has a rate, the window is a share of the upload.
+	initialWindowShare, maxInitialWindowBytes = 1.0 / 6, 128 << 20
 	// The later hops may lag by maxLagFactor windows.
 	maxLagFactor = 4
 	// maxIdleBatches bounds the batches, and so the connections, that wait for depots while they use no stream.
@@ -81,7 +84,8 @@ func (s *Scheduler) hasIdleStreams(unit int64) bool {
 
 // hasRoomInWindow reports whether the pulls from the writer's site may soon leave its link idle.
 func (s *Scheduler) hasRoomInWindow() bool {
-	windowBytes := max(s.getLinkRate()*windowSeconds, minWindowBytes)
+	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
+	windowBytes = max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
 	var unsentBytes, unstoredBytes float64
 	var unsentCount int
 	for _, b := range s.batches {
