@@ -69,7 +69,7 @@ func New(config Config) (*Client, error) {
 	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
 	c.depots = config.newDepotLinks(credentials)
 	c.loadHints()
-	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls))
+	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)
 	c.maintenance = managerclient.NewService(c.managers, pbconnect.NewMaintenanceServiceClient)
 	c.uploadService = managerclient.NewService(c.managers, pbconnect.NewUploadServiceClient, observeCalls)

@@ -43,15 +43,22 @@ func (c *Client) makeDirectory(ctx context.Context, remotePath string, metadata 
 
 // Move atomically renames a file or tree to exactly destination, and returns the number of entries moved. No data is
 // copied. A file replaces a file, which goes to the trash, and a directory is merged into a directory unless a file's name clashes.
+// An entry that leaves a private directory gets a mode that keeps it private.
 func (c *Client) Move(ctx context.Context, source, destination string) (entryCount int64, err error) {
+	moved, err := c.MoveTree(ctx, source, destination)
+	return moved.Entries, err
+}
+
+// MoveTree is [Client.Move], but also counts the entries that got a stricter mode. It counts no bytes.
+func (c *Client) MoveTree(ctx context.Context, source, destination string) (moved TreeSize, err error) {
 	if source, err = cleanPath(source); err != nil {
-		return 0, err
+		return moved, err
 	}
 	if destination, err = cleanPath(destination); err != nil {
-		return 0, err
+		return moved, err
 	}
 	response, err := c.files.Move(ctx, &pb.MoveRequest{RequestId: managerclient.NewRequestID(), Source: []byte(source), Destination: []byte(destination)})
-	return response.GetEntries(), classifyError(err)
+	return TreeSize{Entries: response.GetEntries(), RestrictedEntries: response.GetRestrictedEntries()}, classifyError(err)
 }
 
 // RemoveOptions selects what [Client.Remove] may remove.

@@ -14,7 +14,8 @@ import (
 // TrashID identifies an item of the trash.
 type TrashID uint64
 
-// TrashItem is a file or tree that was removed or overwritten. Its owner, the user who removed it and admins can see it.
+// TrashItem is a file or tree that was removed or overwritten. Admins can see it, and so can
+// its owner and the user who removed it, if they may search the directories that were above it.
 type TrashItem struct {
 	ID TrashID
 	// File has the path that the entry had, and is as brief as with [ListOptions.Brief].
@@ -24,12 +25,20 @@ type TrashItem struct {
 	Age            time.Duration
 	// Remaining is the time until the item is purged, unless its space is needed earlier.
 	Remaining time.Duration
+
+	// The entry was last changed at savedRevision, which is zero if that is unknown.
+	savedRevision, removedRevision uint64
 }
 
 // TreeSize counts the entries of every type, and the bytes before replication, that a change covered.
 type TreeSize struct {
 	Entries int64 `json:"entries"`
 	Bytes   int64 `json:"bytes"`
+	// RestrictedEntries got a stricter mode, because they came from a private directory.
+	RestrictedEntries int64 `json:"restricted_entries,omitempty"`
+	// KeptItems stay in the trash: after a restore those of earlier removals, and after
+	// emptying it the trees that hold entries which the caller may not remove.
+	KeptItems int64 `json:"kept_items,omitempty"`
 }
 
 // ListTrash yields the items that were at or below remotePath, in order of path, oldest first. Before
@@ -59,31 +68,8 @@ func decodeTrashItem(item *pb.TrashItem) TrashItem {
 	return TrashItem{
 		ID: TrashID(item.GetId()), File: pbconv.DecodeFile(item.GetFile()), RemovedBy: item.GetRemovedBy(), WasOverwritten: item.GetOverwritten(),
 		Age: time.Duration(item.GetAgeNanos()), Remaining: time.Duration(item.GetRemainingNanos()),
+		savedRevision: item.GetSavedRevision(), removedRevision: item.GetRemovedRevision(),
 	}
-}
-
-// RestoreOptions selects what [Client.Restore] brings back, and where.
-type RestoreOptions struct {
-	// Destination, if set, replaces the path that the entry had.
-	Destination string
-	// ID, if set, selects that item instead of the latest.
-	ID TrashID
-}
-
-// Restore atomically brings back the latest file or tree that was removed from, or overwritten at, remotePath, even
-// from inside a removed tree. It creates missing parents, and fails with [ErrPrecondition] instead of overwriting.
-func (c *Client) Restore(ctx context.Context, remotePath string, options RestoreOptions) (TreeSize, error) {
-	remotePath, err := cleanPath(remotePath)
-	if err == nil && options.Destination != "" {
-		options.Destination, err = cleanPath(options.Destination)
-	}
-	if err != nil {
-		return TreeSize{}, err
-	}
-	response, err := c.files.RestoreTrash(ctx, &pb.RestoreTrashRequest{
-		RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), Destination: []byte(options.Destination), Id: uint64(options.ID),
-	})
-	return TreeSize{Entries: response.GetEntries(), Bytes: response.GetBytes()}, classifyError(err)
 }
 
 // EmptyTrash purges the caller's items that were at or below remotePath. An admin purges everyone's.
@@ -96,6 +82,7 @@ func (c *Client) EmptyTrash(ctx context.Context, remotePath string) (purged Tree
 		batch, err := c.files.EmptyTrash(ctx, request)
 		purged.Entries += batch.GetEntries()
 		purged.Bytes += batch.GetBytes()
+		purged.KeptItems += batch.GetKeptItems()
 		if request.Cursor = batch.GetNextCursor(); len(request.Cursor) == 0 {
 			return purged, classifyError(err)
 		}

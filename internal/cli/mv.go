@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,8 @@ func (a *app) newMoveCommand() *cobra.Command {
 
 FROM moves into TO if TO ends in "/", or if FROM is a file and TO a directory.
 The move is atomic. A file replaces a file, which goes to the trash. A directory
-is merged into an existing directory, unless the name of a file clashes.`,
+is merged into an existing directory, unless the name of a file clashes. What
+leaves a private directory stays private until "depotfs chmod" opens it.`,
 		Example: "  depotfs mv /scratch/run /runs/42\n  depotfs mv /runs/42 /archive/",
 		Args:    cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -37,12 +39,19 @@ is merged into an existing directory, unless the name of a file clashes.`,
 			if err != nil {
 				return err
 			}
-			entryCount, err := c.Move(ctx, source, destination)
+			moved, err := c.MoveTree(ctx, source, destination)
 			if err != nil {
 				return err
 			}
-			return a.printResult(entryCountReport{entryCount}, "Moved %s to %s", terminal.FormatCount(entryCount, "entry"), destination)
+			a.reportRestrictedEntries(moved.RestrictedEntries)
+			return a.printResult(entryCountReport{moved.Entries}, "Moved %s to %s", terminal.FormatCount(moved.Entries, "entry"), destination)
 		}),
+	}
+}
+
+func (a *app) reportRestrictedEntries(entryCount int64) {
+	if entryCount > 0 {
+		fmt.Fprintf(a.stderr, "depotfs: %s from a private directory got a stricter mode, to stay private; \"depotfs chmod\" changes that\n", terminal.FormatCount(entryCount, "entry"))
 	}
 }
 

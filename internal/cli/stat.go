@@ -109,7 +109,7 @@ func (a *app) newStatCommand() *cobra.Command {
 }
 
 func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath string, recursive bool) (err error) {
-	entries := func(yield func(client.Entry, error) bool) { yield(statArgument(ctx, c, remotePath)) }
+	entries := func(yield func(client.Entry, error) bool) { yield(statWithExtents(ctx, c, remotePath)) }
 	if recursive {
 		entries = c.List(ctx, remotePath, client.ListOptions{Recursive: true, IncludeExtents: true, FailOnMove: true, ResolveSymlinks: true})
 	}
@@ -126,13 +126,26 @@ func (a *app) printExNodes(ctx context.Context, c *client.Client, remotePath str
 			refusal, extents = cmp.Or(refusal, listing.NewUnreadableError(entry.File)), exnode.IterateExtents(nil)
 		}
 		if err == nil {
-			err = writeExNode(output, entry.File, extents)
+			if err = writeExNode(output, entry.File, extents); errors.Is(err, client.ErrNotFound) {
+				err = fmt.Errorf("%w: %q was replaced or removed while its extents were listed", client.ErrConflict, entry.Path)
+			}
 		}
 		if err != nil {
 			return errors.Join(refusal, err)
 		}
 	}
 	return refusal
+}
+
+// statWithExtents is statArgument, but reads a file and its first extents from one snapshot, since it may be replaced at any time.
+func statWithExtents(ctx context.Context, c *client.Client, argument string) (client.Entry, error) {
+	entry, err := statArgument(ctx, c, argument)
+	if err == nil && entry.ExtentCount > 0 && !entry.Unreadable {
+		for entry, err := range c.List(ctx, entry.Path, client.ListOptions{IncludeRoot: true, IncludeExtents: true, PageSize: 1}) {
+			return entry, err
+		}
+	}
+	return entry, err
 }
 
 // statArgument follows the symlinks in an argument as lstat(2) does: the last component only before a "/".

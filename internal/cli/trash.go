@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"strings"
 	"time"
@@ -78,8 +79,9 @@ func (a *app) newRestoreCommand() *cobra.Command {
 		Short: "Bring back the latest thing that was removed from, or overwritten at, a path",
 		Long: `Bring back the latest file or tree that was removed from, or overwritten at, REMOTE.
 
-REMOTE may be inside a removed tree. Nothing is overwritten, so the earlier content
-of a file that still exists needs TO. It goes into TO if that ends in "/".`,
+REMOTE may be inside a removed tree, or a directory whose files were removed one by
+one. Nothing is overwritten, so the earlier content of a file that still exists
+needs TO. It goes into TO if that ends in "/".`,
 		Example: "  depotfs trash restore /runs/42\n  depotfs trash restore /runs/42/flash.par /runs/42/flash.par.old",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -102,6 +104,10 @@ of a file that still exists needs TO. It goes into TO if that ends in "/".`,
 		if err != nil {
 			return err
 		}
+		a.reportRestrictedEntries(size.RestrictedEntries)
+		if size.KeptItems > 0 {
+			fmt.Fprintf(a.stderr, "depotfs: the trash has %s that left %s earlier; see \"depotfs trash ls\"\n", terminal.FormatCount(size.KeptItems, "more item"), terminal.EscapeText(source))
+		}
 		return a.printResult(size, "Restored %s (%s) to %s", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes), destination)
 	})
 	return command
@@ -115,6 +121,9 @@ func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []stri
 	size, err := c.EmptyTrash(ctx, root)
 	if err != nil {
 		return err
+	}
+	if size.KeptItems > 0 {
+		fmt.Fprintf(a.stderr, "depotfs: kept %s with other users' entries that you may not remove\n", terminal.FormatCount(size.KeptItems, "tree"))
 	}
 	return a.printResult(size, "Removed %s (%s) permanently", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes))
 }

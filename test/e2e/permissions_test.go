@@ -1,7 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"regexp"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,14 +17,18 @@ import (
 
 func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 	runTreeTests(t, map[string]func(*testing.T, treesFixture){
-		"private entries":               testPrivateEntries,
-		"another user's changes":        testOthersCannotChangeARun,
-		"an overwrite by a stream":      testStreamKeepsMode,
-		"a restore from a private tree": testRestoreKeepsAncestorPrivate,
-		"a put to a shared directory":   testPutKeepsSharedDirectoryOpen,
-		"the first user of a parent":    testFirstUserDoesNotControlSharedParent,
-		"groups":                        testGroups,
-		"chmod and chown":               testChmodAndChown,
+		"private entries":                   testPrivateEntries,
+		"another user's changes":            testOthersCannotChangeARun,
+		"an overwrite by a stream":          testStreamKeepsMode,
+		"a restore from a private tree":     testRestoreKeepsAncestorPrivate,
+		"a put to a shared directory":       testPutKeepsSharedDirectoryOpen,
+		"the first user of a parent":        testFirstUserDoesNotControlSharedParent,
+		"a move out of a private directory": testMoveKeepsEntryPrivate,
+		"a repeated put after chmod":        testRepeatedPutOpensNothing,
+		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
+		"a stat during overwrites":          testStatOfFileBeingOverwritten,
+		"groups":                            testGroups,
+		"chmod and chown":                   testChmodAndChown,
 	})
 }
 
@@ -162,4 +171,67 @@ func testChmodAndChown(t *testing.T, f treesFixture) {
 	info, err := os.Stat(output + "/0")
 	require.NoError(t, err)
 	require.EqualValues(t, 0o755, info.Mode().Perm(), "a shared remote directory is not writable by every local user")
+}
+
+func testMoveKeepsEntryPrivate(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 3)
+	f.mira.MustRun("put", source, "/staging/run")
+	f.mira.MustRun("chmod", "700", "/staging")
+	require.Empty(t, f.mira.MustRun("mv", "/staging/run", "/staging/final").Stderr)
+	require.Contains(t, f.mira.MustRun("mv", "/staging/final", "/published").Stderr, "chmod")
+	f.omar.Run("cat", "/published/0/0").RequireExitCode(1)
+	f.mira.MustRun("chmod", "a+rX", "/published")
+	requireDownloadedContents(t, f.omar, "/published", source)
+}
+
+func testRepeatedPutOpensNothing(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 2)
+	f.mira.MustRun("put", source, "/repeated")
+	f.mira.MustRun("chmod", "-R", "g+rwX,o=", "/repeated")
+	harness.WriteRandomFile(t, source+"/1/1", 20)
+	f.mira.MustRun("put", source, "/repeated")
+	require.Regexp(t, `^(drwxrwx--- .*\n-rw-rw---- .*\n){2}$`, f.mira.MustRun("ls", "-lr", "/repeated").Stdout)
+	f.omar.Run("ls", "/repeated").RequireExitCode(1)
+}
+
+func testRestoreOfTreeRemovedInParts(t *testing.T, f treesFixture) {
+	putText(f.mira, "/parts/run/earlier", "of another run").RequireExitCode(0)
+	f.mira.MustRun("rm", "/parts/run/earlier", "/parts/run")
+	source := writeSmallTree(t, 3)
+	require.NoError(t, errors.Join(os.Chmod(source+"/1", 0o700), os.Mkdir(source+"/empty", 0o750)))
+	f.mira.MustRun("put", source, "/parts/run")
+	listModes := func(root string) []string {
+		return regexp.MustCompile(`(?m)^\S+|\S+$`).FindAllString(f.mira.MustRun("ls", "-lr", root).Stdout, -1)
+	}
+	expectedModes := listModes("/parts/run")
+	for _, destination := range []string{"/parts/run", "/parts/elsewhere"} {
+		f.mira.MustRun("rm", "/parts/run/0/0", "/parts/run/1/1", "/parts/run/2/2", "/parts/run/0", "/parts/run/empty")
+		f.mira.MustRun("rm", "-r", "--purge", "/parts/run") // as a gateway does with the directories that it has emptied
+		f.omar.Run("trash", "restore", "/parts/run").RequireExitCode(3)
+		require.Contains(t, f.mira.MustRun("trash", "restore", "/parts/run", destination).Stderr, "2 more items")
+		requireDownloadedContents(t, f.mira, destination, source)
+		require.Equal(t, expectedModes, listModes(destination))
+	}
+
+	f.mira.MustRun("rm", "/parts/elsewhere/0/0", "/parts/elsewhere/2/2")
+	putText(f.mira, "/parts/elsewhere/0/0", "newer").RequireExitCode(0)
+	require.Contains(t, f.mira.Run("trash", "restore", "/parts/elsewhere").RequireExitCode(1).Stderr, "only 1 of the 2")
+	require.Equal(t, "newer", f.mira.MustRun("cat", "/parts/elsewhere/0/0").Stdout)
+	f.mira.MustRun("cat", "/parts/elsewhere/2/2")
+}
+
+func testStatOfFileBeingOverwritten(_ *testing.T, f treesFixture) {
+	putText(f.mira, "/rewritten", "first").RequireExitCode(0)
+	var isDone atomic.Bool
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		defer isDone.Store(true)
+		for index := range 25 {
+			putText(f.mira, "/rewritten", fmt.Sprint(index)).RequireExitCode(0)
+		}
+	})
+	for !isDone.Load() {
+		f.omar.MustRun("stat", "/rewritten")
+	}
 }

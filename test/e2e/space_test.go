@@ -158,17 +158,14 @@ func TestSymlinksCountAgainstTheQuota(t *testing.T) {
 
 func TestTrashGivesWayOldestFirst(t *testing.T) {
 	f := startSpaceFixture(t, 100, 100, 100, 100)
-	putInTrash := func(remotePath string, fileCount int) {
-		f.preparePut(remotePath, fileCount).Run().RequireExitCode(0)
+	for _, remotePath := range []string{"/old", "/recent"} {
+		f.preparePut(remotePath, 45).Run().RequireExitCode(0)
 		f.MustRun("rm", "-r", remotePath)
 	}
-	putInTrash("/old", 80)
-	putInTrash("/recent", 20)
-	// Until its commit, a file counts as both stored and reserved. So /run must fit twice beside /recent.
-	f.preparePut("/run", 35).Run().RequireExitCode(0)
+	f.preparePut("/run", 50).Run().RequireExitCode(0)
 	require.NotContains(t, f.MustRun("trash", "ls").Stdout, "/old")
 	require.Contains(t, f.MustRun("trash", "ls").Stdout, "/recent")
-	f.preparePut("/more", 50).Run().RequireExitCode(0)
+	f.preparePut("/more", 25).Run().RequireExitCode(0)
 
 	f.loseSitesAndWaitForRepair("site-01")
 }

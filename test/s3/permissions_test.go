@@ -44,6 +44,16 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	mira.MustRun("trash", "restore", "/run/public")
 	other.requireContent("public", "public")
 
+	// So is a prefix whose objects were deleted one by one.
+	keys := []string{"output/a", "output/level/b", "output/level/c"}
+	for _, method := range []string{"PUT", "DELETE"} {
+		for _, key := range keys {
+			owner.mustSend(method, key, "")
+		}
+	}
+	mira.MustRun("trash", "restore", "/run/output")
+	other.requireKeys("prefix=output/", keys...)
+
 	// Objects in many directories share an upload.
 	const directoryCount = 64
 	harness.WaitUntil(t, "the earlier requests' uploads are closed", func() bool { return mira.MustRun("uploads", "ls", "--json").Stdout == "" })

@@ -45,3 +45,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestReplacementOpensNothing(t *testing.T) {
+	for requested := range uint32(0o100) {
+		for existing := range uint32(0o100) {
+			for isDirectory, openingBits := range map[bool]uint32{true: 0o077, false: 0o066} {
+				limited := LimitReplacement(0o700|requested, existing, isDirectory)
+				require.Zero(t, limited&^existing&openingBits)
+				require.Equal(t, limited, LimitReplacement(0o700|requested, limited, isDirectory), "a third put changes nothing")
+				if requested&^existing == 0 {
+					require.Equal(t, 0o700|requested, limited)
+				}
+			}
+		}
+	}
+	require.EqualValues(t, 0o750, LimitReplacement[uint32](0o755, 0o640, false), "a script becomes executable")
+	require.EqualValues(t, 0o660, LimitReplacement[uint32](0o644, 0o660, false), "the group still writes")
+}

@@ -118,17 +118,31 @@ func (r *reader) GetTree(entry Entry) (Tree, error) {
 	}, nil
 }
 
+// directoryLocation is a result of getDirectoryPath.
+type directoryLocation struct {
+	top  DirectoryID
+	path string
+}
+
 // getDirectoryPath returns the parentless directory above a directory, and the path from there.
 func (r *reader) getDirectoryPath(id DirectoryID) (top DirectoryID, path string, err error) {
 	if id <= lastReservedDirectory {
 		return id, rootPath, nil
 	}
+	if cached, isCached := r.directoryLocations.Load(id); isCached {
+		location := cached.(directoryLocation)
+		return location.top, location.path, nil
+	}
 	directory, err := r.getDirectory(id)
+	if err == nil {
+		top, path, err = r.getDirectoryPath(directory.parent)
+	}
 	if err != nil {
 		return 0, "", err
 	}
-	top, path, err = r.getDirectoryPath(directory.parent)
-	return top, joinPath(path, directory.name), err
+	path = joinPath(path, directory.name)
+	r.directoryLocations.Store(id, directoryLocation{top, path})
+	return top, path, nil
 }
 
 // treeChange is what a command has changed directly in one directory. It is added to
@@ -171,24 +185,46 @@ func (t *transaction) readDirectory(id DirectoryID) (*Directory, error) {
 	return t.getDirectory(id)
 }
 
-// propagateChanges applies the collected changes, one level at a time. What reaches
-// the root is charged to the users, and what reaches a hidden directory counts as free.
+// propagateChanges applies the collected changes to each affected directory once, after those of its subdirectories.
 func (t *transaction) propagateChanges() error {
-	for len(t.treeChanges) > 0 {
-		changes := t.treeChanges
-		t.treeChanges = map[DirectoryID]*treeChange{}
-		for id, change := range changes { // the sums and maxima do not depend on the order
-			directory, err := t.editDirectory(id)
+	var order []DirectoryID // each after its parent
+	isOrdered := map[DirectoryID]bool{0: true}
+	for id := range t.treeChanges { // the sums and maxima do not depend on the order of siblings
+		start := len(order)
+		for !isOrdered[id] {
+			directory, err := t.getDirectory(id)
 			if err != nil {
 				return err
 			}
-			directory.applyChange(change, t.revision)
-			if id > lastReservedDirectory {
-				t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
-			} else {
-				t.chargeSummary(change.summary, id == rootDirectory)
-			}
+			order, isOrdered[id], id = append(order, id), true, directory.parent
 		}
+		slices.Reverse(order[start:])
+	}
+	for _, id := range slices.Backward(order) {
+		if err := t.passChangeToParent(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passChangeToParent applies one directory's collected change. What reaches the
+// root is charged to the users, and what reaches a hidden directory counts as free.
+func (t *transaction) passChangeToParent(id DirectoryID) error {
+	change := t.treeChanges[id]
+	if change == nil {
+		return nil
+	}
+	directory, err := t.editDirectory(id)
+	if err != nil {
+		return err
+	}
+	delete(t.treeChanges, id)
+	directory.applyChange(change, t.revision)
+	if id > lastReservedDirectory {
+		t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
+	} else {
+		t.chargeSummary(change.summary, id == rootDirectory)
 	}
 	return nil
 }

@@ -29,6 +29,10 @@ func (e Entry) getProtection() protection {
 	return protection{e.Owner, e.Group, e.Attributes.GetMode(), e.modePendingFrom}
 }
 
+func (p protection) newDirectory() Entry {
+	return Entry{Owner: p.owner, Group: p.group, Attributes: newDirectoryAttributes(p.mode)}
+}
+
 // getClosedBits returns the bits that an entry with the given group must lack to exclude all whom p excludes.
 func (p protection) getClosedBits(group string) (closedBits uint32) {
 	if p.mode&0o001 == 0 {
@@ -71,14 +75,14 @@ func (t *transaction) isImplied(former protection, protections []protection) (bo
 	if slices.Contains(protections, former) {
 		return true, nil
 	}
-	directory := Entry{Owner: cmp.Or(former.owner, t.caller.GetName()), Group: former.group, Attributes: newDirectoryAttributes(former.mode)}
+	former.owner = cmp.Or(former.owner, t.caller.GetName()) // see listFormat2Ancestors
 	for _, candidate := range protections {
 		openBits := candidate.mode & 0o011
 		if candidate.group == "" {
 			openBits &= 0o001
 		}
 		if candidate.modePendingFrom == 0 && openBits&former.getClosedBits(candidate.group) == 0 {
-			if owner, err := t.getAccessOf(candidate.owner); err != nil || owner.Permits(RightSearch, directory) {
+			if owner, err := t.getAccessOf(candidate.owner); err != nil || owner.Permits(RightSearch, former.newDirectory()) {
 				return true, err
 			}
 		}
@@ -127,6 +131,28 @@ func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
 	return restricted, err
 }
 
+// recordFormerAncestors is called for an upload that goes on, before a directory above its root is moved or removed.
+func (t *transaction) recordFormerAncestors(upload Upload) error {
+	parent, err := t.NewAccess(nil).getParent(Entry{Path: upload.Root})
+	if !parent.IsDirectory() || t.predatesFormat(3) {
+		return err
+	}
+	for _, next := range listProtections(parent.self) {
+		if !slices.Contains(upload.listFormerProtections(), next) {
+			upload.ancestors = append(slices.Clip(upload.ancestors), &pb.Ancestor{Owner: next.owner, Group: next.group, Mode: next.mode})
+			t.writeUpload(upload)
+		}
+	}
+	return nil
+}
+
+func (u Upload) listFormerProtections() (protections []protection) {
+	for _, ancestor := range u.ancestors {
+		protections = append(protections, protection{owner: ancestor.GetOwner(), group: ancestor.GetGroup(), mode: ancestor.GetMode()})
+	}
+	return protections
+}
+
 // savedFile is the update of a SaveFiles command that is being executed. It is zero in any other command.
 type savedFile struct {
 	upload     Upload
@@ -149,8 +175,8 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		return entry, err
 	}
 	var former []protection
-	if (isParentFixed || path == upload.Root) && parent.LinkRevision > Revision(upload.ID) {
-		former = listProtections(decodeAncestors(upload.Root, upload.ancestors)) // they may have been moved or removed
+	if isParentFixed || path == upload.Root {
+		former = upload.listFormerProtections()
 	}
 	if isParentFixed && t.saving.closedBits != 0 {
 		former = append(former, protection{owner: t.caller.GetName(), group: entry.Group, mode: 0o777 &^ t.saving.closedBits})

@@ -69,6 +69,7 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 		t.getTreeChange(moved.parent).add(&treeChange{summary: directory.summary}, 1+len(name)+directory.maxPathLength)
 		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
 		t.changedDirectories[entry.Directory] = directory
+		t.directoryLocations.Clear()
 		clear(t.access.directories)
 	case entry.IsFile():
 		content, err := t.RequireContent(entry.Content)
@@ -98,11 +99,11 @@ func (t *transaction) deleteEntry(entry Entry) error {
 		if err := t.clearAllDirectMarks(entry.Directory); err != nil {
 			return err
 		}
-		if err := t.propagateChanges(); err != nil {
+		if err := t.passChangeToParent(entry.Directory); err != nil {
 			return err
 		}
 		t.changedDirectories[entry.Directory] = nil
-		clear(t.access.directories)
+		delete(t.access.directories, entry.Path)
 	case entry.IsFile():
 		content, err := t.RequireContent(entry.Content)
 		if err != nil {

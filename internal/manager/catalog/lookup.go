@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -117,7 +118,7 @@ func (a *Access) updateDirectory(updated Entry) {
 }
 
 // CheckReadPending rejects a caller who could not list and read the file if it were saved now.
-// Its commit is limited by the file that it replaces and by the directories in which its upload started, so they count too.
+// Its commit is limited by the file that it replaces and by the directories that have left its path, so they count too.
 func (a *Access) CheckReadPending(content Content) error {
 	if a.IsOwner(content.Owner) {
 		return nil
@@ -140,7 +141,7 @@ func (a *Access) CheckReadPending(content Content) error {
 		entry.Group = replaced.Group
 	}
 	if !parent.IsDirectory() || !a.MayRead(parent) || !a.MayRead(entry.placeBelow(parent)) || !a.MayRead(replaced) ||
-		!a.Permits(RightSearch, *decodeAncestors(upload.Root, upload.ancestors)) {
+		slices.ContainsFunc(upload.listFormerProtections(), func(former protection) bool { return !a.Permits(RightSearch, former.newDirectory()) }) {
 		return reject(connect.CodePermissionDenied, "%s may not read content %d, which %s is saving", a.user, content.ID, content.Owner)
 	}
 	return nil
@@ -186,15 +187,6 @@ func (a *Access) DescribeContent(content Content) (string, error) {
 		return fmt.Sprintf("(a file of %s in a private directory)", content.Owner), err
 	}
 	return path, nil
-}
-
-// readAncestors describes the existing directories above the root of a new upload.
-func (t *transaction) readAncestors(root string) ([]*pb.Ancestor, error) {
-	parent, err := t.access.getParent(Entry{Path: root})
-	if !parent.IsDirectory() || t.predatesFormat(3) {
-		return nil, ignoreRefusal(err)
-	}
-	return encodeAncestors(parent.self), nil
 }
 
 // encodeAncestors describes a directory and those above it.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,9 @@ import (
 // maxMergedEntries bounds the work of a move into an existing directory, whose entries move one by one.
 // A subdirectory that only the source has counts as one entry, whatever its size.
 const maxMergedEntries = 1 << 15
+
+// levelsPerMergedEntry is the number of ancestors whose update costs as much as one more merged entry.
+const levelsPerMergedEntry = 32
 
 func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error) {
 	source, err := t.access.RequireEntry(string(request.GetSource()))
@@ -121,8 +125,11 @@ func (m *treeMover) mergeDirectory(source, destination Entry) error {
 	mode := source.Attributes.GetMode()
 	for child, err := range m.scanChildren(source.withMode(mode&^(^mode>>2&0o011)).withParent(source.above), "") {
 		m.mergedCount++
+		if !m.predatesFormat(3) {
+			m.mergedCount += (strings.Count(source.Path, "/") + strings.Count(destination.Path, "/")) / levelsPerMergedEntry
+		}
 		if m.mergedCount > maxMergedEntries {
-			return reject(connect.CodeFailedPrecondition, "%q exists, and a move merges at most %d entries into existing directories", destination.Path, maxMergedEntries)
+			return reject(connect.CodeFailedPrecondition, "%q exists, and a move merges at most %d entries into existing directories, or fewer in a deep tree", destination.Path, maxMergedEntries)
 		}
 		if err == nil {
 			err = m.access.Check(RightUnlink, child)

@@ -82,6 +82,7 @@ func (s *fileSaver) renameEntry(oldPath, newPath string) error {
 			return err
 		}
 	}
+	s.writeTombstone(source)
 	return cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(source, destination))
 }
 

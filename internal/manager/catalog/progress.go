@@ -164,14 +164,18 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 		return err
 	}
 	for upload, err := range t.ScanUploads() {
+		isAffected := false
 		if err == nil && upload.isTree() {
-			isAffected := directory.summary.marks[upload.ID] > 0
+			isAffected = directory.summary.marks[upload.ID] > 0
 			if !isAffected && exnode.IsWithin(upload.Root, root.Path) {
 				_, isAffected, err = t.GetEntry(upload.Root)
 			}
 			if isAffected {
 				err = t.abortUpload(upload)
 			}
+		}
+		if err == nil && !isAffected && exnode.IsWithin(upload.Root, root.Path) {
+			err = t.recordFormerAncestors(upload)
 		}
 		if err != nil {
 			return err

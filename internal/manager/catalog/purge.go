@@ -3,7 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -82,7 +84,76 @@ func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes 
 	}
 }
 
+// TrashSpace is the depot space that an item of the trash occupies.
+type TrashSpace struct {
+	ID          TrashID
+	BytesBySite map[exnode.Site]int64
+}
+
+// ScanTrashSpace iterates over all items in order of age. It reads every extent of each item that it yields.
+func (r *reader) ScanTrashSpace() Scan[TrashSpace] {
+	measured := map[TrashID]map[exnode.Site]int64{} // by earlier iterations
+	return func(yield func(TrashSpace, error) bool) {
+		for item, err := range r.scanOldestTrash() {
+			if err == nil && measured[item.ID] == nil {
+				measured[item.ID], err = r.sumReplicaBytes(item.Entry)
+			}
+			if !yield(TrashSpace{item.ID, measured[item.ID]}, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (r *reader) sumReplicaBytes(root Entry) (map[exnode.Site]int64, error) {
+	bytesBySite := map[exnode.Site]int64{}
+	for file, err := range r.NewAccess(nil).ScanFiles(root, "") {
+		if err != nil {
+			return nil, err
+		}
+		for extent, err := range r.ScanExtents(file.ID, 0) {
+			if err != nil {
+				return nil, err
+			}
+			for _, replica := range extent.Replicas {
+				bytesBySite[r.depots.rows[replica.Depot-1].Site] += extent.Length
+			}
+		}
+	}
+	return bytesBySite, nil
+}
+
+// PurgeTrashItems purges those of the items that are still in the trash. The collector frees the allocations.
+func (c *Catalog) PurgeTrashItems(ctx context.Context, ids []TrashID) error {
+	for batch := range slices.Chunk(ids, BatchLimit) {
+		command := &pb.PurgeTrashCommand{}
+		for _, id := range batch {
+			command.Ids = append(command.Ids, uint64(id))
+		}
+		if _, err := c.Propose(ctx, &pb.Command{Operation: &pb.Command_PurgeTrash{PurgeTrash: command}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) purgeTrashItemByID(id TrashID) error {
+	if _, found, err := t.getChild(newRootEntry(trashDirectory), id.getName(), false); !found {
+		return err
+	}
+	item, err := t.requireTrashItem(id.getName())
+	if err != nil {
+		return err
+	}
+	return t.purgeTrashItem(item)
+}
+
 func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashResult, error) {
+	for _, id := range command.GetIds() {
+		if err := t.purgeTrashItemByID(TrashID(id)); err != nil {
+			return nil, err
+		}
+	}
 	trash, err := t.editDirectory(trashDirectory)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"sync"
 
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -12,6 +13,7 @@ import (
 type reader struct {
 	rows rowstore.Reader
 	state
+	directoryLocations sync.Map // caches getDirectoryPath, by DirectoryID
 
 	// Only a transaction has these.
 	changedDirectories map[DirectoryID]*Directory // nil for one that has been deleted

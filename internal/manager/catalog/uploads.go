@@ -49,7 +49,7 @@ type Upload struct {
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
 	WriterSite        exnode.Site
 
-	ancestors []*pb.Ancestor // those of Root that existed when the upload was first opened
+	ancestors []*pb.Ancestor // the private directories that were above Root when one was moved or removed
 }
 
 // IsResumable reports whether another client can continue the upload.
@@ -194,9 +194,6 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	}
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
-	}
-	if upload.ancestors, err = t.readAncestors(upload.Root); err != nil {
-		return nil, err
 	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {

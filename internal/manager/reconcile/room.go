@@ -66,9 +66,9 @@ func (t *shortageTable) readResults(sites []exnode.Site) (shortages []shortage, 
 type roomMaker struct {
 	*dispatcher
 	purger trashPurger
-	// stuckExcess is the depots above their capacity from which the last pass could displace nothing.
-	stuckExcess []shortage
-	entries     map[catalog.ExtentID][]runningDisplacement
+	// stuckShortages are those of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
+	stuckShortages []shortage
+	entries        map[catalog.ExtentID][]runningDisplacement
 	// finished displacements have delisted their replica, but its depot may not have reported the space yet.
 	finished      []runningDisplacement
 	reservedSites []exnode.Site
@@ -108,7 +108,9 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 		planner.running[id] = true
 	}
 	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
-	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(shortages, m.stuckExcess))
+	essential := slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return !next.isEssential })
+	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(essential, m.stuckShortages))
+	m.stuckShortages = nil // only a new plan proves that they remain
 	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0
 	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.restUntil)) && (hasChanged || startedAt.After(m.idleUntil)) {
 		if m.wasStuck {
@@ -121,7 +123,9 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 			m.config.Logger.Info("making room for repair", "new_displacements", len(planner.planned), "running_displacements", len(m.entries), "duration", duration)
 		}
 		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
-		m.stuckExcess = listStuckExcess(current.space, len(m.entries)+len(m.finished)+len(planner.planned))
+		if len(m.entries)+len(m.finished)+len(planner.planned) == 0 {
+			m.stuckShortages = append(listExcesses(current.space), shortages[len(essential):]...)
+		}
 	}
 
 	expiresAt := time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/displacementTimeoutDivisor))
@@ -145,11 +149,11 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 	return cmp.Or(candidates.err, purgeErr)
 }
 
-// listStuckExcess describes the depots above their capacity as shortages, unless displacements are running.
-func listStuckExcess(space *spaceMap, displacementCount int) (shortages []shortage) {
+// listExcesses describes the depots above their capacity as shortages.
+func listExcesses(space *spaceMap) (shortages []shortage) {
 	for _, depot := range space.listDepots(space.sites) {
-		if depot.freeBytes < 0 && displacementCount == 0 {
-			shortages = append(shortages, shortage{sites: []exnode.Site{depot.site}, missingBytes: -depot.freeBytes})
+		if depot.freeBytes < 0 {
+			shortages = append(shortages, shortage{sites: []exnode.Site{depot.site}, isEssential: true, missingBytes: -depot.freeBytes})
 		}
 	}
 	return shortages

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -54,4 +56,46 @@ func TestShortageThatOutgrowsAPurgeDoesNotWaitForIt(t *testing.T) {
 	require.True(t, isPending(1))
 	require.True(t, isPending(1))
 	require.False(t, isPending(1<<20))
+}
+
+// purgeAndListTrash runs one pass, and returns the paths of the items that are left.
+func (f *fixture) purgeAndListTrash(t *testing.T, shortages ...shortage) (paths []string) {
+	current, purger := newDispatcher(f.reconciler).newSnapshot(f.Catalog.GetView()), trashPurger{Reconciler: f.reconciler}
+	defer current.Close()
+	_, err := purger.purgeForSpace(t.Context(), current, shortages)
+	require.NoError(t, err)
+	for item, err := range f.Catalog.GetView().ScanTrash("/", "") {
+		require.NoError(t, err)
+		paths = append(paths, item.Entry.Path)
+	}
+	return paths
+}
+
+func TestOnlyTrashThatFreesTheMissingSpaceIsPurged(t *testing.T) {
+	f := newFixture(t, 4)
+	f.SaveFile("/a-elsewhere", 1, 1, 2, 3)
+	f.SaveFile("/b-older", 1, 2, 3, 4)
+	f.SaveFile("/c-newer", 1, 2, 3, 4)
+	paths := []string{"/a-elsewhere", "/b-older", "/c-newer"}
+	for _, path := range paths {
+		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
+	}
+	sites := []exnode.Site{f.Catalog.GetView().Depots().List()[3].Site}
+	require.Equal(t, paths, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1 << 30}), "the pin would still not fit")
+	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1}))
+	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1 << 30, isEssential: true}), "any repair is worth a purge")
+}
+
+func TestBytesInFlightCountOnceAgainstTheTrash(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SaveFile("/removed", 1, 1, 2, 3)
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
+	freeBytes := f.Depots[1].GetStatus().FreeBytes
+	_, err := f.Catalog.OpenUpload(t.Context(), &pb.OpenUploadRequest{Root: []byte("/open"), RemainingBytes: freeBytes * 6 / 10}, freeBytes)
+	require.NoError(t, err)
+	for number := catalog.DepotNumber(1); number <= 3; number++ {
+		f.fillDepot(number, freeBytes/2)
+		f.SendHeartbeat(number)
+	}
+	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash(t))
 }

@@ -2651,7 +2651,7 @@ type TrashRecord struct {
 	RemovalTime     int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
 	Overwritten     bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
-	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal
+	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
 	SavedRevision   uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2743,7 +2743,7 @@ func (x *TrashRecord) GetSavedRevision() uint64 {
 	return 0
 }
 
-// Ancestor is a directory above a path. A list of them starts below the root directory.
+// Ancestor is a directory above a path.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -2970,7 +2970,7 @@ type UploadRecord struct {
 	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
-	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // those of root that existed when the upload was first opened
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }

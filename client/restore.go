@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
+)
+
+// maxConcurrentRestores lets the items of a tree share rounds of consensus.
+const maxConcurrentRestores = 64
+
+// RestoreOptions selects what [Client.Restore] brings back, and where.
+type RestoreOptions struct {
+	// Destination, if set, replaces the path that the entry had.
+	Destination string
+	// ID, if set, selects that item instead of the latest.
+	ID TrashID
+}
+
+// Restore brings back the latest file or tree that was removed from, or overwritten at, remotePath, even from
+// inside a removed tree. It recreates missing parents as they were, and fails with [ErrPrecondition] instead of overwriting.
+//
+// That is atomic, except for a tree that was removed file by file, as S3 clients do. It returns
+// file by file, and if some cannot be restored, the others still are.
+func (c *Client) Restore(ctx context.Context, remotePath string, options RestoreOptions) (TreeSize, error) {
+	root, err := cleanPath(remotePath)
+	if err != nil {
+		return TreeSize{}, err
+	}
+	destination, err := cleanPath(cmp.Or(options.Destination, root))
+	var parts []TrashItem
+	restorer := treeRestorer{Client: c, root: root, destination: destination}
+	if err == nil && options.ID == 0 {
+		parts, restorer.total.KeptItems, err = c.listRemovedParts(ctx, root)
+	}
+	if err == nil && len(parts) == 0 {
+		err = restorer.restoreItem(ctx, root, options.ID)
+	} else if err == nil {
+		err = restorer.restoreParts(ctx, parts)
+	}
+	return restorer.total, classifyError(err)
+}
+
+// listRemovedParts returns the items of the tree at root if that was last removed piece by piece, and counts the older ones.
+func (c *Client) listRemovedParts(ctx context.Context, root string) (parts []TrashItem, olderCount int64, err error) {
+	var items []TrashItem
+	var lastWhole, lastPart TrashID
+	for item, err := range c.ListTrash(ctx, root) {
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case item.Path == root && !item.isEmptyDirectory():
+			lastWhole = max(lastWhole, item.ID)
+		case item.WasOverwritten:
+			continue
+		case item.Path != root:
+			lastPart = max(lastPart, item.ID)
+		}
+		items = append(items, item)
+	}
+	if lastPart <= lastWhole {
+		return nil, 0, nil
+	}
+	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it
+		if current, err := c.Stat(ctx, root); err != nil && !errors.Is(err, ErrNotFound) || current.Tree.Bytes+current.Size > 0 {
+			return nil, 0, err
+		}
+	}
+	parts = selectLastRemoval(items)
+	return parts, int64(len(items) - len(parts)), nil
+}
+
+// selectLastRemoval returns the items that were removed after the last of them was saved. They all
+// existed at that moment, so no two have the same path, and none belongs to an earlier tree at those paths.
+func selectLastRemoval(items []TrashItem) []TrashItem {
+	var lastSaved uint64
+	for _, item := range items {
+		if item.Type != exnode.TypeDirectory { // a gateway changes a directory just before it removes it
+			lastSaved = max(lastSaved, item.savedRevision)
+		}
+	}
+	latest := map[string]TrashItem{}
+	for _, item := range items {
+		if item.removedRevision > lastSaved && item.ID > latest[item.Path].ID {
+			latest[item.Path] = item
+		}
+	}
+	return slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
+}
+
+func (i TrashItem) isEmptyDirectory() bool {
+	return i.Type == exnode.TypeDirectory && i.Tree.Files+i.Tree.Directories == 0
+}
+
+// treeRestorer restores items that were at or below root to the same relative paths at destination.
+type treeRestorer struct {
+	*Client
+	root, destination string
+
+	mutex sync.Mutex // guards total
+	total TreeSize
+}
+
+func (r *treeRestorer) restoreItem(ctx context.Context, formerPath string, id TrashID) error {
+	relativePath := strings.TrimPrefix(formerPath, strings.TrimSuffix(r.root, "/"))
+	response, err := r.files.RestoreTrash(ctx, &pb.RestoreTrashRequest{
+		RequestId: managerclient.NewRequestID(), Path: []byte(formerPath), Id: uint64(id),
+		Destination: []byte(path.Join(r.destination, relativePath)), Depth: uint32(strings.Count(relativePath, "/")),
+	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.total.Entries += response.GetEntries()
+	r.total.Bytes += response.GetBytes()
+	r.total.RestrictedEntries += response.GetRestrictedEntries()
+	return err
+}
+
+// restoreParts takes items in order of path. It restores each directory before it starts on later items.
+func (r *treeRestorer) restoreParts(ctx context.Context, parts []TrashItem) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRestores)
+	failures := make([]error, len(parts))
+	for index, part := range parts {
+		done := make(chan struct{})
+		group.Go(func() error {
+			defer close(done)
+			switch err := r.restoreItem(ctx, part.Path, part.ID); {
+			case connect.CodeOf(err) == connect.CodeUnavailable:
+				return err // the others would each wait for the timeout too
+			case connect.CodeOf(err) != connect.CodeAlreadyExists || !part.isEmptyDirectory():
+				failures[index] = err
+			}
+			return nil
+		})
+		if part.Type == exnode.TypeDirectory {
+			<-done
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return fmt.Errorf("restored only %d of the %d items of %q: %w", len(parts)-len(failures), len(parts), r.root, classifyError(failures[0]))
+	}
+	return nil
+}

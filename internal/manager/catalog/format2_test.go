@@ -1,0 +1,61 @@
+package catalog_test
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// The second release wrote the fixture: logs of random commands by several users, each
+// followed by its result, and a snapshot of the state at the end of each log.
+func TestFormat2CommandsHaveTheirReleasedEffect(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/format2-logs.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	names, err := fs.Glob(archive, "*.log")
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		log, logErr := fs.ReadFile(archive, name)
+		snapshot, err := fs.ReadFile(archive, name+".snapshot")
+		require.NoError(t, errors.Join(logErr, err))
+		replayed := catalogtest.New(t)
+		for reader := bufio.NewReader(bytes.NewReader(log)); ; {
+			command, expected := &pb.Command{}, &pb.CommandResult{}
+			if err = protodelim.UnmarshalFrom(reader, command); errors.Is(err, io.EOF) {
+				break
+			}
+			require.NoError(t, errors.Join(err, protodelim.UnmarshalFrom(reader, expected)))
+			encoded, err := proto.Marshal(command)
+			require.NoError(t, err)
+			applied, err := replayed.Log.Propose(t.Context(), encoded)
+			require.NoError(t, err)
+			actual := applied.Value.(*pb.CommandResult)
+			actual.ErrorMessage = expected.GetErrorMessage()
+			require.True(t, proto.Equal(expected, actual), "%s: %v gave %v, expected %v", name, command, actual, expected)
+		}
+		require.Equal(t, describeNamespace(t, restoreSnapshot(t, snapshot)), describeNamespace(t, replayed), name)
+	}
+}
+
+func describeNamespace(t *testing.T, fixture *catalogtest.Fixture) (rows [][]any) {
+	view := fixture.GetView()
+	checkInvariants(t, view)
+	hidden, err := view.ListHiddenEntries()
+	require.NoError(t, err)
+	for _, entry := range append(listEntries(t, view), hidden...) {
+		rows = append(rows, []any{entry.Path, entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content, entry.Revision})
+	}
+	return rows
+}
