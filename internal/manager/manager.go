@@ -193,6 +193,8 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 		m.referrer.Run,
 		m.disk.Run,
 		func(ctx context.Context) { m.recoverStorage(ctx, config) },
+		func(ctx context.Context) { m.runDigestComparison(ctx, config) },
+		m.runRowVerification,
 		m.recoverer.Run,
 		metrics.Run,
 	} {

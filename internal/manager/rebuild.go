@@ -18,7 +18,7 @@ import (
 type RebuildOptions struct {
 	// Backup, if set, replaces the manager's own copy of the catalog.
 	Backup io.ReadSeeker
-	// Force rebuilds the group even if a better copy of the catalog exists.
+	// Force rebuilds the group even if a better copy of the catalog exists, or this one does not match its digest.
 	Force bool
 	// Timeout limits the wait for each other manager's status.
 	Timeout time.Duration
@@ -27,7 +27,7 @@ type RebuildOptions struct {
 // RebuildGroup makes a stopped manager the only voter, and its catalog the one
 // that replaces every other manager's.
 func RebuildGroup(ctx context.Context, config Config, options RebuildOptions) error {
-	return withStoppedManager(config, func(node consensus.Config, store *catalog.Store) error {
+	return withStoppedManager(config, options.Force, func(node consensus.Config, store *catalog.Store) error {
 		own, err := consensus.ReadStatus(node)
 		if err != nil {
 			return err

@@ -110,8 +110,10 @@ func (c Config) buildConsensusConfig(store *catalog.Store, registerer prometheus
 }
 
 // withStoppedManager runs an offline operation on the data directory of a manager that is not running.
-func withStoppedManager(config Config, operation func(consensus.Config, *catalog.Store) error) error {
-	store, err := catalog.OpenStore(config.buildStoreConfig(nil))
+func withStoppedManager(config Config, ignoreDigest bool, operation func(consensus.Config, *catalog.Store) error) error {
+	storeConfig := config.buildStoreConfig(nil)
+	storeConfig.IgnoreDigest = ignoreDigest
+	store, err := catalog.OpenStore(storeConfig)
 	if err != nil {
 		return err
 	}
@@ -122,7 +124,7 @@ func withStoppedManager(config Config, operation func(consensus.Config, *catalog
 // member and with the given admins. It does not leave the manager running.
 func Bootstrap(config Config, settings *pb.Settings, admins ...identity.Identity) error {
 	config.logger = slog.New(slog.DiscardHandler)
-	if err := withStoppedManager(config, func(node consensus.Config, _ *catalog.Store) error { return consensus.Bootstrap(node) }); err != nil {
+	if err := withStoppedManager(config, false, func(node consensus.Config, _ *catalog.Store) error { return consensus.Bootstrap(node) }); err != nil {
 		return err
 	}
 	stored, err := openStorage(config, nil)

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/failstop"
@@ -36,7 +34,7 @@ func (c Config) handleFault(err error) {
 		return
 	}
 	kind := failstop.Unwritable
-	if pebble.IsCorruptionError(err) {
+	if failstop.IsDamage(err) {
 		kind = failstop.Damaged
 	} else if !failstop.IsDiskError(err) {
 		return

@@ -134,34 +134,48 @@ func TestFloodOfEntriesIsRefusedBeforeManagersDisksFill(t *testing.T) {
 	requireMarkerFile(t, c, "/kept")
 }
 
-func TestManagerWithAFlippedBitIsRebuiltFromTheOthers(t *testing.T) {
+func TestManagerWithADamagedFileIsRebuiltFromTheOthers(t *testing.T) {
 	t.Parallel()
 	const linkCount = 300
-	c := harness.StartCluster(t, localcluster.Options{})
-	manager := c.Managers()[0]
+	c := harness.StartCluster(t, localcluster.Options{Sites: 4, Managers: 4})
 	c.MustRun("put", createSymlinks(t, "links", linkCount), "/links")
-	c.Stop(manager)
-	c.Start(manager) // which writes the catalog to a table
-	c.Stop(manager)
-	paths, err := filepath.Glob(filepath.Join(manager.DataDirectory(), "catalog", "*.sst"))
-	require.NoError(t, err)
-	readTable := func(path string) []byte {
+	readFile := func(path string) []byte {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		return content
 	}
-	path := slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(len(readTable(a)), len(readTable(b))) })
-	content := readTable(path)
-	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	c.Start(manager)
-
-	harness.WaitUntil(t, "the manager is rebuilt", func() bool {
-		require.Equal(t, linkCount, strings.Count(c.AdminAt(manager.Site).MustRun("ls", "--json", "/links").Stdout, "\n"))
-		return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced")
-	})
-	waitForVoters(t, c, c.Managers())
-	c.Wipe(c.Managers()[1:]...) // only the rebuilt copy is left
-	c.Start(c.Managers()[1:]...)
-	require.Equal(t, linkCount, strings.Count(c.MustRun("ls", "--json", "/links").Stdout, "\n"))
+	flipBit := func(path string, offset int) error {
+		content := readFile(path)
+		content[offset] ^= 1
+		return os.WriteFile(path, content, 0o600)
+	}
+	for index, damage := range []struct {
+		pattern string
+		apply   func(paths []string) error
+	}{
+		{"MANIFEST-*", func(paths []string) error { return flipBit(slices.Max(paths), len(readFile(slices.Max(paths)))-1) }},
+		{"marker.manifest.*", func(paths []string) error { return os.Remove(paths[0]) }},
+		{"MANIFEST-*", func(paths []string) error { return os.Remove(slices.Max(paths)) }},
+		{"*.sst", func(paths []string) error {
+			path := slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(len(readFile(a)), len(readFile(b))) })
+			return flipBit(path, len(readFile(path))/2)
+		}},
+	} {
+		manager := c.Managers()[index]
+		c.Stop(manager)
+		c.Start(manager) // which writes the catalog to a table
+		putMarkerFile(c, fmt.Sprint("/after-the-table-", index))
+		waitForVoters(t, c, c.Managers())
+		c.Stop(manager)
+		paths, err := filepath.Glob(filepath.Join(manager.DataDirectory(), "catalog", damage.pattern))
+		require.NoError(t, err)
+		require.NoError(t, damage.apply(paths))
+		c.Start(manager)
+		harness.WaitUntil(t, "the manager is rebuilt after damage to "+damage.pattern, func() bool {
+			require.Equal(t, linkCount, strings.Count(c.AdminAt(manager.Site).MustRun("ls", "--json", "/links").Stdout, "\n"))
+			return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced")
+		})
+		waitForVoters(t, c, c.Managers())
+	}
+	require.Equal(t, linkCount, strings.Count(c.MustRun("ls", "--json", "/links").Stdout, "\n"), "every copy is a rebuilt one")
 }

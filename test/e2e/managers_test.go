@@ -102,22 +102,3 @@ func TestManagerRecoverAfterLostMajority(t *testing.T) {
 	c.MustRun("catalog", "release")
 	require.NotContains(t, c.MustRun("status").Stdout, "catalog release")
 }
-
-func TestManagerWithDamagedDataNamesTheRemedy(t *testing.T) {
-	t.Parallel()
-	c := harness.StartCluster(t, localcluster.Options{})
-	putMarkerFile(c, "/before")
-	manager := c.Managers()[0]
-	c.Stop(manager)
-	manifests, err := filepath.Glob(filepath.Join(manager.DataDirectory(), "catalog", "MANIFEST-*"))
-	require.NoError(t, err)
-	for _, manifest := range manifests {
-		require.NoError(t, os.Remove(manifest))
-	}
-	require.ErrorContains(t, c.Cluster.Start(t.Context(), manager), "move it aside")
-
-	require.NoError(t, os.Rename(manager.DataDirectory(), manager.DataDirectory()+".damaged"))
-	c.Start(manager)
-	waitForManagers(t, c, len(c.Managers()))
-	requireMarkerFile(t, c, "/before")
-}

@@ -33,7 +33,7 @@ var layers = []layer{
 	{"policy", []string{"link", "placement", "manager/admission"}, []string{"base"}},
 	{"depot protocol", []string{"depot/depotclient", "depot/wire", "depot/chunk", "depot/compression", "depot/depoterr", "fetch"}, []string{"base", "policy"}},
 	{"depot", []string{"depot"}, []string{"base", "policy", "depot protocol"}},
-	{"consensus", []string{"manager/consensus"}, []string{"base"}},
+	{"consensus", []string{"manager/consensus", "manager/failstop"}, []string{"base"}},
 	{"catalog", []string{"manager/catalog"}, []string{"base", "policy", "consensus"}},
 	{"manager", []string{"manager"}, []string{"base", "policy", "depot protocol", "consensus", "catalog"}},
 	{"transfer", []string{"transfer"}, []string{"base", "policy", "depot protocol"}},

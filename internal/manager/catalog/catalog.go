@@ -130,7 +130,7 @@ func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 }
 
 // OpenStaleView is [Catalog.OpenLocalView] on behalf of the authenticated peer
-// of ctx. It fails if the view includes that peer's revocation, and waits for a migration to end.
+// of ctx. It fails if the view includes that peer's revocation, and waits until the rows are migrated and verified.
 func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 	view := c.store.OpenView()
 	for ; view.isMigrating; view = c.store.OpenView() {
@@ -140,6 +140,10 @@ func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 		case <-ctx.Done():
 			return nil, wrapUnavailable(fmt.Errorf("migrating to format %d: %w", FormatVersion, ctx.Err()))
 		}
+	}
+	if err := view.verification.waitForResult(ctx); err != nil {
+		view.Close()
+		return nil, wrapUnavailable(err)
 	}
 	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
 		view.Close()

@@ -137,7 +137,7 @@ func (t *transaction) insertExtent(content *Content, extent Extent) {
 	for _, replica := range extent.Replicas {
 		t.indexReplica(extent, replica)
 	}
-	t.setRow(newKey(tableExtent).withExtent(extent.ExtentID), extent.encode())
+	t.setNewRow(newKey(tableExtent).withExtent(extent.ExtentID), extent.encode())
 	t.counters.Extents++
 	t.insertedBytes += extent.Length
 	content.Size += extent.Length
@@ -156,11 +156,11 @@ func (t *transaction) deleteExtent(extent Extent) {
 }
 
 func (t *transaction) indexReplica(extent Extent, replica Replica) {
-	t.setRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
+	t.setNewRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
 	t.countReplica(replica, extent.Length, 1)
 }
 
 func (t *transaction) unindexReplica(extent Extent, replica Replica) {
-	t.deleteRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}))
+	t.deleteKnownRow(encodeIndexKey(replica.Depot, IndexRow{extent.ExtentID, replica.Key}), nil)
 	t.countReplica(replica, extent.Length, -1)
 }

@@ -49,7 +49,7 @@ func (t *transaction) prefetchFileKeys(upload Upload, updates []*pb.FileUpdate) 
 	)
 }
 
-// prefetchEntryKeys covers the updates whose directories exist, and all directories that the command creates.
+// prefetchEntryKeys covers the updates whose directories exist, and all directories and contents that the command creates.
 func (t *transaction) prefetchEntryKeys(updates []*pb.FileUpdate) error {
 	if len(updates) < minPrefetchLookups {
 		return nil
@@ -74,6 +74,9 @@ func (t *transaction) prefetchEntryKeys(updates []*pb.FileUpdate) error {
 	}
 	newKeys := rowstore.WithPrefix(newKey(tableEntry)).StartAt(encodeEntryKey(max(t.lastDirectory, lastReservedDirectory)+1, ""))
 	t.rows.AssumeEmpty(newKeys)
+	for _, table := range []byte{tableContent, tableUnsettled} {
+		t.rows.AssumeEmpty(rowstore.WithPrefix(newKey(table)).StartAt(newKey(table).withContent(t.lastContent + 1)))
+	}
 	if len(keys) == 0 {
 		return nil
 	}

@@ -11,10 +11,13 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-type snapshot struct{ view *View }
+type snapshot struct {
+	store *Store
+	view  *View
+}
 
 // Snapshot implements [consensus.StateMachine].
-func (s *Store) Snapshot() (consensus.Snapshot, error) { return snapshot{s.OpenView()}, nil }
+func (s *Store) Snapshot() (consensus.Snapshot, error) { return snapshot{s, s.OpenView()}, nil }
 
 func (s snapshot) AppliedIndex() uint64 { return uint64(s.view.revision) }
 
@@ -23,8 +26,14 @@ func (s snapshot) Close() error {
 	return nil
 }
 
+// WriteTo fails if the rows do not match their digest, so that damage reaches no other manager and no backup.
 func (s snapshot) WriteTo(destination io.Writer) (int64, error) {
-	return rowstore.WriteSnapshot(&s.view.rows, destination)
+	var scanned rowstore.Digest
+	byteCount, err := rowstore.WriteSnapshot(&s.view.rows, destination, &scanned)
+	if err == nil && s.view.digest != nil {
+		err = s.view.digest.CheckTables(&scanned, listDigestedTables())
+	}
+	return byteCount, s.store.reportDamage(err)
 }
 
 // VerifySnapshot fails if a snapshot is truncated or damaged.
@@ -52,7 +61,7 @@ func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
 // Restore implements [consensus.StateMachine].
 func (s *Store) Restore(source io.Reader) error {
 	temporaryDirectory := s.config.FileSystem.PathJoin(s.config.Directory, "restore")
-	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopMigration); err != nil {
+	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopBackgroundWork); err != nil {
 		return fmt.Errorf("restore catalog: %w", err)
 	}
 	return s.reloadState()

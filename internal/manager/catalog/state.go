@@ -78,6 +78,8 @@ type state struct {
 	depotUsage    []DepotUsage // at the depot's number minus one
 	ledger        ledger       // its maps are replaced, never modified
 	uploadRows    []uploadRow  // in order of ID; replaced, never modified
+	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
+	digest *rowstore.Digest
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
@@ -108,6 +110,7 @@ func (s *state) predatesFormat(format uint32) bool { return s.commandFormat < fo
 
 func (s *state) encodeRecord() *pb.StateRecord {
 	return &pb.StateRecord{
+		RowDigest:       s.digest.Encode(),
 		FormatVersion:   s.format,
 		CommandFormat:   s.commandFormat,
 		IsMigrating:     s.isMigrating,
@@ -130,6 +133,7 @@ func (r *reader) loadState() error {
 	r.state = state{settings: DefaultSettings, depots: newDepotTable(), format: 2}
 	record, found, err := rowstore.Get(&r.rows, newKey(tableState), rowstore.DecodeMessage[pb.StateRecord])
 	if !found {
+		r.digest = &rowstore.Digest{} // no other row may exist either
 		return err
 	}
 	if r.format = record.GetFormatVersion(); r.format < 1 || r.format > FormatVersion {
@@ -143,6 +147,9 @@ func (r *reader) loadState() error {
 	r.lastContent = exnode.ContentID(record.GetLastContentId())
 	r.counters = Counters{Files: record.GetFileCount(), Bytes: record.GetFileBytes(), Extents: record.GetExtentCount()}
 	r.ledger, r.lastUnsettled = decodeLedger(record.GetLedger()), r.revision
+	if r.digest, err = rowstore.DecodeDigest(record.GetRowDigest()); err != nil {
+		return err
+	}
 	return cmp.Or(r.loadDepots(), r.loadUploadRows())
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,8 @@ import (
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/manager/consensus"
+	"github.com/suvela/depotfs/internal/manager/failstop"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 // StoreConfig holds the parameters of a Store. Only Directory is required.
@@ -25,6 +28,8 @@ type StoreConfig struct {
 	// ReadOnly opens an existing catalog without any write, so that a manager
 	// whose disk is full can renew leases from it.
 	ReadOnly bool
+	// IgnoreDigest accepts the rows as they are, and computes their digest anew. It salvages a damaged last copy.
+	IgnoreDigest bool
 	// OnCorruption is called by any goroutine that reads a damaged table. If it
 	// returns, the read fails. If it is nil, the read panics.
 	OnCorruption func(error)
@@ -48,15 +53,17 @@ type Store struct {
 	readLeases readlease.Table
 	pacer      bulkPacer
 
-	// Only Apply, Restore and a migration use these, and they never run concurrently.
-	migration *migration
-	state     state
-	changeLog changeLog
+	// Only Apply, Restore, a migration and a verification use these, and they never run concurrently.
+	migration    *migration
+	verification *verification
+	state        state
+	changeLog    changeLog
 
-	// mutex guards latest. It is never held during I/O, so a stalled write
+	// mutex guards the fields below. It is never held during I/O, so a stalled write
 	// cannot delay a reader such as lease renewal.
-	mutex  sync.Mutex
-	latest *View
+	mutex       sync.Mutex
+	latest      *View
+	checkpoints []*pb.CatalogCheckpoint
 }
 
 var _ consensus.StateMachine = (*Store)(nil)
@@ -65,7 +72,7 @@ var _ consensus.StateMachine = (*Store)(nil)
 func OpenStore(config StoreConfig) (*Store, error) {
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
 	options := newPebbleOptions(config)
-	db, err := pebble.Open(config.Directory, options)
+	db, err := failstop.OpenDatabase(config.Directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open catalog in %s: %w", config.Directory, err)
 	}
@@ -79,7 +86,7 @@ func OpenStore(config StoreConfig) (*Store, error) {
 
 // Close closes the database. Every view must be closed first.
 func (s *Store) Close() error {
-	s.stopMigration()
+	s.stopBackgroundWork()
 	s.latest.Close()
 	return s.db.Close()
 }
@@ -101,7 +108,7 @@ func (s *Store) AppliedIndex() uint64 {
 
 // Apply implements [consensus.StateMachine]. Each result is a *pb.CommandResult.
 func (s *Store) Apply(entries []consensus.Entry) ([]any, error) {
-	if err := s.waitForMigration(); err != nil {
+	if err := s.verification.waitForResult(context.Background()); err != nil {
 		return nil, err
 	}
 	defer prometheus.NewTimer(s.metrics.applyDuration).ObserveDuration()
@@ -123,9 +130,16 @@ func (s *Store) Sync() error { return rowstore.WrapError(s.db.LogData(nil, pebbl
 // reloadState reads the in-memory state from the database and publishes it.
 func (s *Store) reloadState() error {
 	loader := reader{rows: rowstore.Reader{Source: s.db}}
-	if err := loader.loadState(); err != nil {
-		return err
+	loadErr := loader.loadState()
+	if s.config.IgnoreDigest {
+		loader.digest = nil
 	}
+	residentErr := loader.verifyTables(context.Background(), residentTables, 1)
+	// A read-only store is the last resort for renewal, so it opens with the rows that remain.
+	if loadErr != nil || (residentErr != nil && !s.config.ReadOnly) {
+		return cmp.Or(residentErr, loadErr)
+	}
+	s.verification = &verification{residentErr: residentErr, done: make(chan struct{})}
 	s.state, s.changeLog = loader.state, changeLog{horizon: loader.revision}
 	if err := s.loadReadLeases(&loader); err != nil {
 		return err
@@ -144,6 +158,7 @@ func (s *Store) reloadState() error {
 	if s.state.isMigrating && !s.config.ReadOnly {
 		s.startMigration()
 	}
+	s.startVerification()
 	return nil
 }
 
@@ -151,7 +166,10 @@ func (s *Store) publishView() {
 	if s.config.OnRevisionReached != nil {
 		s.config.OnRevisionReached(s.state.revision)
 	}
-	view := &View{reader: reader{rows: rowstore.Reader{Source: s.db.NewSnapshot()}, state: s.state}, changeLog: s.changeLog, superseded: make(chan struct{})}
+	view := &View{
+		reader:    reader{rows: rowstore.Reader{Source: s.db.NewSnapshot()}, state: s.state},
+		changeLog: s.changeLog, verification: s.verification, superseded: make(chan struct{}),
+	}
 	view.references.Store(1)
 	s.mutex.Lock()
 	previous := s.latest

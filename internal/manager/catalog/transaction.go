@@ -52,6 +52,9 @@ func (s *Store) beginTransaction(revision Revision, caller *pb.Caller) *transact
 		changedDepotUsage: map[DepotNumber]DepotUsage{},
 		frees:             map[DepotNumber][]byte{},
 	}
+	if t.digest != nil {
+		t.digest = new(*t.digest)
+	}
 	t.revision, t.access = revision, t.NewAccess(caller)
 	return t
 }
@@ -70,7 +73,10 @@ func (s *Store) commitTransaction(t *transaction) error {
 	if err := t.batch.Commit(pebble.NoSync); err != nil {
 		return rowstore.WrapError(err)
 	}
-	s.state = t.state
+	hasTicked := t.time != s.state.time
+	if s.state = t.state; hasTicked {
+		s.recordCheckpoint()
+	}
 	s.changeLog.append(t.changes)
 	s.updateReadLeases(t)
 	for number, usage := range t.changedDepotUsage {
@@ -84,7 +90,33 @@ func (s *Store) commitTransaction(t *transaction) error {
 // close discards the writes of t, unless it was committed.
 func (t *transaction) close() { _ = t.batch.Close() } // fails only if called twice
 
+func (t *transaction) tracksDigest(rowKey []byte) bool {
+	return t.digest != nil && isDigested(rowKey[0])
+}
+
+// removeFromDigest looks up the row that a write is about to replace or delete, and reports whether it may exist.
+func (t *transaction) removeFromDigest(rowKey key) bool {
+	if !t.tracksDigest(rowKey) {
+		return true
+	}
+	_, found, err := rowstore.Get(&t.rows, rowKey, func(_, value []byte) (struct{}, error) {
+		t.digest.RemoveRow(rowKey, value)
+		return struct{}{}, nil
+	})
+	t.writeErr = cmp.Or(t.writeErr, err)
+	return found
+}
+
 func (t *transaction) setRow(rowKey key, value []byte) {
+	t.removeFromDigest(rowKey)
+	t.setNewRow(rowKey, value)
+}
+
+// setNewRow is setRow without a lookup. rowKey must not exist, or the digest will not match the rows.
+func (t *transaction) setNewRow(rowKey key, value []byte) {
+	if t.tracksDigest(rowKey) {
+		t.digest.AddRow(rowKey, value)
+	}
 	t.rows.RecordWrite(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
 }
@@ -96,6 +128,16 @@ func (t *transaction) setMessage(rowKey key, message proto.Message) {
 }
 
 func (t *transaction) deleteRow(rowKey key) {
+	if t.removeFromDigest(rowKey) {
+		t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
+	}
+}
+
+// deleteKnownRow is deleteRow without a lookup. The row must exist with value, or the digest will not match the rows.
+func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
+	if t.tracksDigest(rowKey) {
+		t.digest.RemoveRow(rowKey, value)
+	}
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 }
 
@@ -106,5 +148,11 @@ func (t *transaction) mayModify(owner string) bool {
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
 func (t *transaction) deleteRange(keys rowstore.Range) {
+	if t.tracksDigest(keys.Start) {
+		t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(keys, func(rowKey, value []byte) bool {
+			t.digest.RemoveRow(rowKey, value)
+			return true
+		}))
+	}
 	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.Start, keys.End, nil))
 }

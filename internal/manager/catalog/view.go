@@ -6,9 +6,10 @@ import "sync/atomic"
 // open view keeps overwritten records on disk, so none should be held for long.
 type View struct {
 	reader
-	changeLog  changeLog
-	superseded chan struct{}
-	references atomic.Int64
+	changeLog    changeLog
+	verification *verification
+	superseded   chan struct{}
+	references   atomic.Int64
 }
 
 // Superseded returns a channel that is closed once a newer view exists. It

@@ -30,7 +30,7 @@ type Service struct {
 // GetGroupStatus returns this manager's own view.
 func (s Service) GetGroupStatus(context.Context, *pb.GetGroupStatusRequest) (*pb.GetGroupStatusResponse, error) {
 	status := s.Node.EncodeStatus()
-	status.Health = s.DescribeHealth()
+	status.Health, status.Checkpoints = s.DescribeHealth(), s.Store.ListCheckpoints()
 	return status, nil
 }
 

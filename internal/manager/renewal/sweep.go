@@ -16,7 +16,7 @@ import (
 const sweepBatchSize = 16384
 
 // sweepDepot refreshes every replica that the local catalog lists on a depot,
-// whatever its state. It records a lease bound only if every batch succeeded.
+// whatever its state. It records a lease bound only if every batch succeeded, and the index is whole.
 // The caller must hold a scan slot, which sweepDepot releases.
 func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTimeout time.Duration) error {
 	view := r.config.Catalog.OpenLocalView()
@@ -55,6 +55,9 @@ func (r *Renewer) sweepDepot(ctx context.Context, depot catalog.Depot, requestTi
 			return err
 		}
 	}
+	if err := view.CheckDepotIndex(depot.Number, batch.totalRowCount); err != nil {
+		return err
+	}
 	// Classifying an absence needs the previous bound, which RecordSweep replaces.
 	queueCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -80,10 +83,12 @@ func (r *Renewer) refreshBatch(ctx context.Context, depot exnode.Depot, keys []e
 type sweepBatch struct {
 	rows []catalog.IndexRow
 	keys []exnode.ManageKey // of rows
+	// totalRowCount includes the earlier pages.
+	totalRowCount int64
 }
 
 func newSweepBatch(replicaCount int64) *sweepBatch {
-	capacity := min(replicaCount, sweepBatchSize)
+	capacity := min(max(replicaCount, 0), sweepBatchSize) // a damaged catalog can have a negative count
 	return &sweepBatch{rows: make([]catalog.IndexRow, 0, capacity), keys: make([]exnode.ManageKey, 0, capacity)}
 }
 
@@ -99,6 +104,7 @@ func (b *sweepBatch) readNext(view *catalog.View, depot catalog.DepotNumber) err
 			return err
 		}
 		b.rows, b.keys = append(b.rows, row), append(b.keys, row.Key)
+		b.totalRowCount++
 		if len(b.rows) == sweepBatchSize {
 			break
 		}

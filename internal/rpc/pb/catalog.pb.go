@@ -1944,6 +1944,7 @@ type StateRecord struct {
 	IsMigrating     bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
 	MigrationCursor []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
 	Ledger          *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	RowDigest       []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"` // see rowstore.Digest; absent from the catalogs of earlier releases
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2072,6 +2073,13 @@ func (x *StateRecord) GetMigrationCursor() []byte {
 func (x *StateRecord) GetLedger() *Ledger {
 	if x != nil {
 		return x.Ledger
+	}
+	return nil
+}
+
+func (x *StateRecord) GetRowDigest() []byte {
+	if x != nil {
+		return x.RowDigest
 	}
 	return nil
 }
@@ -3685,7 +3693,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x90\x04\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xc3\x04\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -3703,7 +3711,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecommand_format\x18\v \x01(\rR\rcommandFormat\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
-	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\"Z\n" +
+	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x12\"\n" +
+	"\n" +
+	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01B\r\n" +
+	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
 	"\x05trash\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05trash\"d\n" +
@@ -4084,6 +4095,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
+	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
 	file_depotfs_v1_catalog_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -66,6 +66,7 @@ type GetGroupStatusResponse struct {
 	AppliedIndex  uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Members       []*RaftMember          `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Health        *ManagerHealth         `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
+	Checkpoints   []*CatalogCheckpoint   `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,66 @@ func (x *GetGroupStatusResponse) GetHealth() *ManagerHealth {
 	return nil
 }
 
+func (x *GetGroupStatusResponse) GetCheckpoints() []*CatalogCheckpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+// CatalogCheckpoint is equal on all managers whose catalogs are intact.
+type CatalogCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the rows at that revision
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogCheckpoint) Reset() {
+	*x = CatalogCheckpoint{}
+	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogCheckpoint) ProtoMessage() {}
+
+func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
+func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CatalogCheckpoint) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CatalogCheckpoint) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // ManagerHealth is a manager's report on its host, its storage and its renewal of leases.
 type ManagerHealth struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -171,7 +232,7 @@ type ManagerHealth struct {
 
 func (x *ManagerHealth) Reset() {
 	*x = ManagerHealth{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	mi := &file_depotfs_v1_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +244,7 @@ func (x *ManagerHealth) String() string {
 func (*ManagerHealth) ProtoMessage() {}
 
 func (x *ManagerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[2]
+	mi := &file_depotfs_v1_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +257,7 @@ func (x *ManagerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHealth.ProtoReflect.Descriptor instead.
 func (*ManagerHealth) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ManagerHealth) GetVersion() string {
@@ -292,7 +353,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[3]
+	mi := &file_depotfs_v1_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +365,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[3]
+	mi := &file_depotfs_v1_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +378,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RemoveManagerRequest) GetName() string {
@@ -335,7 +396,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[4]
+	mi := &file_depotfs_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +408,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[4]
+	mi := &file_depotfs_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +421,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 type BackUpCatalogRequest struct {
@@ -371,7 +432,7 @@ type BackUpCatalogRequest struct {
 
 func (x *BackUpCatalogRequest) Reset() {
 	*x = BackUpCatalogRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[5]
+	mi := &file_depotfs_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +444,7 @@ func (x *BackUpCatalogRequest) String() string {
 func (*BackUpCatalogRequest) ProtoMessage() {}
 
 func (x *BackUpCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[5]
+	mi := &file_depotfs_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +457,7 @@ func (x *BackUpCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpCatalogRequest.ProtoReflect.Descriptor instead.
 func (*BackUpCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 type BackUpCatalogResponse struct {
@@ -409,7 +470,7 @@ type BackUpCatalogResponse struct {
 
 func (x *BackUpCatalogResponse) Reset() {
 	*x = BackUpCatalogResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[6]
+	mi := &file_depotfs_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +482,7 @@ func (x *BackUpCatalogResponse) String() string {
 func (*BackUpCatalogResponse) ProtoMessage() {}
 
 func (x *BackUpCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[6]
+	mi := &file_depotfs_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +495,7 @@ func (x *BackUpCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpCatalogResponse.ProtoReflect.Descriptor instead.
 func (*BackUpCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackUpCatalogResponse) GetData() []byte {
@@ -459,7 +520,7 @@ type TakeInventoryRequest struct {
 
 func (x *TakeInventoryRequest) Reset() {
 	*x = TakeInventoryRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[7]
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +532,7 @@ func (x *TakeInventoryRequest) String() string {
 func (*TakeInventoryRequest) ProtoMessage() {}
 
 func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[7]
+	mi := &file_depotfs_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +545,7 @@ func (x *TakeInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryRequest.ProtoReflect.Descriptor instead.
 func (*TakeInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 type TakeInventoryResponse struct {
@@ -500,7 +561,7 @@ type TakeInventoryResponse struct {
 
 func (x *TakeInventoryResponse) Reset() {
 	*x = TakeInventoryResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +573,7 @@ func (x *TakeInventoryResponse) String() string {
 func (*TakeInventoryResponse) ProtoMessage() {}
 
 func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[8]
+	mi := &file_depotfs_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +586,7 @@ func (x *TakeInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventoryResponse.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeInventoryResponse) GetRevision() uint64 {
@@ -565,7 +626,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +638,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[9]
+	mi := &file_depotfs_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +651,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseHoldRequest) GetRevision() uint64 {
@@ -608,7 +669,7 @@ type ReleaseHoldResponse struct {
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +681,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[10]
+	mi := &file_depotfs_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +694,7 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 type TakeInventoryResponse_DepotInventory struct {
@@ -651,7 +712,7 @@ type TakeInventoryResponse_DepotInventory struct {
 
 func (x *TakeInventoryResponse_DepotInventory) Reset() {
 	*x = TakeInventoryResponse_DepotInventory{}
-	mi := &file_depotfs_v1_group_proto_msgTypes[11]
+	mi := &file_depotfs_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +724,7 @@ func (x *TakeInventoryResponse_DepotInventory) String() string {
 func (*TakeInventoryResponse_DepotInventory) ProtoMessage() {}
 
 func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_group_proto_msgTypes[11]
+	mi := &file_depotfs_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +737,7 @@ func (x *TakeInventoryResponse_DepotInventory) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use TakeInventoryResponse_DepotInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventoryResponse_DepotInventory) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{8, 0}
+	return file_depotfs_v1_group_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *TakeInventoryResponse_DepotInventory) GetDepot() *Depot {
@@ -734,7 +795,7 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"\x16depotfs/v1/group.proto\x12\n" +
 	"depotfs.v1\x1a\x1adepotfs/v1/consensus.proto\x1a\x16depotfs/v1/types.proto\"\x17\n" +
-	"\x15GetGroupStatusRequest\"\x9c\x02\n" +
+	"\x15GetGroupStatusRequest\"\xdd\x02\n" +
 	"\x16GetGroupStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -744,7 +805,11 @@ const file_depotfs_v1_group_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x120\n" +
 	"\amembers\x18\x06 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x121\n" +
-	"\x06health\x18\a \x01(\v2\x19.depotfs.v1.ManagerHealthR\x06health\"\xce\x04\n" +
+	"\x06health\x18\a \x01(\v2\x19.depotfs.v1.ManagerHealthR\x06health\x12?\n" +
+	"\vcheckpoints\x18\b \x03(\v2\x1d.depotfs.v1.CatalogCheckpointR\vcheckpoints\"G\n" +
+	"\x11CatalogCheckpoint\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xce\x04\n" +
 	"\rManagerHealth\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12/\n" +
 	"\x14wall_time_unix_nanos\x18\x02 \x01(\x03R\x11wallTimeUnixNanos\x12)\n" +
@@ -803,45 +868,47 @@ func file_depotfs_v1_group_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_group_proto_rawDescData
 }
 
-var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_depotfs_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_depotfs_v1_group_proto_goTypes = []any{
 	(*GetGroupStatusRequest)(nil),                // 0: depotfs.v1.GetGroupStatusRequest
 	(*GetGroupStatusResponse)(nil),               // 1: depotfs.v1.GetGroupStatusResponse
-	(*ManagerHealth)(nil),                        // 2: depotfs.v1.ManagerHealth
-	(*RemoveManagerRequest)(nil),                 // 3: depotfs.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),                // 4: depotfs.v1.RemoveManagerResponse
-	(*BackUpCatalogRequest)(nil),                 // 5: depotfs.v1.BackUpCatalogRequest
-	(*BackUpCatalogResponse)(nil),                // 6: depotfs.v1.BackUpCatalogResponse
-	(*TakeInventoryRequest)(nil),                 // 7: depotfs.v1.TakeInventoryRequest
-	(*TakeInventoryResponse)(nil),                // 8: depotfs.v1.TakeInventoryResponse
-	(*ReleaseHoldRequest)(nil),                   // 9: depotfs.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil),                  // 10: depotfs.v1.ReleaseHoldResponse
-	(*TakeInventoryResponse_DepotInventory)(nil), // 11: depotfs.v1.TakeInventoryResponse.DepotInventory
-	(*RaftPosition)(nil),                         // 12: depotfs.v1.RaftPosition
-	(*RaftMember)(nil),                           // 13: depotfs.v1.RaftMember
-	(*Depot)(nil),                                // 14: depotfs.v1.Depot
+	(*CatalogCheckpoint)(nil),                    // 2: depotfs.v1.CatalogCheckpoint
+	(*ManagerHealth)(nil),                        // 3: depotfs.v1.ManagerHealth
+	(*RemoveManagerRequest)(nil),                 // 4: depotfs.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),                // 5: depotfs.v1.RemoveManagerResponse
+	(*BackUpCatalogRequest)(nil),                 // 6: depotfs.v1.BackUpCatalogRequest
+	(*BackUpCatalogResponse)(nil),                // 7: depotfs.v1.BackUpCatalogResponse
+	(*TakeInventoryRequest)(nil),                 // 8: depotfs.v1.TakeInventoryRequest
+	(*TakeInventoryResponse)(nil),                // 9: depotfs.v1.TakeInventoryResponse
+	(*ReleaseHoldRequest)(nil),                   // 10: depotfs.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil),                  // 11: depotfs.v1.ReleaseHoldResponse
+	(*TakeInventoryResponse_DepotInventory)(nil), // 12: depotfs.v1.TakeInventoryResponse.DepotInventory
+	(*RaftPosition)(nil),                         // 13: depotfs.v1.RaftPosition
+	(*RaftMember)(nil),                           // 14: depotfs.v1.RaftMember
+	(*Depot)(nil),                                // 15: depotfs.v1.Depot
 }
 var file_depotfs_v1_group_proto_depIdxs = []int32{
-	12, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
-	13, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
-	2,  // 2: depotfs.v1.GetGroupStatusResponse.health:type_name -> depotfs.v1.ManagerHealth
-	11, // 3: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
-	14, // 4: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
-	0,  // 5: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
-	3,  // 6: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
-	5,  // 7: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
-	7,  // 8: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
-	9,  // 9: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
-	1,  // 10: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
-	4,  // 11: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
-	6,  // 12: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
-	8,  // 13: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
-	10, // 14: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 0: depotfs.v1.GetGroupStatusResponse.last:type_name -> depotfs.v1.RaftPosition
+	14, // 1: depotfs.v1.GetGroupStatusResponse.members:type_name -> depotfs.v1.RaftMember
+	3,  // 2: depotfs.v1.GetGroupStatusResponse.health:type_name -> depotfs.v1.ManagerHealth
+	2,  // 3: depotfs.v1.GetGroupStatusResponse.checkpoints:type_name -> depotfs.v1.CatalogCheckpoint
+	12, // 4: depotfs.v1.TakeInventoryResponse.depots:type_name -> depotfs.v1.TakeInventoryResponse.DepotInventory
+	15, // 5: depotfs.v1.TakeInventoryResponse.DepotInventory.depot:type_name -> depotfs.v1.Depot
+	0,  // 6: depotfs.v1.GroupService.GetGroupStatus:input_type -> depotfs.v1.GetGroupStatusRequest
+	4,  // 7: depotfs.v1.GroupService.RemoveManager:input_type -> depotfs.v1.RemoveManagerRequest
+	6,  // 8: depotfs.v1.GroupService.BackUpCatalog:input_type -> depotfs.v1.BackUpCatalogRequest
+	8,  // 9: depotfs.v1.GroupService.TakeInventory:input_type -> depotfs.v1.TakeInventoryRequest
+	10, // 10: depotfs.v1.GroupService.ReleaseHold:input_type -> depotfs.v1.ReleaseHoldRequest
+	1,  // 11: depotfs.v1.GroupService.GetGroupStatus:output_type -> depotfs.v1.GetGroupStatusResponse
+	5,  // 12: depotfs.v1.GroupService.RemoveManager:output_type -> depotfs.v1.RemoveManagerResponse
+	7,  // 13: depotfs.v1.GroupService.BackUpCatalog:output_type -> depotfs.v1.BackUpCatalogResponse
+	9,  // 14: depotfs.v1.GroupService.TakeInventory:output_type -> depotfs.v1.TakeInventoryResponse
+	11, // 15: depotfs.v1.GroupService.ReleaseHold:output_type -> depotfs.v1.ReleaseHoldResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_group_proto_init() }
@@ -851,14 +918,14 @@ func file_depotfs_v1_group_proto_init() {
 	}
 	file_depotfs_v1_consensus_proto_init()
 	file_depotfs_v1_types_proto_init()
-	file_depotfs_v1_group_proto_msgTypes[2].OneofWrappers = []any{}
+	file_depotfs_v1_group_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_group_proto_rawDesc), len(file_depotfs_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,6 +92,18 @@ func (r *Reader) WithIterator(keys Range, use func(*pebble.Iterator) error) erro
 	return WrapError(err)
 }
 
+// VisitRows calls visit with each row in a range, until it returns false. visit must not retain its arguments.
+func (r *Reader) VisitRows(keys Range, visit func(rowKey, value []byte) bool) error {
+	return r.WithIterator(keys, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+				return err
+			}
+		}
+		return iterator.Error()
+	})
+}
+
 // DecodeCurrent decodes the row at which an iterator is.
 func DecodeCurrent[T any](iterator *pebble.Iterator, decode Decoder[T]) (row T, err error) {
 	value, err := iterator.ValueAndErr()

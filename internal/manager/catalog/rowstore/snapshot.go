@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -31,19 +30,14 @@ var (
 	allKeys    = Range{Start: []byte{0}, End: []byte{0xff}}
 )
 
-// WriteSnapshot streams all rows, and returns the number of bytes written.
-func WriteSnapshot(r *Reader, destination io.Writer) (int64, error) {
+// WriteSnapshot streams all rows and adds them to digest. It returns the number of bytes written.
+func WriteSnapshot(r *Reader, destination io.Writer, digest *Digest) (int64, error) {
 	writer := snapshotWriter{destination: destination}
 	writer.write([]byte(snapshotMagic))
-	err := r.WithIterator(allKeys, func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid && writer.err == nil; valid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			writer.writeRow(iterator.Key(), value)
-		}
-		return iterator.Error()
+	err := r.VisitRows(allKeys, func(rowKey, value []byte) bool {
+		digest.AddRow(rowKey, value)
+		writer.writeRow(rowKey, value)
+		return writer.err == nil
 	})
 	if err != nil {
 		return writer.byteCount, err

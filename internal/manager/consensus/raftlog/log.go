@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -58,7 +59,7 @@ func Open(directory string, appliedIndex uint64, options Options) (*Log, error) 
 	if options.OnCorruption != nil {
 		listener.DataCorruption = func(info pebble.DataCorruptionInfo) { options.OnCorruption(info.Details) }
 	}
-	db, err := pebble.Open(directory, &pebble.Options{
+	db, err := failstop.OpenDatabase(directory, &pebble.Options{
 		FS:                 options.FileSystem,
 		Logger:             options.Logger,
 		ReadOnly:           options.ReadOnly,
@@ -103,8 +104,14 @@ func (l *Log) load(appliedIndex uint64, isReadOnly bool) error {
 	if err != nil {
 		return err
 	}
-	if err := visitEntries(iterator, l.index.addEntry); err != nil || isReadOnly {
-		return err
+	if err := visitEntries(iterator, l.index.addEntry); err != nil {
+		return fmt.Errorf("%w: %w", failstop.ErrDamaged, err)
+	}
+	if commitIndex := l.hardState.GetCommit(); commitIndex > l.index.getLastIndex() {
+		return fmt.Errorf("%w: the log ends at index %d, before the commit index %d", failstop.ErrDamaged, l.index.getLastIndex(), commitIndex)
+	}
+	if isReadOnly {
+		return nil
 	}
 	if err := writeRecord(l.db, []byte(formatVersionKey), version); err != nil {
 		return err

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"unicode"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/manager/failstop"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// Pebble's checksums do not notice a file that is missing from its manifest. So the state
+// record holds a digest of the other rows, which each transaction updates.
+//
+// A store that is opened or restored verifies its rows against the digest before it applies a
+// command or answers a request. Renewal waits only for residentTables, and then checks each
+// depot's part of the index by its row count. Managers also compare their digests, which finds a
+// copy that is consistent but wrong.
+
+// checkpointCount is the number of ticks of the catalog's clock for which a digest stays comparable.
+const checkpointCount = 32
+
+// residentTables are small, and are verified before the first view is published.
+var residentTables = []byte{tableDepot, tableDepotUsage, tableDiscarded, tableHold, tableRevoked, tableUpload}
+
+// isDigested excludes the results of commands. Their messages may differ between releases, and
+// expiring them would need a scan. A lost one matters only by making other rows diverge.
+func isDigested(table byte) bool { return table != tableState && table != tableResult }
+
+func listDigestedTables() (tables []byte) {
+	for table := range byte(unicode.MaxASCII) {
+		if isDigested(table) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// verification is the check of the rows that a store loaded.
+type verification struct {
+	residentErr error
+	cancel      context.CancelFunc
+	done        chan struct{}
+	err         error // valid once done is closed
+}
+
+func (v *verification) waitForResult(ctx context.Context) error {
+	select {
+	case <-v.done:
+		return v.err
+	case <-ctx.Done():
+		return fmt.Errorf("verifying this manager's copy: %w", ctx.Err())
+	}
+}
+
+// startVerification checks all rows in the background. It owns s.state until waitForResult returns.
+func (s *Store) startVerification() {
+	running := s.verification
+	ctx, cancel := context.WithCancel(context.Background())
+	running.cancel = cancel
+	go func() {
+		defer close(running.done)
+		if running.err = s.waitForMigration(); running.err != nil {
+			return
+		}
+		if s.state.digest == nil { // an earlier release wrote the rows
+			s.state.digest, running.err = rowstore.ComputeDigest(ctx, &rowstore.Reader{Source: s.db}, listDigestedTables(), runtime.GOMAXPROCS(0))
+		} else {
+			running.err = s.VerifyRows(ctx, runtime.GOMAXPROCS(0))
+		}
+	}()
+}
+
+// stopBackgroundWork ends the migration and the verification.
+func (s *Store) stopBackgroundWork() {
+	if s.migration != nil {
+		s.migration.cancel()
+	}
+	if s.verification.cancel != nil {
+		s.verification.cancel()
+		<-s.verification.done
+	}
+	s.stopMigration()
+}
+
+// VerifyRows checks the latest view against its digest, scanning up to concurrency tables at once. It reports damage to OnCorruption.
+func (s *Store) VerifyRows(ctx context.Context, concurrency int) error {
+	view := s.OpenView()
+	defer view.Close()
+	return s.reportDamage(view.verifyTables(ctx, listDigestedTables(), concurrency))
+}
+
+func (r *reader) verifyTables(ctx context.Context, tables []byte, concurrency int) error {
+	if r.digest == nil {
+		return nil
+	}
+	scanned, err := rowstore.ComputeDigest(ctx, &r.rows, tables, concurrency)
+	if err != nil {
+		return err
+	}
+	return r.digest.CheckTables(scanned, tables)
+}
+
+func (s *Store) reportDamage(err error) error {
+	if s.config.OnCorruption != nil && failstop.IsDamage(err) {
+		s.config.OnCorruption(err)
+	}
+	return err
+}
+
+// CheckDepotIndex returns an error unless a scan of the depot's index that yielded rowCount rows is known to be complete.
+func (v *View) CheckDepotIndex(depot DepotNumber, rowCount int64) error {
+	if expected := v.GetDepotUsage(depot).Replicas; rowCount != expected {
+		return fmt.Errorf("%w: the index of depot %d has %d rows, expected %d", failstop.ErrDamaged, depot, rowCount, expected)
+	}
+	return v.verification.residentErr
+}
+
+// recordCheckpoint notes the digest at a revision that advanced the catalog's time, as every manager does.
+func (s *Store) recordCheckpoint() {
+	checkpoint := &pb.CatalogCheckpoint{Revision: uint64(s.state.revision), Digest: xxhash.Sum64(s.state.digest.Encode())}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.checkpoints = append(s.checkpoints[max(0, len(s.checkpoints)+1-checkpointCount):], checkpoint)
+}
+
+// ListCheckpoints returns the digests at recent revisions, oldest first.
+func (s *Store) ListCheckpoints() []*pb.CatalogCheckpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.checkpoints)
+}
