@@ -11,6 +11,7 @@ recommends: [fuse3]
 contents:
   - {src: dist/stage/depotfs, dst: /usr/bin/depotfs}
   - {src: packaging/depotfs@.service, dst: /usr/lib/systemd/system/depotfs@.service}
+  - {src: packaging/depotfs-subscribe@.service, dst: /usr/lib/systemd/user/depotfs-subscribe@.service}
   - {src: packaging/node.env, dst: /etc/depotfs/depot.env, type: config|noreplace, file_info: {mode: 0600}}
   - {src: packaging/node.env, dst: /etc/depotfs/manager.env, type: config|noreplace, file_info: {mode: 0600}}
   - {src: packaging/alerts.yml, dst: /usr/share/depotfs/alerts.yml}

@@ -91,6 +91,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Transfers",
 		a.newPutCommand(),
 		a.newGetCommand(),
+		a.newSubscribeCommand(),
 		a.newCatCommand(),
 		a.newExportCommand(),
 		a.newImportCommand(),

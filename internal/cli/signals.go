@@ -29,7 +29,7 @@ const (
 
 // isService reports whether the command runs until it is told to stop, so that SIGINT and SIGTERM are its normal end.
 func isService(command *cobra.Command) bool {
-	return slices.Contains([]string{"mount", "gateway", "agent", "dashboard", "run"}, command.Name())
+	return slices.Contains([]string{"subscribe", "mount", "gateway", "agent", "dashboard", "run"}, command.Name())
 }
 
 func controlsLocalCluster(command *cobra.Command) bool {

@@ -47,15 +47,17 @@ func TestDestinations(t *testing.T) {
 	f.oldTree = f.exportTree(t, "old", map[string]int{"a": 10, "sub/b": 5 << 20})
 	f.newTree = f.exportTree(t, "new", map[string]int{"a": 20, "sub/b": 4 << 20})
 	for name, test := range map[string]func(*testing.T){
-		"exFAT":                  f.testExFAT,
-		"setgid project":         f.testSetgidProject,
-		"restrictive shares":     f.testRestrictiveShares,
-		"tree of another user":   f.testTreeOfAnotherUser,
-		"full disk, in place":    f.testFullDiskInPlace,
-		"signal, in place":       f.testSignalInPlace,
-		"drop box":               f.testDropBox,
-		"concurrent, read-only":  f.testConcurrentReadOnlyTree,
-		"another user's partial": f.testPartialOfAnotherUser,
+		"exFAT":                    f.testExFAT,
+		"setgid project":           f.testSetgidProject,
+		"restrictive shares":       f.testRestrictiveShares,
+		"tree of another user":     f.testTreeOfAnotherUser,
+		"full disk, in place":      f.testFullDiskInPlace,
+		"signal, in place":         f.testSignalInPlace,
+		"read-only root, in parts": f.testReadOnlyRootInParts,
+		"full disk, subscribed":    f.testSubscriptionOnFullDisk,
+		"drop box":                 f.testDropBox,
+		"concurrent, read-only":    f.testConcurrentReadOnlyTree,
+		"another user's partial":   f.testPartialOfAnotherUser,
 	} {
 		t.Run(name, test)
 	}
@@ -245,4 +247,36 @@ func (f destinationFixture) testPartialOfAnotherUser(t *testing.T) {
 	partials, _ := filepath.Glob(output + "/.depotfs-*")
 	require.Len(t, partials, 1)
 	require.Empty(t, f.requireDownload(t, secondUser, tree, output))
+}
+
+func (f destinationFixture) testReadOnlyRootInParts(t *testing.T) {
+	tree, output := f.exportTree(t, "read-only-root", map[string]int{"/": 0o555, "a": 10, "sub/b": 10}), makeDirectory(t, 0o777)+"/copy"
+	f.newDownload(t, firstUser, tree, output, "--include", "a").Run().RequireExitCode(0)
+	f.requireDownload(t, firstUser, tree, output)
+	info, err := os.Stat(output)
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o555), info.Mode().Perm())
+}
+
+// The disk holds one output, and at first a file that leaves room for none.
+func (f destinationFixture) testSubscriptionOnFullDisk(t *testing.T) {
+	f.exportTree(t, "subscribed", map[string]int{"plt0/data": 9 << 20, "plt1/data": 9 << 20, "plt2": 9 << 20, "plt3": 9 << 20})
+	disk, logDirectory := mountFileSystem(t, "mount", "-t", "tmpfs", "-o", "size=12m", "tmpfs"), t.TempDir()
+	harness.WriteRandomFile(t, disk+"/filler", 6<<20)
+	require.NoError(t, os.WriteFile(logDirectory+"/consume", []byte("#!/bin/sh\nrm -r \"$1\" && echo consumed\n"), 0o755))
+	log, err := os.Create(logDirectory + "/log")
+	require.NoError(t, err)
+	defer log.Close()
+	countInLog := func(text string) int {
+		content, _ := os.ReadFile(log.Name())
+		return strings.Count(string(content), text)
+	}
+	subscriber := f.cluster.ForTest(t).Command("subscribe", "/subscribed", disk, "--include", "plt*", "--exec", logDirectory+"/consume")
+	subscriber.Stderr = log
+	subscriber.Start()
+	harness.WaitUntil(t, "the full disk is reported twice", func() bool { return countInLog("no space left") >= 2 })
+	require.NoError(t, os.Remove(disk+"/filler"))
+	harness.WaitUntil(t, "every output is consumed", func() bool { return countInLog("consumed") == 4 })
+	require.NoError(t, subscriber.Process.Signal(syscall.SIGTERM))
+	subscriber.Wait().RequireExitCode(0)
 }

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -57,7 +58,7 @@ func (f *Feed) admitEntries(entries []entry, scan *Scan, after exnode.Version) (
 	for _, e := range entries {
 		if e.isPending {
 			admitted = append(admitted, e)
-		} else if f.findScan(e.Path) == scan {
+		} else if f.findScan(e.Path) == scan && !f.isHidden(e.Path) {
 			f.admitEntry(e, after)
 			admitted = append(admitted, e)
 		}
@@ -73,6 +74,7 @@ func (f *Feed) admitEntry(e entry, after exnode.Version) {
 	if known := f.backlog[e.Path]; known != nil && !e.Unreadable {
 		if known.IsUnreadable && e.isDirectory() {
 			f.queueScan(e.Path, min(after, known.After))
+			f.scheduleRechecks(e.Path)
 		}
 		if known.IsUnreadable && e.isDirectory() && !known.isRunning || f.consumer.FindUnit(e.Path, e.isDirectory()) != e.Path {
 			delete(f.backlog, e.Path)
@@ -99,28 +101,33 @@ func (f *Feed) admitEntry(e entry, after exnode.Version) {
 	}
 }
 
-func (f *Feed) addItem(path string, after exnode.Version) *item {
-	if f.backlog[path] == nil {
-		f.backlog[path] = &item{Item: Item{Path: Path(path), After: after}}
+func (f *Feed) addItem(itemPath string, after exnode.Version) *item {
+	if f.backlog[itemPath] == nil {
+		f.backlog[itemPath] = &item{Item: Item{Path: Path(itemPath), After: after}}
 	}
-	added := f.backlog[path]
+	added := f.backlog[itemPath]
 	added.After = min(added.After, after)
 	return added
 }
 
-func (f *Feed) addUnreadable(path string, after exnode.Version, err error) {
-	added := f.addItem(path, after)
+func (f *Feed) addUnreadable(itemPath string, after exnode.Version, err error) {
+	added := f.addItem(itemPath, after)
 	if !added.IsUnreadable {
 		added.IsUnreadable, added.hasChanged, added.dueAt = true, true, time.Now().Add(unreadableDelay)
 	}
 	added.unreadableErr = err
 }
 
-// startDelivery does nothing unless the entry is in the backlog, and is finished and unchanged since the feed's revision.
+// isDeliverable reports whether an entry waits in the backlog, and is finished and unchanged since the feed's revision. The caller holds the mutex.
+func (f *Feed) isDeliverable(e entry) bool {
+	waiting := f.backlog[e.Path]
+	return waiting != nil && !waiting.isRunning && !waiting.IsUnreadable && max(e.linkRevision, e.Tree.Version) <= f.revision && len(e.Tree.Unfinished) == 0
+}
+
 func (f *Feed) startDelivery(ctx context.Context, e entry) {
 	f.mutex.Lock()
 	started := f.backlog[e.Path]
-	if started == nil || started.isRunning || started.IsUnreadable || max(e.linkRevision, e.Tree.Version) > f.revision || len(e.Tree.Unfinished) > 0 {
+	if ctx.Err() != nil || !f.isDeliverable(e) {
 		f.mutex.Unlock()
 		return
 	}
@@ -144,6 +151,8 @@ func (f *Feed) FinishDelivery(delivery Delivery, err error) {
 		delete(f.backlog, delivery.Path)
 	case err == nil:
 		finished.After, finished.failureCount = delivery.revision, 0
+	case errors.Is(err, context.Canceled):
+		finished.dueAt = time.Now()
 	case finished.dueAt.IsZero() && connect.CodeOf(err) != connect.CodePermissionDenied:
 		finished.dueAt = time.Now().Add(wait.ComputeBackoff(minRetryDelay, finished.failureCount, maxRetryDelay))
 		finished.failureCount++
@@ -152,8 +161,8 @@ func (f *Feed) FinishDelivery(delivery Delivery, err error) {
 
 // scheduleRechecks makes the items of a tree due. The caller holds the mutex.
 func (f *Feed) scheduleRechecks(tree string) {
-	for path, item := range f.backlog {
-		if item.dueAt.IsZero() && exnode.IsWithin(path, tree) {
+	for itemPath, item := range f.backlog {
+		if item.dueAt.IsZero() && exnode.IsWithin(itemPath, tree) {
 			item.dueAt = time.Now()
 		}
 	}
@@ -178,16 +187,16 @@ func (f *Feed) recheckBacklog(ctx context.Context) error {
 	var paths []string
 	f.withLock(func() {
 		now := time.Now()
-		for path, item := range f.backlog {
+		for itemPath, item := range f.backlog {
 			if !item.isRunning && !item.dueAt.IsZero() && !item.dueAt.After(now) {
-				paths = append(paths, path)
+				paths = append(paths, itemPath)
 			}
 		}
 	})
 	for slices.Sort(paths); len(paths) > 0; {
 		request := &pb.StatBatchRequest{IncludeExtents: true}
-		for _, path := range paths[:min(len(paths), maxRecheckPaths)] {
-			request.Paths = append(request.Paths, f.encodePath(path))
+		for _, itemPath := range paths[:min(len(paths), maxRecheckPaths)] {
+			request.Paths = append(request.Paths, f.encodePath(itemPath))
 		}
 		response, err := f.reader.Files.StatBatch(ctx, request)
 		if err != nil {
@@ -211,9 +220,15 @@ func (f *Feed) recheckBacklog(ctx context.Context) error {
 }
 
 func (f *Feed) recheckEntry(ctx context.Context, e entry) {
+	if f.findScan(e.Path) != nil { // it stays due until that scan has admitted what is new
+		return
+	}
 	var unreportedErr error
 	f.withLock(func() {
 		checked := f.backlog[e.Path]
+		if f.isHidden(e.Path) {
+			e.File = exnode.File{Path: e.Path, Unreadable: true}
+		}
 		if e.Unreadable {
 			f.addUnreadable(e.Path, checked.After, listing.NewUnreadableError(e.File))
 			if !checked.isReported {
@@ -222,7 +237,9 @@ func (f *Feed) recheckEntry(ctx context.Context, e entry) {
 		} else {
 			f.admitEntry(e, checked.After)
 		}
-		checked.dueAt, checked.wasAbsent = time.Time{}, false
+		if checked.wasAbsent = false; !f.isDeliverable(e) {
+			checked.dueAt = time.Time{}
+		}
 	})
 	if unreportedErr != nil {
 		f.consumer.ReportUnreadable(unreportedErr)
@@ -230,16 +247,16 @@ func (f *Feed) recheckEntry(ctx context.Context, e entry) {
 	f.startDelivery(ctx, e)
 }
 
-func (f *Feed) recheckAbsentPath(path string) {
+func (f *Feed) recheckAbsentPath(itemPath string) {
 	var isLost bool
 	f.withLock(func() {
-		if isLost, f.backlog[path].wasAbsent = f.backlog[path].wasAbsent, true; isLost {
-			delete(f.backlog, path)
+		if isLost, f.backlog[itemPath].wasAbsent = f.backlog[itemPath].wasAbsent, true; isLost {
+			delete(f.backlog, itemPath)
 		}
 	})
 	if isLost {
-		f.consumer.DiscardUnit(path)
-		f.consumer.ReportLoss(path, false)
+		f.consumer.DiscardUnit(itemPath)
+		f.consumer.ReportLoss(itemPath, false)
 	}
 }
 
@@ -261,8 +278,8 @@ func (f *Feed) hasItem(matches func(*item) bool) bool {
 func (f *Feed) ListUnreadable() (errs []error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, path := range slices.Sorted(maps.Keys(f.backlog)) {
-		if item := f.backlog[path]; item.IsUnreadable {
+	for _, itemPath := range slices.Sorted(maps.Keys(f.backlog)) {
+		if item := f.backlog[itemPath]; item.IsUnreadable {
 			errs = append(errs, item.unreadableErr)
 		}
 	}

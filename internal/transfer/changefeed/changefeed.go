@@ -2,7 +2,7 @@
 //
 // A [Feed] remembers no delivered file. It has one invariant: whatever was saved up to its revision has been
 // delivered, or is in its backlog, or lies ahead of the cursor of one of its scans. Whatever was saved later is
-// left to the next poll, even if a listing shows it already. A [Position] is those three things.
+// left to the next poll, even if a listing shows it already. A [Position] stores that state.
 //
 // The unit of delivery is a file, or a directory that is delivered only when no upload has marked it as unfinished.
 package changefeed
@@ -67,7 +67,6 @@ type Feed struct {
 
 	// These belong to the goroutine of Poll.
 	consumer   Consumer
-	spans      []span
 	moves      map[string]move // of the present poll, by destination
 	entryCount int64
 
@@ -76,6 +75,7 @@ type Feed struct {
 	revision     exnode.Version
 	backlog      map[string]*item
 	scans        map[string]*Scan
+	spans        []Span // since the last poll
 	// lastConsistent is set while removals are being applied, when the backlog is ahead of revision.
 	lastConsistent *Position
 }
@@ -83,7 +83,7 @@ type Feed struct {
 // New returns a feed of the canonical path root. The zero position starts with everything that exists.
 func New(files pbconnect.FileServiceClient, root string, position Position) *Feed {
 	f := &Feed{
-		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]move{},
+		reader: listing.Reader{Files: files, SkipLeaseWait: true}, root: root, moves: map[string]move{}, spans: position.Spans,
 		resolvedRoot: string(position.ResolvedRoot), revision: position.Revision, backlog: map[string]*item{}, scans: map[string]*Scan{},
 	}
 	for _, stored := range position.Backlog {
@@ -170,7 +170,7 @@ func (f *Feed) applyChanges(ctx context.Context, response *pb.PollChangesRespons
 	f.applyRemovals(response.GetRemovals())
 	f.withLock(func() {
 		after := f.revision
-		f.revision, f.lastConsistent = exnode.Version(response.GetRevision()), nil
+		f.revision, f.spans, f.lastConsistent = exnode.Version(response.GetRevision()), nil, nil
 		for _, tree := range response.GetChangedTrees() {
 			f.queueScan(f.decodePath(tree), after)
 		}

@@ -31,11 +31,11 @@ type fixture struct {
 	files  *fileservicetest.Client
 	feed   *Feed
 
-	copies        map[string]exnode.ContentID
-	delivered     map[exnode.ContentID]int // how often
-	losses        []string
-	unreadable    []error
-	responseBytes int
+	copies       map[string]exnode.ContentID
+	delivered    map[exnode.ContentID]int // how often
+	losses       []string
+	unreadable   []error
+	messageBytes int
 	// beforeDelivery fails the delivery with its error.
 	beforeDelivery func(Delivery) error
 }
@@ -48,7 +48,7 @@ func newFixture(t testing.TB) *fixture {
 	f.AddSites(3)
 	f.token, f.files = f.MustOpenUpload(f.writer, nil), fileservicetest.NewClient(f.Catalog, "bob")
 	f.files.OnMessage = func(message proto.Message) error {
-		f.responseBytes += proto.Size(message)
+		f.messageBytes += proto.Size(message)
 		return nil
 	}
 	f.feed = New(f.files, "/run", Position{})
@@ -131,7 +131,12 @@ func (f *fixture) StartDelivery(_ context.Context, delivery Delivery) {
 	f.feed.FinishDelivery(delivery, err)
 }
 
-func (f *fixture) MoveCopy(source, destination string, _ bool) bool {
+func (f *fixture) MoveCopy(source, destination string, isDirectory bool) bool {
+	for copyPath := range f.copies {
+		if isDirectory && exnode.IsWithin(copyPath, destination) { // as rename(2) refuses
+			return false
+		}
+	}
 	for copyPath, content := range maps.Clone(f.copies) {
 		if exnode.IsWithin(copyPath, source) {
 			delete(f.copies, copyPath)

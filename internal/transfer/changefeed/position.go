@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"fmt"
 	"net/url"
 
 	"github.com/suvela/depotfs/exnode"
@@ -12,6 +13,7 @@ type Position struct {
 	Revision     exnode.Version `json:"revision"`
 	Backlog      []Item         `json:"backlog"`
 	Scans        []Scan         `json:"scans"`
+	Spans        []Span         `json:"spans"`
 }
 
 // Item is an undelivered unit, or an unreadable entry.
@@ -28,6 +30,16 @@ type Scan struct {
 	After exnode.Version `json:"after"`
 	// Cursor is the manager's sort key up to which the entries have been admitted.
 	Cursor Path `json:"cursor"`
+}
+
+// Span is the range of the manager's sort keys that one page of a scan has listed at a revision. It
+// decides whether a removal that the next poll reports came too early for the scan.
+type Span struct {
+	Tree     Path   `json:"tree"`
+	First    Path   `json:"first"`
+	End      Path   `json:"end"` // exclusive; empty for the last page
+	After    uint64 `json:"after"`
+	Revision uint64 `json:"revision"`
 }
 
 // Path is percent-encoded in JSON, which cannot hold the names that are not valid UTF-8.
@@ -52,7 +64,7 @@ func (f *Feed) GetPosition() Position {
 	if f.lastConsistent != nil {
 		return *f.lastConsistent
 	}
-	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision}
+	position := Position{ResolvedRoot: Path(f.resolvedRoot), Revision: f.revision, Spans: f.spans}
 	for _, item := range f.backlog {
 		position.Backlog = append(position.Backlog, item.Item)
 	}
@@ -60,4 +72,21 @@ func (f *Feed) GetPosition() Position {
 		position.Scans = append(position.Scans, *scan)
 	}
 	return position
+}
+
+// Validate rejects a position that no feed of root can have had.
+func (p Position) Validate(root string) error {
+	var paths []Path
+	for _, item := range p.Backlog {
+		paths = append(paths, item.Path)
+	}
+	for _, scan := range p.Scans {
+		paths = append(paths, scan.Path)
+	}
+	for _, path := range paths {
+		if exnode.ValidatePath(string(path)) != nil || !exnode.IsWithin(string(path), root) || p.ResolvedRoot == "" {
+			return fmt.Errorf("path %q is not a canonical path in %q, or resolved_root is empty", path, root)
+		}
+	}
+	return nil
 }

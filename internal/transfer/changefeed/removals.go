@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"path"
+	"slices"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -19,14 +20,7 @@ type move struct {
 func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	clear(f.moves)
 	for _, removal := range removals {
-		source, isIncomplete := f.decodePath(removal.GetPath()), removal.GetIsIncomplete()
-		for _, span := range f.spans {
-			isIncomplete = isIncomplete || span.hasMissed(removal)
-		}
-		if hiding := f.findUnreadable(source); hiding != nil && exnode.Version(removal.GetVersion()) > hiding.After {
-			// Of the removals that cannot be named, the first is enough to report.
-			isIncomplete, hiding.hasLoss = !hiding.hasLoss || !removal.GetIsApproximate(), hiding.hasLoss || source == string(hiding.Path)
-		}
+		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 		case len(removal.GetDestination()) > 0:
@@ -42,13 +36,30 @@ func (f *Feed) applyRemovals(removals []*pb.Removal) {
 			}
 		}
 	}
-	f.spans = nil
 }
 
-// findUnreadable returns the unreadable item at or above entryPath that is furthest behind, or nil.
-func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
+// hadUnknownData reports whether a removal may have taken something that never reached the backlog.
+func (f *Feed) hadUnknownData(removal *pb.Removal) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	source := f.decodePath(removal.GetPath())
+	if hiding := f.findUnreadable(source); hiding != nil && exnode.Version(removal.GetVersion()) > hiding.After {
+		// Of the removals that cannot be named, the first is enough to report.
+		isRepeated := hiding.hasLoss && removal.GetIsApproximate()
+		hiding.hasLoss = hiding.hasLoss || source == string(hiding.Path)
+		return !isRepeated
+	}
+	return removal.GetIsIncomplete() || slices.ContainsFunc(f.spans, func(span Span) bool { return span.hasMissed(removal) })
+}
+
+// isHidden reports whether an entry is below a directory that is still unreadable in the backlog. The
+// scan that follows its opening must be the only one to admit the entry. The caller holds the mutex.
+func (f *Feed) isHidden(entryPath string) bool {
+	return entryPath != f.root && f.findUnreadable(path.Dir(entryPath)) != nil
+}
+
+// findUnreadable returns the unreadable item at or above entryPath that is furthest behind, or nil. The caller holds the mutex.
+func (f *Feed) findUnreadable(entryPath string) (oldest *item) {
 	for ; ; entryPath = path.Dir(entryPath) {
 		if found := f.backlog[entryPath]; found != nil && found.IsUnreadable && (oldest == nil || found.After < oldest.After) {
 			oldest = found

@@ -61,11 +61,11 @@ func (f *Feed) runScan(ctx context.Context, scan *Scan) error {
 	if patterns := f.consumer.GetPatterns(); string(request.GetPath()) == f.root && f.resolvedRoot == f.root {
 		request.Include, request.Exclude, request.PatternRoots = patterns.Include, patterns.Exclude, patterns.PatternRoots
 	}
-	rest := span{tree: string(request.GetPath()), after: uint64(scan.After), first: string(scan.Cursor), revision: math.MaxUint64}
+	rest := Span{Tree: Path(request.GetPath()), After: uint64(scan.After), First: scan.Cursor, Revision: math.MaxUint64}
 	for page, err := range f.reader.ReadPages(ctx, request, listing.Options{Prefetch: true}) {
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
-			f.spans = append(f.spans, rest)
 			f.withLock(func() {
+				f.spans = append(f.spans, rest)
 				if f.finishScan(scan); code == connect.CodePermissionDenied {
 					f.addUnreadable(string(scan.Path), scan.After, err)
 					f.entryCount++
@@ -76,8 +76,8 @@ func (f *Feed) runScan(ctx context.Context, scan *Scan) error {
 			return err
 		}
 		listed := rest
-		listed.end, listed.revision = string(page.GetNextSortKey()), page.GetRevision()
-		f.spans, rest.first = append(f.spans, listed), listed.end
+		listed.End, listed.Revision = Path(page.GetNextSortKey()), page.GetRevision()
+		f.withLock(func() { f.spans, rest.First = append(f.spans, listed), listed.End })
 		if err := f.applyPage(ctx, scan, page); err != nil {
 			return err
 		}
@@ -107,25 +107,18 @@ func (f *Feed) applyPage(ctx context.Context, scan *Scan, page listing.Page) err
 	return ctx.Err()
 }
 
-// span is the range of sort keys that one page of a scan has listed. Its paths are the manager's.
-type span struct {
-	tree            string
-	first, end      string // end is exclusive, or empty for the last page
-	after, revision uint64
-}
-
 // hasMissed reports whether the page would have shown a part of what was removed, had it been read earlier.
-func (s span) hasMissed(removal *pb.Removal) bool {
+func (s Span) hasMissed(removal *pb.Removal) bool {
 	sortKey := string(removal.GetPath())
 	switch {
-	case removal.GetRevision() > s.revision || removal.GetVersion() <= s.after:
+	case removal.GetRevision() > s.Revision || removal.GetVersion() <= s.After:
 		return false
-	case exnode.IsWithin(s.tree, sortKey):
+	case exnode.IsWithin(string(s.Tree), sortKey):
 		return true
-	case !exnode.IsWithin(sortKey, s.tree):
+	case !exnode.IsWithin(sortKey, string(s.Tree)):
 		return false
 	case removal.GetIsDirectory():
 		sortKey += "/"
 	}
-	return (s.end == "" || sortKey < s.end) && (sortKey >= s.first || removal.GetIsDirectory() && strings.HasPrefix(s.first, sortKey))
+	return (s.End == "" || sortKey < string(s.End)) && (sortKey >= string(s.First) || removal.GetIsDirectory() && strings.HasPrefix(string(s.First), sortKey))
 }

@@ -206,11 +206,12 @@ func (j *fileJob) hasSucceeded() bool { return j.err == nil && len(j.missing) ==
 func (j *fileJob) publishFile() error {
 	if j.partial != nil {
 		defer j.partial.Close()
-		if j.hasSucceeded() {
+		switch {
+		case j.hasSucceeded():
 			j.err = j.partial.Publish(j.node.Size, j.node.Attributes)
-		} else if errors.Is(j.err, fetch.ErrSuperseded) {
+		case errors.Is(j.err, fetch.ErrSuperseded) || j.transfer.discardsPartial(j.err):
 			j.transfer.results.addError(j.partial.Remove())
-		} else {
+		default:
 			j.partial.KeepForRetry()
 		}
 	}

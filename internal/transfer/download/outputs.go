@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -19,8 +20,12 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// maxOpenOutputs bounds the directory outputs that are being completed, and again those that are being prefetched.
-const maxOpenOutputs = 32
+const (
+	// maxOpenOutputs bounds the directory outputs that are being completed, and again those that are being prefetched.
+	maxOpenOutputs = 32
+	// maxCompletionBytes lets only two large outputs share the link, so that they arrive in order.
+	maxCompletionBytes = 1 << 30
+)
 
 // outputFollower is the consumer of a subscription, whose unit is the output. It assembles a
 // directory output under a hidden name, starting while the output is still being uploaded.
@@ -28,8 +33,12 @@ type outputFollower struct {
 	mirror
 	onDelivered func(delivery changefeed.Delivery, localName string)
 	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
-	prefetched  map[string]*stagedOutput
-	completions errgroup.Group // only limits concurrency
+	prefetched      map[string]*stagedOutput
+	completionBytes *semaphore.Weighted
+	// isDiskFull makes the follower complete one output at a time until it has caught up. Incomplete outputs
+	// could otherwise fill the disk for good, although each would fit once the user has deleted the previous one.
+	isDiskFull   atomic.Bool
+	startedCount int
 }
 
 type stagedOutput struct {
@@ -39,13 +48,19 @@ type stagedOutput struct {
 
 // FollowOutputs delivers the outputs of a feed of remoteRoot into localDirectory, until ctx ends or the directory takes no more
 // data. Of options it uses the patterns and OnNotice. onDelivered is called concurrently, and must finish the delivery.
-func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options,
+func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, isDiskFull bool,
 	onDelivered func(delivery changefeed.Delivery, localName string),
 ) error {
 	_, err := e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
-		f := &outputFollower{mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered, prefetched: map[string]*stagedOutput{}}
-		f.completions.SetLimit(min(maxOpenOutputs, destination.GetSyncLimit()))
-		defer f.stopPrefetching(func(*stagedOutput) bool { return true })
+		f := &outputFollower{
+			mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered,
+			prefetched: map[string]*stagedOutput{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+		}
+		f.isDiskFull.Store(isDiskFull)
+		t.discardsPartial = func(err error) bool {
+			return !f.isDiskFull.Load() && affectsEveryFile(errors.Join(err, context.Cause(ctx)))
+		}
+		defer f.closePrefetches()
 		// The tree has the name of a remote root that is a file. A directory is never declared under it.
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
 			return err
@@ -59,7 +74,11 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
 		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
+		startedCount := f.startedCount
 		_, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
+		if err == nil && f.startedCount == startedCount {
+			f.isDiskFull.Store(false)
+		}
 		if err == nil || ctx.Err() != nil {
 			lastCode = 0
 			continue
@@ -98,6 +117,9 @@ func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) 
 }
 
 func (f *outputFollower) Prefetch(ctx context.Context, entry listing.Entry, isPending bool) {
+	if f.isDiskFull.Load() {
+		return
+	}
 	output := f.FindUnit(entry.Path, false)
 	if output == entry.Path {
 		f.mirror.Prefetch(ctx, entry, isPending)
@@ -130,6 +152,15 @@ func (f *outputFollower) stopPrefetching(isSelected func(*stagedOutput) bool) {
 	}
 }
 
+func (f *outputFollower) closePrefetches() {
+	if f.discardsPartial(nil) {
+		for output := range f.prefetched {
+			f.DiscardUnit(output)
+		}
+	}
+	f.stopPrefetching(func(*stagedOutput) bool { return true })
+}
+
 // openStaging returns a download into the hidden directory of an output. The caller must call finishTree.
 func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 	tree, err := f.tree.OpenStaging(f.getLocalName(output))
@@ -140,20 +171,27 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 }
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
+	if f.startedCount++; f.isDiskFull.Load() {
+		defer f.jobs.Wait()
+	}
 	if delivery.Type != exnode.TypeDirectory {
 		f.deliverFile(ctx, delivery.Entry, func(err error) { f.finishDelivery(ctx, delivery, err) })
 		return
 	}
 	prefetched, writerSites := f.prefetched[delivery.Path], f.writerSites
 	delete(f.prefetched, delivery.Path)
-	f.jobs.Add(1)
-	f.completions.Go(func() error {
-		defer f.jobs.Done()
+	weight := min(max(delivery.Tree.Bytes, maxCompletionBytes/maxOpenOutputs), maxCompletionBytes/2)
+	_ = f.completionBytes.Acquire(context.WithoutCancel(ctx), weight) // it fails only if its context ends
+	f.jobs.Go(func() {
+		defer f.completionBytes.Release(weight)
 		if prefetched != nil {
 			prefetched.finishTree(true)
 		}
-		f.finishDelivery(ctx, delivery, f.deliverDirectory(ctx, delivery, writerSites))
-		return nil
+		err := f.deliverDirectory(ctx, delivery, writerSites)
+		if err != nil && f.discardsPartial(err) {
+			err = errors.Join(err, f.tree.DiscardStaging(f.getLocalName(delivery.Path)))
+		}
+		f.finishDelivery(ctx, delivery, err)
 	})
 }
 
@@ -164,7 +202,9 @@ func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed
 		return
 	case affectsEveryFile(err):
 		f.abort(err)
+		fallthrough
 	case ctx.Err() != nil:
+		err = ctx.Err()
 	case errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound: // the feed brings that change
 	default:
 		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))

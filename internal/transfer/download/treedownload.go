@@ -31,6 +31,8 @@ type pipeline struct {
 	options Options
 	slots   fileSlots
 	abort   context.CancelCauseFunc
+	// discardsPartial reports whether to delete what a download has written before it failed.
+	discardsPartial func(error) bool
 
 	planners, publishers errgroup.Group // only limit concurrency
 }
@@ -64,7 +66,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	ctx, abort := context.WithCancelCause(fetch.StartOperation(ctx))
 	defer abort(nil)
 	t := &treeDownload{
-		pipeline:  &pipeline{catalog: e.catalog, abort: abort, options: options, slots: newFileSlots()},
+		pipeline:  &pipeline{catalog: e.catalog, abort: abort, options: options, slots: newFileSlots(), discardsPartial: func(error) bool { return false }},
 		selection: selection, remoteRoot: remoteRoot, localPath: localPath, results: newResultCollector(options.OnProgress, options.OnNotice),
 		pending: map[string]*pendingFile{},
 	}
@@ -74,7 +76,7 @@ func (e *Engine) runTransfer(ctx context.Context, remoteRoot, localPath string, 
 	t.publishers.SetLimit(destination.GetSyncLimit())
 
 	err = addEntries(ctx, t)
-	t.finishTree(err != nil)
+	t.finishTree(err != nil && !t.discardsPartial(err))
 	t.batcher.stop()
 	if ctx.Err() != nil {
 		return t.results.result, context.Cause(ctx)

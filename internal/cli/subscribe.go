@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/suvela/depotfs/client"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/cli/terminal"
+)
+
+func (a *app) newSubscribeCommand() *cobra.Command {
+	options := client.SubscribeOptions{OnDelivered: a.printDelivery, OnNotice: a.printSubscriptionNotice}
+	var program string
+	command := &cobra.Command{
+		Use:   "subscribe REMOTE LOCAL",
+		Short: "Deliver each new output, until stopped",
+		Long: `Deliver each output below REMOTE into the directory LOCAL, once, until stopped.
+
+An output is a file or directory that an --include matches, or each file if there
+is none. It gets its name in LOCAL only when it is whole. One that changes is
+delivered again; one that you delete is not.
+
+The position is stored in LOCAL, so the same command continues where it stopped.
+It waits through outages and a full disk, and says on standard error what it may
+not read and what was removed before it arrived.`,
+		Example: `  depotfs subscribe /runs ./runs --include 'plt*' --from-now
+  depotfs subscribe /runs/42 ./run-42 --include 'plt*' --exec ./analyze`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 2 && (arguments[1] == "" || arguments[1] == "-") {
+				return newUsageError("LOCAL must name a directory")
+			}
+			if _, err := exec.LookPath(program); err != nil && command.Flags().Changed("exec") {
+				return fmt.Errorf("--exec takes one program, without arguments: %w", err)
+			}
+			return cobra.ExactArgs(2)(command, arguments)
+		},
+		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
+			if program != "" {
+				options.Process = func(ctx context.Context, localPath string) error { return a.runProgram(ctx, program, localPath) }
+			}
+			return c.Subscribe(ctx, arguments[0], arguments[1], options)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Include, "include", nil, "deliver what matches `glob`, each match as one output (repeatable)")
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip what matches `glob` (repeatable; wins over --include)")
+	flags.BoolVar(&options.FromNow, "from-now", false, "skip what exists at the first start")
+	flags.StringVar(&program, "exec", "", "run `program` with the path of each output, at least once, without a shell")
+	flags.Var(&a.transfer.maxRate, "bwlimit", "transfer at most `rate` bytes per second, such as 50MB; 0 is no limit")
+	return command
+}
+
+func (a *app) printDelivery(localPath string) error {
+	return a.printResult(map[string]string{"event": "delivered", "path": localPath}, "Delivered %s", localPath)
+}
+
+// printSubscriptionNotice ignores --quiet, because a subscription has no exit code by which to report an omission.
+func (a *app) printSubscriptionNotice(message string) {
+	fmt.Fprintln(a.stderr, terminal.EscapeText(message))
+}
+
+// runProgram fails only if program could not start or was interrupted. One that fails on some output must not hold up the later ones.
+func (a *app) runProgram(ctx context.Context, program, localPath string) error {
+	// A signal to the whole process group can end the program before it cancels ctx.
+	const signalDelay = 200 * time.Millisecond
+	command := exec.CommandContext(ctx, program, localPath)
+	command.Stdout, command.Stderr = a.stderr, a.stderr // standard output has only the deliveries
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, transferCleanupTimeout
+	err := command.Run()
+	if errors.As(err, new(*exec.ExitError)) && wait.Sleep(ctx, signalDelay) == nil {
+		a.printSubscriptionNotice(fmt.Sprintf("%s failed on %s: %v", program, localPath, err))
+		return nil
+	}
+	return err
+}

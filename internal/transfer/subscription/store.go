@@ -1,0 +1,156 @@
+package subscription
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/gofrs/flock"
+
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
+)
+
+// The format is described in docs/formats.md.
+const (
+	formatVersion      = 1
+	stateDirectoryName = ".depotfs-subscription"
+	// reserveBytes are given up to store the position when downloads have filled the disk.
+	reserveBytes = 512 << 10
+)
+
+// record is the content of position.json.
+type record struct {
+	Version int `json:"version"`
+	definition
+	progress
+}
+
+// definition is what a position is valid for.
+type definition struct {
+	Cluster string          `json:"cluster"`
+	Remote  changefeed.Path `json:"remote"`
+	Include []string        `json:"include"`
+	Exclude []string        `json:"exclude"`
+}
+
+type progress struct {
+	changefeed.Position
+	// Unprocessed has the local names of the outputs that Config.Process has yet to finish, oldest first.
+	Unprocessed []changefeed.Path `json:"unprocessed"`
+}
+
+// store is the locked state directory of one subscription.
+type store struct {
+	localDirectory, stateDirectory string
+	definition                     definition
+	lock                           *flock.Flock
+}
+
+func openStore(config Config) (*store, progress, error) {
+	s := &store{
+		localDirectory: config.LocalDirectory, stateDirectory: filepath.Join(config.LocalDirectory, stateDirectoryName),
+		definition: definition{
+			Cluster: config.Cluster, Remote: changefeed.Path(config.RemoteRoot),
+			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),
+		},
+	}
+	if err := cmp.Or(os.MkdirAll(s.localDirectory, fs.ModePerm), os.MkdirAll(s.stateDirectory, 0o700)); err != nil {
+		return nil, progress{}, err
+	}
+	s.lock = flock.New(s.stateDirectory + "/lock")
+	if isLocked, err := s.lock.TryLock(); !isLocked && err == nil { // some network file systems have no locks
+		return nil, progress{}, fmt.Errorf("another subscription is running in %s", s.localDirectory)
+	}
+	stored, err := s.readProgress()
+	if err != nil {
+		s.close()
+		return nil, progress{}, fmt.Errorf("%w; to start anew, delete %s", err, s.stateDirectory)
+	}
+	return s, stored, nil
+}
+
+func (s *store) close() { _ = s.lock.Close() } // the end of the process releases it too
+
+func (s *store) getPositionPath() string { return s.stateDirectory + "/position.json" }
+
+func (s *store) readProgress() (progress, error) {
+	data, err := os.ReadFile(s.getPositionPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return progress{}, nil
+	}
+	var stored record
+	switch err = cmp.Or(err, json.Unmarshal(data, &stored)); {
+	case stored.Version != formatVersion && (err == nil || stored.Version != 0):
+		return progress{}, fmt.Errorf("%s has version %d, expected %d", s.getPositionPath(), stored.Version, formatVersion)
+	case err != nil:
+		return progress{}, fmt.Errorf("%s: %w", s.getPositionPath(), err)
+	case stored.Cluster != s.definition.Cluster:
+		return progress{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s is subscribed to another cluster", s.localDirectory))
+	case stored.Remote != s.definition.Remote || !slices.Equal(stored.Include, s.definition.Include) || !slices.Equal(stored.Exclude, s.definition.Exclude):
+		return progress{}, connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("%s is subscribed to %q with the includes %q and the excludes %q", s.localDirectory, stored.Remote, stored.Include, stored.Exclude))
+	}
+	if err := stored.Validate(string(stored.Remote)); err != nil {
+		return progress{}, fmt.Errorf("%s: %w", s.getPositionPath(), err)
+	}
+	return stored.progress, nil
+}
+
+// writeNext does the slow part of storing a position, so that commitNext can follow an announcement at once.
+func (s *store) writeNext(next progress) error {
+	data, err := json.Marshal(record{Version: formatVersion, definition: s.definition, progress: next})
+	if err != nil {
+		return err
+	}
+	if err = writeSynced(s.getPositionPath()+".next", data); err != nil && os.Remove(s.stateDirectory+"/reserve") == nil {
+		return writeSynced(s.getPositionPath()+".next", data)
+	}
+	return err
+}
+
+func (s *store) commitNext() error {
+	return cmp.Or(os.Rename(s.getPositionPath()+".next", s.getPositionPath()), syncPath(s.stateDirectory))
+}
+
+// reserveSpace writes random bytes, which no file system compresses. If the disk is full, the downloads report it.
+func (s *store) reserveSpace() {
+	data := make([]byte, reserveBytes)
+	rand.Read(data)
+	_ = writeSynced(s.stateDirectory+"/reserve", data)
+}
+
+// syncParents makes local names durable. It skips a directory that the user has deleted, or that may not be listed.
+func (s *store) syncParents(names []changefeed.Path) error {
+	isSynced := map[string]bool{}
+	for _, name := range names {
+		for parent := path.Dir(string(name)); !isSynced[parent]; parent = path.Dir(parent) {
+			isSynced[parent] = true
+			if err := syncPath(filepath.Join(s.localDirectory, parent)); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writeSynced(localPath string, data []byte) error {
+	return cmp.Or(os.WriteFile(localPath, data, 0o600), syncPath(localPath))
+}
+
+func syncPath(localPath string) error {
+	file, err := os.Open(localPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return destination.DiskSyncer{}.Sync(file)
+}

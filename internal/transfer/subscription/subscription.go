@@ -1,0 +1,209 @@
+// Package subscription delivers each output below a remote path once, across any number of restarts.
+//
+// An output is announced only after its name is durable, and leaves the stored position only after it has been
+// announced. So a crash can repeat an announcement, but can neither lose one nor lose an output.
+package subscription
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/base/pattern"
+	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/errorkind"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download"
+)
+
+const (
+	// saveInterval stores the progress that no delivery has, such as reported losses.
+	saveInterval  = 10 * time.Second
+	maxRetryDelay = 30 * time.Second
+	// reservedNames keeps an uploaded copy of a subscription's directory from replacing this one's state.
+	reservedNames = ".depotfs-*"
+)
+
+// Config configures Run. Its callbacks are those of client.SubscribeOptions, and only Process may be nil.
+type Config struct {
+	Files     pbconnect.FileServiceClient
+	Downloads *download.Engine
+	// Cluster identifies the catalog whose revisions the position counts.
+	Cluster                    string
+	RemoteRoot, LocalDirectory string
+	Include, Exclude           []string
+	FromNow                    bool
+
+	OnDelivered func(localPath string) error
+	Process     func(ctx context.Context, localPath string) error
+	OnNotice    func(message string)
+}
+
+type subscription struct {
+	Config
+	store                  *store
+	feed                   *changefeed.Feed
+	saveDue, processingDue chan struct{}
+	deliveryCount          atomic.Int64
+	hasFilledDisk          bool
+
+	mutex sync.Mutex // guards the fields below, and makes them change together with the feed's position
+	// An output passes through these two queues of local names.
+	unannounced, unprocessed []changefeed.Path
+}
+
+// Run returns nil once ctx has ended. It fails only for a reason that waiting cannot remove.
+func Run(ctx context.Context, config Config) error {
+	if _, err := pattern.NewFilter(config.Include, config.Exclude, config.RemoteRoot); err != nil {
+		return err
+	}
+	store, stored, err := openStore(config)
+	if err != nil {
+		return err
+	}
+	defer store.close()
+	s := &subscription{
+		Config: config, store: store, feed: changefeed.New(config.Files, config.RemoteRoot, stored.Position), unprocessed: stored.Unprocessed,
+		saveDue: make(chan struct{}, 1), processingDue: make(chan struct{}, 1),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.saveUntilCancelled(ctx) })
+	group.Go(func() error { return s.retryUntilCancelled(ctx, "Delivery is paused", s.deliverOutputs) })
+	if config.Process != nil {
+		group.Go(func() error { return s.retryUntilCancelled(ctx, "Processing is paused", s.processOutputs) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return s.saveProgress()
+}
+
+func (s *subscription) retryUntilCancelled(ctx context.Context, label string, run func(context.Context) error) error {
+	for failureCount := 0; ; failureCount++ {
+		deliveryCount := s.deliveryCount.Load()
+		err := run(ctx)
+		if s.deliveryCount.Load() > deliveryCount {
+			failureCount = 0
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		s.OnNotice(fmt.Sprintf("%s: %v", label, errorkind.Classify(err)))
+		_ = wait.Sleep(ctx, wait.ComputeBackoff(time.Second, failureCount, maxRetryDelay)) // run sees the cancellation
+	}
+}
+
+func (s *subscription) deliverOutputs(ctx context.Context) error {
+	if s.FromNow {
+		if err := s.feed.SkipExisting(ctx); err != nil {
+			return err
+		}
+	}
+	wait.Notify(s.saveDue)
+	s.store.reserveSpace()
+	defer func() { s.hasFilledDisk = true }() // nothing else ends FollowOutputs early
+	options := download.Options{Include: s.Include, Exclude: append(slices.Clip(s.Exclude), reservedNames), OnNotice: s.OnNotice}
+	return s.Downloads.FollowOutputs(ctx, s.feed, s.RemoteRoot, s.LocalDirectory, options, s.hasFilledDisk, func(delivery changefeed.Delivery, localName string) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.feed.FinishDelivery(delivery, nil)
+		s.deliveryCount.Add(1)
+		s.unannounced = append(s.unannounced, changefeed.Path(localName))
+		wait.Notify(s.saveDue)
+	})
+}
+
+func (s *subscription) saveUntilCancelled(ctx context.Context) error {
+	for hasFailed := false; ; {
+		select {
+		case <-s.saveDue:
+		case <-time.After(saveInterval):
+		case <-ctx.Done():
+			return nil
+		}
+		err := s.saveProgress()
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAnnouncement) {
+			return err
+		}
+		if err != nil && !hasFailed {
+			s.OnNotice(err.Error())
+		}
+		hasFailed = err != nil
+	}
+}
+
+var errAnnouncement = errors.New("announcing an output")
+
+// saveProgress announces the delivered outputs even if the position cannot be stored, because processing them may be what frees the disk.
+func (s *subscription) saveProgress() error {
+	s.mutex.Lock()
+	names := s.unannounced
+	current := progress{Position: s.feed.GetPosition(), Unprocessed: s.unprocessed}
+	s.mutex.Unlock()
+	var queued []changefeed.Path
+	if s.Process != nil {
+		queued, current.Unprocessed = names, slices.Concat(current.Unprocessed, names)
+	}
+	if err := s.store.syncParents(names); err != nil {
+		return err
+	}
+	writeErr := s.store.writeNext(current)
+	for _, name := range names {
+		if err := s.OnDelivered(s.getLocalPath(name)); err != nil {
+			return fmt.Errorf("%w: %w", errAnnouncement, err)
+		}
+	}
+	if writeErr == nil {
+		writeErr = s.store.commitNext()
+	}
+	s.mutex.Lock()
+	s.unannounced, s.unprocessed = s.unannounced[len(names):], append(s.unprocessed, queued...)
+	s.mutex.Unlock()
+	wait.Notify(s.processingDue)
+	if writeErr != nil {
+		return fmt.Errorf("the position is not stored: %w", writeErr)
+	}
+	return nil
+}
+
+func (s *subscription) processOutputs(ctx context.Context) error {
+	for {
+		s.mutex.Lock()
+		names := s.unprocessed
+		s.mutex.Unlock()
+		for _, name := range names {
+			if err := s.Process(ctx, s.getLocalPath(name)); err != nil {
+				return err
+			}
+			s.mutex.Lock()
+			s.unprocessed = s.unprocessed[1:]
+			s.mutex.Unlock()
+			if wait.Notify(s.saveDue); ctx.Err() != nil {
+				break
+			}
+		}
+		select {
+		case <-s.processingDue:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// getLocalPath returns a path that no program takes for an option.
+func (s *subscription) getLocalPath(name changefeed.Path) string {
+	localPath := filepath.Join(s.LocalDirectory, string(name))
+	if localPath[0] == '-' {
+		return "./" + localPath
+	}
+	return localPath
+}
