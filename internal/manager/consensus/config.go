@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// DefaultVoterCount lets a group survive the loss of two sites.
+	// DefaultVoterCount lets a group survive the loss of two sites. A larger k replaces it.
 	DefaultVoterCount       = 5
 	defaultRetainedLogBytes = 32 << 20
 )
@@ -25,21 +25,21 @@ const (
 const (
 	tickInterval   = 50 * time.Millisecond
 	heartbeatTicks = 2
-	statusTicks    = 5
-	// The first candidate campaigns after electionTicks without a leader.
-	electionTicks = 16
-	// A peer is live for livenessTicks after its last envelope.
-	livenessTicks = 60
-	// Requests fail with ErrUnavailable after leaderlessTicks without a leader.
-	leaderlessTicks = 60
-	// A leader resigns after applying nothing for stallTicks while another voter is ahead of it.
-	stallTicks = 30
-	// A peer is caught up if it has applied what this node had 1 to 2 times lagTicks ago.
-	lagTicks = 20
-	// A voter is demoted once it has not been caught up for replacementTicks. A standby
+	// electionTicks is the timeout for a peer's silence on an idle network. See failureDetector.
+	electionTicks = 20
+	// minSilenceTicks replaces the timeout if other evidence shows that the peer has failed.
+	minSilenceTicks = 3 * heartbeatTicks
+	// A disconnected voter is demoted after replacementFactor timeouts. A standby
 	// already holds the whole state, so a needless demotion costs only a few log entries.
-	replacementTicks = 100
+	replacementFactor = 4
+	// A disk counts as stalled after minStallTicks to maxStallTicks without progress.
+	minStallTicks = 100
+	maxStallTicks = 1200
+	// housekeepingTicks is the interval at which the log is compacted and old reads expire.
+	housekeepingTicks = 20
 )
+
+func convertTicks(ticks int) time.Duration { return time.Duration(ticks) * tickInterval }
 
 // Policy holds the cluster's settings that shape the group.
 type Policy struct {
@@ -83,7 +83,6 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() Config {
-	c.voterCount = cmp.Or(c.voterCount, DefaultVoterCount)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.LogFileSystem = cmp.Or(c.LogFileSystem, vfs.Default)
 	c.retainedLogBytes = cmp.Or(c.retainedLogBytes, defaultRetainedLogBytes)

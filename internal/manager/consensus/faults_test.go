@@ -13,7 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-var faultSeedCount = flag.Uint64("fault-seeds", 3, "number of seeds for the random fault tests")
+var (
+	faultSeedCount = flag.Uint64("fault-seeds", 3, "number of seeds for the random fault tests")
+	loadSeedCount  = flag.Uint64("load-seeds", 1, "number of seeds for the load tests")
+)
 
 // historyChecker checks that clients observe one append-only list, and never
 // a shorter one than any client had observed before their call began.

@@ -26,7 +26,9 @@ const (
 	testRoundTrip = 80 * time.Millisecond
 	testTimeout   = time.Minute
 	// testOutage is long enough for several elections and a voter replacement.
-	testOutage       = 10 * time.Second
+	testOutage = 10 * time.Second
+	// replacementTicks is the time from a failure to the demotion, on an idle network.
+	replacementTicks = (1 + replacementFactor) * electionTicks
 	testRepairWindow = 80 * time.Second
 )
 
@@ -61,6 +63,10 @@ type testMember struct {
 
 // runGroup calls scenario with memberCount members at distinct sites, the first voterCount of them voters.
 func runGroup(t *testing.T, memberCount, voterCount int, scenario func(*testing.T, *testGroup)) {
+	runGroupWithRetention(t, memberCount, voterCount, 8<<10, scenario)
+}
+
+func runGroupWithRetention(t *testing.T, memberCount, voterCount int, retainedLogBytes int64, scenario func(*testing.T, *testGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		group := &testGroup{t: t, network: &testNetwork{oneWayDelay: testRoundTrip / 2, listeners: map[string]*testListener{}}}
 		directory := t.TempDir()
@@ -74,7 +80,7 @@ func runGroup(t *testing.T, memberCount, voterCount int, scenario func(*testing.
 				GetPolicy:        func() Policy { return Policy{SiteCount: 3, RepairWindow: testRepairWindow} },
 				voterCount:       voterCount,
 				Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
-				retainedLogBytes: 8 << 10,
+				retainedLogBytes: retainedLogBytes,
 			}}
 			group.members = append(group.members, member)
 			if i == 0 {

@@ -1,15 +1,13 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -19,11 +17,21 @@ const placeholderID = 1
 // leaderState is the state of one term of leadership.
 type leaderState struct {
 	requestedChanges map[string]memberChange // by member name
+	// lastMembership is the last one in the log, committed or not.
+	lastMembership *pb.RaftMembership
 	// changedMembershipIndex is the index of the membership that the last proposed change was based on.
 	changedMembershipIndex uint64
-	// stalledTickCount counts the ticks for which the applied index has been stalledIndex and behind a voter's.
-	stalledTickCount int
-	stalledIndex     uint64
+	// inheritedIndex is at least that of every entry that an earlier leader has committed.
+	inheritedIndex uint64
+	// acknowledgedIndex is the highest that has been synced at k voters.
+	acknowledgedIndex uint64
+
+	transferExpiryTick int
+	deferredEntries    []*raftpb.Entry // proposed during the transfer
+
+	// stalledTickCount counts the ticks for which the applied index has been stalledIndex although there is work.
+	stalledTickCount, longestStallTicks int
+	stalledIndex                        uint64
 }
 
 // requestMemberChange queues change on the leader, or forwards it there.
@@ -43,51 +51,61 @@ func (l *eventLoop) requestMemberChange(change memberChange) {
 
 // maintainMembership proposes the next membership change once all earlier ones are applied.
 func (l *eventLoop) maintainMembership() {
-	index := l.newestMembership.GetIndex()
-	isSettled := l.applied.GetTerm() == l.raft.BasicStatus().GetTerm() && l.applied.GetIndex() >= index && l.leader.changedMembershipIndex != index
-	if !l.isLeader() || !isSettled {
+	index, term := l.newestMembership.GetIndex(), l.raft.BasicStatus().GetTerm()
+	if !l.isLeader() || l.applied.GetTerm() != term || l.applied.GetIndex() < index || l.leader.changedMembershipIndex == index {
 		return
 	}
-	members := l.describeMembers()
-	change, isNeeded := l.takeRequestedChange()
-	if !isNeeded {
-		change, isNeeded = l.findAddressChange()
-	}
-	if !isNeeded {
-		change, isNeeded = planVoterChange(members, l.config.voterCount)
-	}
-	if !isNeeded {
-		change, isNeeded = planShrink(members, l.config.GetPolicy())
-	}
-	if !isNeeded {
-		change, isNeeded = l.planConfirmation(members)
-	}
-	if !isNeeded {
-		return
-	}
-	if change.remove || !change.member.Voter {
-		if checkRemoval(members, change.member.Name) != nil {
+	l.leader.inheritedIndex = cmp.Or(l.leader.inheritedIndex, l.applied.GetIndex())
+	// An empty change leaves a joint membership.
+	confChange, next := &raftpb.ConfChangeV2{}, &pb.RaftMembership{GroupId: l.newestMembership.GetGroupId(), Members: l.newestMembership.GetMembers()}
+	if !isJoint(l.newestMembership) {
+		members := l.describeMembers()
+		change, isNeeded := l.selectChange(members)
+		if !isNeeded {
 			return
 		}
-		if change.member.Name == l.config.Self.Name {
-			l.transferLeadership() // the next leader makes the change
-			return
+		l.config.Logger.Info("changing membership", "manager", change.member.Name, "voter", change.member.Voter, "remove", change.remove)
+		confChange.Changes, next.Members = []*raftpb.ConfChangeSingle{change.encode()}, encodeMembers(change.applyTo(l.node.Members()))
+		if change.altersVoters(l.node.Members()) {
+			confChange.Transition, next.OutgoingVoters = raftpb.ConfChangeTransitionJointExplicit.Enum(), listVoterSets(l.newestMembership)[0]
 		}
 	}
-	if err := l.proposeMemberChange(change); err != nil {
-		l.config.Logger.Debug("membership change not proposed", "error", err)
-		return
+	var err error
+	if confChange.Context, err = proto.Marshal(next); err == nil && l.raft.ProposeConfChange(confChange) == nil {
+		l.leader.changedMembershipIndex, l.leader.lastMembership = index, next
 	}
-	l.leader.changedMembershipIndex = index
-	l.config.Logger.Info("changing membership", "manager", change.member.Name, "voter", change.member.Voter, "remove", change.remove)
 }
 
-// planConfirmation repeats a new membership that has an even number of voters,
-// so that half of them can give a restarted member its floor. See computeFloor.
-func (l *eventLoop) planConfirmation(members []MemberStatus) (memberChange, bool) {
-	self := l.config.Self
-	self.Voter = true
-	return memberChange{member: self}, !l.newestMembership.GetIsConfirmed() && countVoters(members)%2 == 0
+// selectChange returns a requested change, a new address, or the next step of the plan, if that is safe now.
+func (l *eventLoop) selectChange(members []MemberStatus) (memberChange, bool) {
+	if change, isRequested := l.takeRequestedChange(); isRequested {
+		if !change.remove || !change.member.Voter {
+			return change, true
+		}
+		demoted := members[findMember(l.node.Members(), change.member.Name)].Member
+		if demoted.Voter = false; !l.prepareDemotion(members, demoted.Name) {
+			return change, false
+		}
+		l.leader.requestedChanges[demoted.Name] = change // the removal follows
+		return memberChange{member: demoted}, true
+	}
+	if change, isNeeded := l.findAddressChange(); isNeeded {
+		return change, true
+	}
+	siteCount := l.config.GetPolicy().SiteCount
+	change, isNeeded := planVoterChange(members, max(siteCount, 3), cmp.Or(l.config.voterCount, max(siteCount, DefaultVoterCount)))
+	return change, isNeeded && (change.member.Voter || (l.isDispensable(change.member.Name) && l.prepareDemotion(members, change.member.Name)))
+}
+
+// prepareDemotion reports whether this leader can demote the named voter. If that is itself, the next leader must.
+func (l *eventLoop) prepareDemotion(members []MemberStatus, name string) bool {
+	if checkRemoval(members, name) != nil {
+		return false
+	}
+	if name == l.config.Self.Name {
+		l.transferLeadership()
+	}
+	return name != l.config.Self.Name
 }
 
 // takeRequestedChange dequeues requests until one alters the membership. A requester repeats its request until it takes effect.
@@ -106,7 +124,7 @@ func (l *eventLoop) takeRequestedChange() (memberChange, bool) {
 func (l *eventLoop) findAddressChange() (memberChange, bool) {
 	for _, member := range l.node.Members() {
 		address := l.config.Self.Address
-		if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
+		if peer := l.findPeer(member.Name); peer != nil {
 			address = peer.address
 		}
 		if address != member.Address {
@@ -117,31 +135,21 @@ func (l *eventLoop) findAddressChange() (memberChange, bool) {
 	return memberChange{}, false
 }
 
-func (l *eventLoop) proposeMemberChange(change memberChange) error {
-	members := l.node.Members()
-	encoded, err := proto.Marshal(&pb.RaftMembership{
-		GroupId: l.newestMembership.GetGroupId(), Members: encodeMembers(change.applyTo(members)), IsConfirmed: !change.altersVoters(members),
-	})
-	if err != nil {
-		return err
-	}
-	kind := raftpb.ConfChangeAddLearnerNode
-	if change.remove {
-		kind = raftpb.ConfChangeRemoveNode
-	} else if change.member.Voter {
-		kind = raftpb.ConfChangeAddNode
-	}
-	return l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: new(deriveMemberID(change.member.Name)), Context: encoded})
-}
-
 // resetProgress makes the leader forget which entries a member has acknowledged.
 //
 // Raft has no call for that, so the member is removed from the local
 // configuration and added again. A placeholder voter that has acknowledged
 // nothing stands in meanwhile, so no intermediate quorum is easier to reach.
+// A joint configuration allows no such change, so the leader then starts a new term.
 func (l *eventLoop) resetProgress(memberID uint64) {
-	progress := l.raft.Status().Progress[memberID]
+	status := l.raft.Status()
+	progress := status.Progress[memberID]
 	if progress.Match == 0 {
+		return
+	}
+	if len(status.Config.Voters[1]) > 0 {
+		l.advanceTerm(status.GetTerm() + 1)
+		l.stepMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 		return
 	}
 	addition := raftpb.ConfChangeAddNode
@@ -155,60 +163,4 @@ func (l *eventLoop) resetProgress(memberID uint64) {
 	applyChange(raftpb.ConfChangeRemoveNode, memberID)
 	applyChange(addition, memberID)
 	applyChange(raftpb.ConfChangeRemoveNode, placeholderID)
-}
-
-// TransferLeadership asks a voter to take over. It has no effect unless this
-// node leads and the voter is caught up, and Raft abandons it after electionTicks.
-func (n *Node) TransferLeadership(name string) {
-	_ = n.postEvent(func(l *eventLoop) { // a stopped node does not lead
-		id := deriveMemberID(name)
-		if peer := l.peers[id]; l.isLeader() && peer != nil && l.isCaughtUp(peer) {
-			l.raft.TransferLeader(id)
-		}
-	})
-}
-
-// transferLeadership starts a transfer to the caught-up voter with the longest log, and reports whether there is one.
-func (l *eventLoop) transferLeadership() bool {
-	var bestID, bestMatch uint64
-	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if peer := l.peers[id]; peer != nil && !progress.IsLearner && l.isCaughtUp(peer) && progress.Match > bestMatch {
-			bestID, bestMatch = id, progress.Match
-		}
-	})
-	if bestID != raft.None {
-		l.raft.TransferLeader(bestID)
-	}
-	return bestID != raft.None
-}
-
-// resignIfStalled gives up leadership if the local disk has stopped while
-// others work. Heartbeats need no disk, so no election would end this state.
-func (l *eventLoop) resignIfStalled() {
-	isBehind := false
-	for _, peer := range l.peers {
-		isBehind = isBehind || (peer.member.Voter && peer.status.GetApplied().GetIndex() > l.applied.GetIndex())
-	}
-	if !isBehind || l.leader.stalledIndex != l.applied.GetIndex() {
-		l.leader.stalledIndex, l.leader.stalledTickCount = l.applied.GetIndex(), 0
-		return
-	}
-	l.leader.stalledTickCount++
-	if l.leader.stalledTickCount%stallTicks == 0 && l.transferLeadership() {
-		l.config.Logger.Warn("transferring leadership because local storage is stalled", "applied_index", l.applied.GetIndex())
-	}
-}
-
-func (l *eventLoop) measureDurableIndexes() []uint64 {
-	syncedIndexes := map[exnode.Site]uint64{}
-	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		site := l.config.Self.Site
-		if peer := l.peers[id]; peer != nil {
-			site = peer.member.Site
-		} else if id != l.selfID {
-			return
-		}
-		syncedIndexes[site] = max(syncedIndexes[site], progress.Match)
-	})
-	return computeDurableIndexes(syncedIndexes, l.raft.BasicStatus().GetCommit())
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -41,19 +42,26 @@ type eventLoop struct {
 	sessions         *sessionTable
 	floor            *recoveryFloor // nil until enough peers have reported
 
-	applied *pb.RaftPosition
-	// caughtUpIndex and nextCaughtUpIndex are the applied index at the last two multiples of lagTicks.
-	caughtUpIndex, nextCaughtUpIndex uint64
-	isCompacting                     bool
+	// synced is the end of the log on disk, which lacks pendingWriteCount appends.
+	applied, synced   *pb.RaftPosition
+	pendingWriteCount int
+	isCompacting      bool
 	// offeredSnapshot is the snapshot that Raft is being offered, until Raft accepts it.
 	offeredSnapshot *spooledSnapshot
 
-	leadership     leadership
-	lastLeaderTick int
-	election       electionTimer
-	leader         leaderState
-	// recentProposals holds the term in which this node, as the leader, appended each proposal.
-	recentProposals *simplelru.LRU[requestID, uint64]
+	leadership      leadership
+	lastLeaderTick  int
+	election        electionTimer
+	leader          leaderState
+	recentProposals *simplelru.LRU[requestID, proposalAttempt]
+}
+
+// proposalAttempt records that this node has appended a proposal, or has forwarded it to the leader.
+type proposalAttempt struct {
+	term uint64
+	// lossCount is that of the stream to the leader.
+	lossCount  uint64
+	expiryTick int
 }
 
 // leadership changes whenever requests must be sent again or given up.
@@ -66,16 +74,15 @@ type leadership struct {
 func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err error) {
 	selfID, appliedIndex := deriveMemberID(node.config.Self.Name), applied.GetPosition().GetIndex()
 	loop = &eventLoop{
-		node:              node,
-		config:            node.config,
-		selfID:            selfID,
-		reads:             readBatcher{inFlight: map[string]readBatch{}},
-		peers:             map[uint64]*peer{},
-		sessions:          newSessionTable(selfID, node.incarnation),
-		caughtUpIndex:     appliedIndex,
-		nextCaughtUpIndex: appliedIndex,
+		node:     node,
+		config:   node.config,
+		selfID:   selfID,
+		reads:    readBatcher{inFlight: map[string]readBatch{}},
+		peers:    map[uint64]*peer{},
+		sessions: newSessionTable(selfID, node.incarnation),
+		synced:   node.log.LastPosition(),
 	}
-	if loop.recentProposals, err = simplelru.NewLRU[requestID, uint64](recentProposalCount, nil); err != nil {
+	if loop.recentProposals, err = simplelru.NewLRU[requestID, proposalAttempt](recentProposalCount, nil); err != nil {
 		return nil, err
 	}
 	if loop.newestMembership, err = loadNewestMembership(node.config.MembershipPath, applied.GetMembership()); err != nil {
@@ -83,7 +90,7 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 	}
 	loop.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        selfID,
-		ElectionTick:              electionTicks,
+		ElectionTick:              math.MaxInt32, // tickElection and tickLeader replace the library's fixed timeouts
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   raftStorage{Log: node.log, applied: applied},
 		Applied:                   appliedIndex,
@@ -101,6 +108,7 @@ func newEventLoop(node *Node, applied *pb.RaftCheckpoint) (loop *eventLoop, err 
 	if err != nil {
 		return nil, err
 	}
+	loop.election = electionTimer{term: loop.raft.BasicStatus().GetTerm(), leaderTerm: loop.synced.GetTerm()}
 	node.members.store(decodeMembers(loop.newestMembership))
 	loop.setApplied(applied.GetPosition())
 	loop.publishStatus()
@@ -128,15 +136,17 @@ func (l *eventLoop) run(ctx context.Context, tasks *errgroup.Group, stop <-chan 
 		case <-stop:
 			stop = nil
 			if l.isLeader() && l.transferLeadership() {
-				stopTick = l.tick + electionTicks
+				stopTick = l.leader.transferExpiryTick
 			}
 		case <-ticker.C:
+			l.drainEvents(l.node.controlEvents)
 			l.handleTick()
+		case event := <-l.node.controlEvents:
+			event(l)
+			l.drainEvents(l.node.controlEvents)
 		case event := <-l.node.events:
 			event(l)
-			for range len(l.node.events) {
-				(<-l.node.events)(l)
-			}
+			l.drainEvents(l.node.events)
 		}
 		if err := l.dispatchOutput(); err != nil {
 			return err
@@ -147,25 +157,22 @@ func (l *eventLoop) run(ctx context.Context, tasks *errgroup.Group, stop <-chan 
 
 func (l *eventLoop) isLeader() bool { return l.raft.BasicStatus().RaftState == raft.StateLeader }
 
-func (l *eventLoop) isRecovering() bool { return !l.floor.isReachedBy(l.node.log.LastPosition()) }
+func (l *eventLoop) drainEvents(queue chan func(*eventLoop)) {
+	for range len(queue) {
+		(<-queue)(l)
+	}
+}
 
 func (l *eventLoop) handleTick() {
 	l.tick++
-	l.learnFloor()
+	l.tickPeers()
+	l.updateFloor()
 	if l.isLeader() {
-		l.raft.Tick()
-		l.election.recordLeader(l.tick, l.raft.BasicStatus().GetTerm())
-		l.resignIfStalled()
+		l.tickLeader()
 	} else {
 		l.tickElection()
 	}
-	if l.tick%statusTicks == 0 {
-		for _, peer := range l.peers {
-			peer.control.isDue = true
-		}
-	}
-	if l.tick%lagTicks == 0 {
-		l.caughtUpIndex, l.nextCaughtUpIndex = l.nextCaughtUpIndex, l.applied.GetIndex()
+	if l.tick%housekeepingTicks == 0 {
 		l.reads.expireBatches(l.tick)
 		l.compactLog()
 	}
@@ -173,51 +180,36 @@ func (l *eventLoop) handleTick() {
 	l.maintainMembership()
 }
 
-// learnFloor ends the first stage of recovery if enough peers have reported.
-func (l *eventLoop) learnFloor() {
-	if l.floor != nil {
-		return
-	}
-	statuses := map[string]*pb.RaftPeerStatus{l.config.Self.Name: l.buildPeerStatus()}
-	for _, peer := range l.peers {
-		if peer.status != nil {
-			statuses[peer.member.Name] = peer.status
-		}
-	}
-	if l.floor = computeFloor(l.newestMembership, statuses); l.floor == nil {
-		return
-	}
-	// No log of an earlier epoch may lead, even if every voter has fallen back to one.
-	l.floor.position = maxPosition(l.floor.position, &pb.RaftPosition{Index: l.newestMembership.GetIndex()})
-	l.config.Logger.Info("recovery floor learned", "term", l.floor.term, "index", l.floor.position.GetIndex())
-	l.advanceTerm(l.floor.term)
-	l.election.recordLeader(l.tick, l.raft.BasicStatus().GetTerm())
-	if voterIDs := buildConfState(l.newestMembership).GetVoters(); len(voterIDs) == 1 && voterIDs[0] == l.selfID {
-		l.startCampaign() // no other leader is possible
-	}
-}
-
 // advanceTerm makes this node a follower in term, unless its term is already as high.
 func (l *eventLoop) advanceTerm(term uint64) {
 	if term > l.raft.BasicStatus().GetTerm() {
 		l.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+		l.election.term = term // no campaign is under way
 	}
 }
 
 // stepMessage reports whether Raft accepted message. A refusal is equivalent to a lost message.
 func (l *eventLoop) stepMessage(message *raftpb.Message) bool { return l.raft.Step(message) == nil }
 
-// proposeEntry appends entry or forwards it to the leader. A leader ignores a
-// repetition within its term, so resends do not add load to a slow group.
+// proposeEntry appends entry or forwards it to the leader. It ignores a repetition unless
+// the earlier attempt can have been lost, so resends do not add load to a slow group.
 func (l *eventLoop) proposeEntry(entry *raftpb.Entry) {
-	id, _ := decodeEntry(entry)
-	term := l.raft.BasicStatus().GetTerm()
-	if appendedTerm, isKnown := l.recentProposals.Peek(id); isKnown && appendedTerm == term {
+	status := l.raft.BasicStatus()
+	if status.LeadTransferee != raft.None { // Raft would drop it
+		l.leader.deferredEntries = append(l.leader.deferredEntries, entry)
 		return
 	}
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.selfID, Entries: []*raftpb.Entry{entry}}
-	if l.stepMessage(message) && l.isLeader() {
-		l.recentProposals.Add(id, term)
+	attempt := proposalAttempt{term: status.GetTerm(), expiryTick: math.MaxInt}
+	if leader := l.peers[status.Lead]; leader != nil {
+		// The leader silently drops a proposal beyond maxUncommittedBytes.
+		attempt.lossCount, attempt.expiryTick = leader.bulk.sender.CountLosses(), l.tick+4*leader.detector.getLivenessTicks()
+	}
+	id, _ := decodeEntry(entry)
+	if last, isKnown := l.recentProposals.Peek(id); isKnown && last.term == attempt.term && last.lossCount == attempt.lossCount && l.tick < last.expiryTick {
+		return
+	}
+	if l.stepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.selfID, Entries: []*raftpb.Entry{entry}}) {
+		l.recentProposals.Add(id, attempt)
 	}
 }
 
@@ -253,7 +245,8 @@ func (l *eventLoop) dispatchMessage(message *raftpb.Message) error {
 			snapshot, l.offeredSnapshot = l.offeredSnapshot, nil
 		}
 		write := func(ctx context.Context) error { return l.node.writeAppendMessage(ctx, message, snapshot) }
-		l.node.logTasks.push(logTask{write: write, responses: message.GetResponses()})
+		l.pendingWriteCount++
+		l.node.logTasks.push(logTask{write: write, isAppend: true, responses: message.GetResponses()})
 	case raft.LocalApplyThread:
 		if err := l.applyConfChanges(message.GetEntries()); err != nil {
 			return err
@@ -267,7 +260,7 @@ func (l *eventLoop) dispatchMessage(message *raftpb.Message) error {
 
 func (l *eventLoop) applyConfChanges(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChange {
+		if entry.GetType() == raftpb.EntryNormal {
 			continue
 		}
 		change, membership, err := raftlog.DecodeConfChange(entry)

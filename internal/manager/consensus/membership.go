@@ -59,31 +59,59 @@ func decodeMember(member *pb.RaftMember) Member {
 	return Member{Name: member.GetName(), Site: exnode.Site(member.GetSite()), Address: member.GetAddress(), Voter: member.GetVoter()}
 }
 
+// decodeMembers shows a change of voters only once it is complete.
 func decodeMembers(membership *pb.RaftMembership) []Member {
 	members := make([]Member, len(membership.GetMembers()))
 	for i, member := range membership.GetMembers() {
-		members[i] = decodeMember(member)
+		if members[i] = decodeMember(member); isJoint(membership) {
+			members[i].Voter = slices.Contains(membership.GetOutgoingVoters(), member.GetName())
+		}
 	}
 	return members
 }
 
-// findDroppedVoter returns the name of the voter of previous that next lacks, or "". The two must be consecutive, and so differ in one member.
-func findDroppedVoter(previous, next *pb.RaftMembership) string {
-	for _, member := range previous.GetMembers() {
-		isStillVoter := func(other *pb.RaftMember) bool { return other.GetVoter() && other.GetName() == member.GetName() }
-		if member.GetVoter() && !slices.ContainsFunc(next.GetMembers(), isStillVoter) {
-			return member.GetName()
+// voterSet holds the names of voters.
+type voterSet []string
+
+func (v voterSet) hasMajority(condition func(name string) bool) bool {
+	count := 0
+	for _, name := range v {
+		if condition(name) {
+			count++
 		}
 	}
-	return ""
+	return 2*count > len(v)
+}
+
+func isJoint(membership *pb.RaftMembership) bool { return len(membership.GetOutgoingVoters()) > 0 }
+
+// listVoterSets returns the voters and, for a joint membership, the previous ones. A quorum is a majority of each.
+func listVoterSets(membership *pb.RaftMembership) []voterSet {
+	voters := make(voterSet, 0, len(membership.GetMembers()))
+	for _, member := range membership.GetMembers() {
+		if member.GetVoter() {
+			voters = append(voters, member.GetName())
+		}
+	}
+	if isJoint(membership) {
+		return []voterSet{voters, membership.GetOutgoingVoters()}
+	}
+	return []voterSet{voters}
 }
 
 func buildConfState(membership *pb.RaftMembership) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range membership.GetMembers() {
-		if id := deriveMemberID(member.GetName()); member.GetVoter() {
+		id, isOutgoing := deriveMemberID(member.GetName()), slices.Contains(membership.GetOutgoingVoters(), member.GetName())
+		if isOutgoing {
+			state.VotersOutgoing = append(state.VotersOutgoing, id)
+		}
+		switch {
+		case member.GetVoter():
 			state.Voters = append(state.Voters, id)
-		} else {
+		case isOutgoing:
+			state.LearnersNext = append(state.LearnersNext, id)
+		default:
 			state.Learners = append(state.Learners, id)
 		}
 	}
@@ -102,7 +130,7 @@ func loadNewestMembership(path string, logged *pb.RaftMembership) (*pb.RaftMembe
 		return nil, err
 	}
 	file := &pb.RaftMembershipFile{}
-	if err := protojson.Unmarshal(data, file); err != nil {
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, file); err != nil {
 		return nil, fmt.Errorf("parse membership file %s: %w", path, err)
 	}
 	if logged.GetIndex() >= file.GetMembership().GetIndex() {

@@ -15,6 +15,7 @@ import (
 // blocked direction without an error, and delivers them late if it is unblocked.
 type testNetwork struct {
 	oneWayDelay time.Duration
+	queueDelay  atomic.Int64 // nanoseconds added to oneWayDelay
 	isBlocked   observable[func(from, to string) bool]
 	sentBytes   atomic.Int64
 
@@ -91,7 +92,7 @@ func (n *testNetwork) relayBytes(from, to string, source, destination net.Conn) 
 				return
 			}
 			n.sentBytes.Add(int64(count))
-			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.oneWayDelay)}
+			segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(n.oneWayDelay + time.Duration(n.queueDelay.Load()))}
 		}
 	}()
 	defer destination.Close()

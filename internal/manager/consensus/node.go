@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	pathPrefix       = "/raft/v1/"
+	pathPrefix       = "/raft/v2/"
 	envelopesPath    = pathPrefix + "envelopes"
 	snapshotPath     = pathPrefix + "snapshot"
 	eventQueueLength = 1024
@@ -37,9 +38,11 @@ type Node struct {
 	log         *raftlog.Log
 	loop        *eventLoop
 	events      chan func(*eventLoop)
-	logTasks    *workQueue[logTask]
-	applyTasks  *workQueue[applyTask]
-	stopped     chan struct{} // closed when the event loop has ended
+	// controlEvents holds the envelopes without entries, which must not wait behind requests.
+	controlEvents chan func(*eventLoop)
+	logTasks      *workQueue[logTask]
+	applyTasks    *workQueue[applyTask]
+	stopped       chan struct{} // closed when the event loop has ended
 
 	// stateMutex is held exclusively to restore the state machine, and shared to sync it or read a snapshot.
 	stateMutex sync.RWMutex
@@ -66,13 +69,14 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{
-		config:      config,
-		incarnation: newNonce(),
-		log:         log,
-		events:      make(chan func(*eventLoop), eventQueueLength),
-		logTasks:    newWorkQueue[logTask](),
-		applyTasks:  newWorkQueue[applyTask](),
-		stopped:     make(chan struct{}),
+		config:        config,
+		incarnation:   newNonce(),
+		log:           log,
+		events:        make(chan func(*eventLoop), eventQueueLength),
+		controlEvents: make(chan func(*eventLoop), eventQueueLength),
+		logTasks:      newWorkQueue[logTask](),
+		applyTasks:    newWorkQueue[applyTask](),
+		stopped:       make(chan struct{}),
 	}
 	node.loop, err = newEventLoop(node, applied)
 	spoolErr := errors.Join(os.RemoveAll(config.getSpoolDirectory()), os.MkdirAll(config.getSpoolDirectory(), 0o700))
@@ -133,14 +137,20 @@ func (n *Node) receiveEnvelopes(source io.Reader) error {
 		if err != nil {
 			return err
 		}
-		return n.postEvent(func(loop *eventLoop) { loop.handleEnvelope(envelope, messages) })
+		queue := n.controlEvents
+		if slices.ContainsFunc(messages, isBulkMessage) {
+			queue = n.events
+		}
+		return n.enqueueEvent(queue, func(loop *eventLoop) { loop.handleEnvelope(envelope, messages) })
 	})
 }
 
 // postEvent queues event to run on the event loop.
-func (n *Node) postEvent(event func(*eventLoop)) error {
+func (n *Node) postEvent(event func(*eventLoop)) error { return n.enqueueEvent(n.events, event) }
+
+func (n *Node) enqueueEvent(queue chan<- func(*eventLoop), event func(*eventLoop)) error {
 	select {
-	case n.events <- event:
+	case queue <- event:
 		return nil
 	case <-n.stopped:
 		return errStopped

@@ -18,14 +18,15 @@ type peer struct {
 	// Entries have a connection of their own, so that heartbeats and votes never queue behind them.
 	control, bulk outbox
 
-	// status is from the last current envelope, received at heardTick; nil if there was none.
+	// status is from the newest current envelope; nil if there was none.
 	status          *pb.RaftPeerStatus
-	heardTick       int
-	caughtUpTick    int
 	membershipIndex uint64
-	hearsThisNode   bool
-
-	heartbeatResponseTick int
+	detector        failureDetector
+	lag             replicationLag
+	// failedTickCount is the time for which the peer has been disconnected, or behind without progress.
+	failedTickCount int
+	// nextProbeTick is when this node, as the leader, may repeat its search for the end of the peer's log.
+	nextProbeTick int
 
 	// hasRestarted lasts for the iteration of the event loop that detects the restart.
 	hasRestarted        bool
@@ -43,7 +44,14 @@ type outbox struct {
 	isDue bool
 }
 
-func (p *peer) isLive(tick int) bool { return p.status != nil && tick-p.heardTick < livenessTicks }
+func (l *eventLoop) findPeer(name string) *peer {
+	for _, peer := range l.peers {
+		if peer.member.Name == name {
+			return peer
+		}
+	}
+	return nil
+}
 
 // adoptMembership makes a committed membership the newest one, unless a newer one is known.
 func (l *eventLoop) adoptMembership(membership *pb.RaftMembership) {
@@ -82,7 +90,7 @@ func (l *eventLoop) updatePeers() {
 			continue
 		}
 		if l.peers[id] == nil {
-			l.peers[id] = &peer{caughtUpTick: l.tick}
+			l.peers[id] = &peer{}
 		}
 		peer := l.peers[id]
 		if member.Address != peer.member.Address {
@@ -111,16 +119,20 @@ func (l *eventLoop) connectPeer(peer *peer, address string) {
 	}
 }
 
+func isBulkMessage(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgProp
+}
+
 func (l *eventLoop) sendMessage(message *raftpb.Message) {
 	peer := l.peers[message.GetTo()]
 	// A heartbeat from before a restart would commit entries that the peer may no longer have.
 	if peer == nil || (peer.hasRestarted && message.GetType() == raftpb.MsgHeartbeat) {
 		return
 	}
-	switch message.GetType() {
-	case raftpb.MsgSnap:
+	switch {
+	case message.GetType() == raftpb.MsgSnap:
 		l.startSnapshotTransfer(peer)
-	case raftpb.MsgApp, raftpb.MsgProp:
+	case isBulkMessage(message):
 		peer.bulk.messages = append(peer.bulk.messages, message)
 	default:
 		peer.control.messages = append(peer.control.messages, message)
@@ -159,16 +171,17 @@ func (o *outbox) sendEnvelope(envelope *pb.RaftEnvelope) error {
 
 func (l *eventLoop) buildEnvelope(peerID uint64, peer *peer) *pb.RaftEnvelope {
 	membership := l.newestMembership
-	if peer.membershipIndex >= membership.GetIndex() && peer.heardTick+2*statusTicks > l.tick {
+	if peer.membershipIndex >= membership.GetIndex() && !peer.isSilent(l.tick) {
 		// A silent peer gets the full list, because it may have restarted without one.
 		membership = &pb.RaftMembership{GroupId: membership.GetGroupId(), Index: membership.GetIndex()}
 	}
 	return &pb.RaftEnvelope{
-		SenderName:       l.config.Self.Name,
-		SenderAddress:    l.config.Self.Address,
-		Session:          l.sessions.buildHeader(peerID),
-		Status:           l.buildPeerStatus(),
-		Membership:       membership,
-		IsReceiverSilent: !peer.isLive(l.tick),
+		SenderName:    l.config.Self.Name,
+		SenderAddress: l.config.Self.Address,
+		Session:       l.sessions.buildHeader(peerID),
+		Status:        l.buildPeerStatus(),
+		Membership:    membership,
+		Tick:          int64(l.tick),
+		EchoedTick:    int64(peer.detector.peerTick),
 	}
 }

@@ -1,12 +1,11 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/suvela/depotfs/exnode"
 )
@@ -14,8 +13,7 @@ import (
 // ErrQuorumRequired is returned for a removal after which the live voters would not be a majority.
 var ErrQuorumRequired = errors.New("the member is required for a quorum")
 
-// memberChange adds, replaces or removes one member. Changing one at a time
-// keeps the majorities of consecutive configurations intersecting.
+// memberChange adds, replaces or removes one member.
 type memberChange struct {
 	member Member
 	remove bool
@@ -32,6 +30,16 @@ func (c memberChange) applyTo(members []Member) []Member {
 		return append(members, c.member)
 	}
 	return members
+}
+
+func (c memberChange) encode() *raftpb.ConfChangeSingle {
+	kind := raftpb.ConfChangeAddLearnerNode
+	if c.remove {
+		kind = raftpb.ConfChangeRemoveNode
+	} else if c.member.Voter {
+		kind = raftpb.ConfChangeAddNode
+	}
+	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(deriveMemberID(c.member.Name))}
 }
 
 func (c memberChange) altersVoters(members []Member) bool {
@@ -64,17 +72,19 @@ func checkRemoval(members []MemberStatus, name string) error {
 	return nil
 }
 
-// planVoterChange returns the next step toward voterCount working voters at
-// distinct sites. A failed or redundant voter is demoted only after its
-// replacement has been promoted, and it remains a standby.
-func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool) {
+// planVoterChange returns the next step toward voterCount working voters at distinct sites. A failed
+// or redundant voter is demoted after its replacement has been promoted, and it remains a standby.
+//
+// A failed voter without a replacement is demoted too, down to minVoterCount. A restarted voter counts
+// as failed until it has recovered, so a dead one that kept its vote would turn restarts into an outage.
+func planVoterChange(members []MemberStatus, minVoterCount, voterCount int) (memberChange, bool) {
 	takenSites := map[exnode.Site]bool{}
 	var failedVoters, redundantVoters []Member
 	vacancyCount := voterCount
 	for _, member := range members {
 		switch {
 		case !member.Voter:
-		case member.hasFailed():
+		case member.hasFailed:
 			failedVoters = append(failedVoters, member.Member)
 		case takenSites[member.Site] || vacancyCount == 0:
 			redundantVoters = append(redundantVoters, member.Member)
@@ -88,7 +98,7 @@ func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool
 		return memberChange{member: replaceable[0]}, true
 	}
 	for _, member := range members {
-		if vacancyCount == 0 || member.Voter || member.hasFailed() || takenSites[member.Site] {
+		if vacancyCount == 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
 			continue
 		}
 		if member.CaughtUp {
@@ -99,25 +109,9 @@ func planVoterChange(members []MemberStatus, voterCount int) (memberChange, bool
 		takenSites[member.Site] = true
 		vacancyCount--
 	}
-	return memberChange{}, false
-}
-
-// planShrink returns the demotion of a failed voter that no standby replaces. A
-// restarted voter counts as failed until it has caught up, so a dead one that
-// kept its vote would turn later restarts into a lost majority.
-//
-// The group shrinks at once to k voters, and at least three. From an odd count it
-// shrinks by one more, which leaves the quorum's size unchanged, but only after
-// half a repair window: until then the voter's return may be what saves the majority.
-func planShrink(members []MemberStatus, policy Policy) (memberChange, bool) {
-	voterCount, minVoterCount := countVoters(members), max(policy.SiteCount, 3)
-	for _, member := range members {
-		isLost := time.Duration(member.failedTickCount)*tickInterval > policy.RepairWindow/2
-		keepsQuorumSize := (voterCount-1)/2 == minVoterCount/2
-		if member.Voter && member.hasFailed() && (voterCount > minVoterCount || (isLost && keepsQuorumSize)) {
-			member.Voter = false
-			return memberChange{member: member.Member}, true
-		}
+	if len(failedVoters) > 0 && countVoters(members) > minVoterCount {
+		failedVoters[0].Voter = false
+		return memberChange{member: failedVoters[0]}, true
 	}
 	return memberChange{}, false
 }
@@ -129,14 +123,4 @@ func countVoters(members []MemberStatus) (count int) {
 		}
 	}
 	return count
-}
-
-// computeDurableIndexes returns a list whose element i is the highest committed
-// index that is synced at i + 1 sites.
-func computeDurableIndexes(syncedIndexes map[exnode.Site]uint64, commitIndex uint64) []uint64 {
-	indexes := slices.SortedFunc(maps.Values(syncedIndexes), func(a, b uint64) int { return cmp.Compare(b, a) })
-	for i := range indexes {
-		indexes[i] = min(indexes[i], commitIndex)
-	}
-	return indexes
 }

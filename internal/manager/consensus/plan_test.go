@@ -20,25 +20,25 @@ func TestVoterPlanConvergesToDistinctWorkingSites(t *testing.T) {
 	for range 1000 {
 		workingSites := map[exnode.Site]bool{}
 		for i := range members {
-			members[i].failedTickCount = random.IntN(3) * replacementTicks
-			if members[i].CaughtUp = !members[i].hasFailed(); members[i].CaughtUp {
+			members[i].hasFailed = random.IntN(3) == 2
+			if members[i].CaughtUp = !members[i].hasFailed; members[i].CaughtUp {
 				workingSites[members[i].Site] = true
 			}
 		}
 		for stepCount := 0; ; stepCount++ {
-			change, isNeeded := planVoterChange(members, DefaultVoterCount)
+			change, isNeeded := planVoterChange(members, 3, DefaultVoterCount)
 			if !isNeeded {
 				break
 			}
 			require.Less(t, stepCount, 2*DefaultVoterCount)
 			index := slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == change.member.Name })
-			require.False(t, members[index].hasFailed() && change.member.Voter, "a failed member was promoted")
+			require.False(t, members[index].hasFailed && change.member.Voter, "a failed member was promoted")
 			members[index].Member = change.member
 		}
 		voterSites := map[exnode.Site]bool{}
 		voters := slices.DeleteFunc(slices.Clone(members), func(member MemberStatus) bool { return !member.Voter })
 		for _, voter := range voters {
-			if !voter.hasFailed() {
+			if !voter.hasFailed {
 				voterSites[voter.Site] = true
 			}
 		}
@@ -53,27 +53,23 @@ func TestVoterPlanPrefersEarlierStandby(t *testing.T) {
 		{Member: Member{Name: "starting", Site: "b"}},
 		{Member: Member{Name: "later", Site: "c"}, CaughtUp: true},
 	}
-	_, isNeeded := planVoterChange(members, 2)
+	_, isNeeded := planVoterChange(members, 2, 2)
 	require.False(t, isNeeded)
-	members[1].failedTickCount = replacementTicks + 1
-	change, _ := planVoterChange(members, 2)
+	members[1].hasFailed = true
+	change, _ := planVoterChange(members, 2, 2)
 	require.Equal(t, "later", change.member.Name)
 }
 
-func TestShrinkNeverLowersTheQuorumBelowThatOfKVoters(t *testing.T) {
-	const lostTickCount = 1000
-	for siteCount, expected := range map[int]struct{ atOnce, afterHalfWindow int }{1: {3, 2}, 2: {3, 2}, 3: {3, 2}, 4: {4, 4}, 5: {5, 4}, 7: {5, 5}} {
-		policy := Policy{SiteCount: siteCount, RepairWindow: lostTickCount * tickInterval}
-		for failedTickCount, expectedCount := range map[int]int{replacementTicks: 5, replacementTicks + 1: expected.atOnce, lostTickCount: expected.afterHalfWindow} {
-			members := make([]MemberStatus, DefaultVoterCount)
-			for i := range members {
-				members[i] = MemberStatus{Member: Member{Name: fmt.Sprint(i), Voter: true}, failedTickCount: failedTickCount}
-			}
-			for change, isNeeded := planShrink(members, policy); isNeeded; change, isNeeded = planShrink(members, policy) {
-				members[slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == change.member.Name })].Member = change.member
-			}
-			require.Equal(t, expectedCount, countVoters(members), "k = %d, failed for %d ticks", siteCount, failedTickCount)
+func TestGroupNeverShrinksBelowKVoters(t *testing.T) {
+	for minVoterCount := 3; minVoterCount <= 7; minVoterCount++ {
+		members := make([]MemberStatus, max(minVoterCount, DefaultVoterCount))
+		for i := range members {
+			members[i] = MemberStatus{Member: Member{Name: fmt.Sprint(i), Voter: true}, hasFailed: true}
 		}
+		for change, isNeeded := planVoterChange(members, minVoterCount, len(members)); isNeeded; change, isNeeded = planVoterChange(members, minVoterCount, len(members)) {
+			members[slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == change.member.Name })].Member = change.member
+		}
+		require.Equal(t, minVoterCount, countVoters(members))
 	}
 }
 

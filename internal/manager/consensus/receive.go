@@ -42,8 +42,7 @@ func (l *eventLoop) handleEnvelope(envelope *pb.RaftEnvelope, messages []*raftpb
 		l.discardPromises(id)
 	}
 	if verdict.isCurrent {
-		peer.hearsThisNode = !envelope.GetIsReceiverSilent()
-		l.recordPeerStatus(peerID, peer, envelope.GetStatus())
+		l.recordPeerStatus(peerID, peer, envelope)
 	}
 	for _, message := range messages {
 		if verdict.isCurrent || isClientMessage(message) {
@@ -78,23 +77,27 @@ func (l *eventLoop) admitSender(peerID uint64, membership *pb.RaftMembership) *p
 	return l.peers[peerID]
 }
 
-func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, status *pb.RaftPeerStatus) {
-	wasLive := peer.isLive(l.tick)
-	peer.status, peer.heardTick = status, l.tick
-	if l.isCaughtUp(peer) {
-		peer.caughtUpTick = l.tick
+func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, envelope *pb.RaftEnvelope) {
+	wasLive, status := peer.isLive(l.tick), envelope.GetStatus()
+	if !peer.detector.recordEnvelope(l.tick, int(envelope.GetTick()), int(envelope.GetEchoedTick())) {
+		return
 	}
+	if status.GetSynced().GetIndex() > peer.status.GetSynced().GetIndex() {
+		peer.failedTickCount = 0
+	}
+	peer.status = status
+	peer.lag.recordSyncedIndex(l.tick, status.GetSynced().GetIndex(), l.applied.GetIndex())
 	if peerID == l.leadership.leaderID && len(status.GetDurableIndexes()) > 0 {
 		l.publishDurableIndexes(status.GetDurableIndexes())
 	}
-	l.learnFloor()
+	l.updateFloor()
 	if !wasLive {
 		l.publishStatus()
 	}
 }
 
 func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
-	if message.GetTo() != l.selfID || !l.floor.admitsMessage(message, senderIndex, l.node.log.LastPosition()) {
+	if message.GetTo() != l.selfID || !l.floor.admitsMessage(message, senderIndex) {
 		return
 	}
 	switch message.GetType() {
@@ -107,32 +110,29 @@ func (l *eventLoop) handleMessage(message *raftpb.Message, senderIndex uint64) {
 		if !l.admitHeartbeatResponse(message.GetFrom()) {
 			return
 		}
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if message.GetTerm() >= l.raft.BasicStatus().GetTerm() {
-			l.election.recordLeader(l.tick, message.GetTerm())
+	case raftpb.MsgPreVote:
+		// A quorum has lost the leader, so this node need not wait for its own timeout.
+		if leader := l.peers[l.raft.BasicStatus().Lead]; leader != nil && l.tick-leader.detector.heardTick >= minSilenceTicks {
+			l.forgetLeader()
+			l.waitForCampaign()
 		}
 	}
 	l.stepMessage(message)
 }
 
-// admitHeartbeatResponse admits one response per tick from a peer whose log
-// position is still being probed. Raft answers each with a full message of
-// entries, and every read sends a heartbeat, so a peer that resumes after a
-// pause would otherwise be sent the same entries hundreds of times.
+// admitHeartbeatResponse drops most responses from a peer whose log position is still
+// being probed. Raft answers each with a full message of entries, so a peer behind
+// a slow link or disk would be sent the same entries until they filled the link.
 func (l *eventLoop) admitHeartbeatResponse(peerID uint64) bool {
-	peer := l.peers[peerID]
-	if peer == nil {
-		return false
-	}
-	if peer.heartbeatResponseTick != l.tick {
-		peer.heartbeatResponseTick = l.tick
-		return true
-	}
-	isProbed := false
+	peer, isProbed := l.peers[peerID], false
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isProbed = isProbed || id == peerID && progress.State == tracker.StateProbe
 	})
-	return !isProbed
+	if peer == nil || !isProbed || l.tick < peer.nextProbeTick {
+		return !isProbed
+	}
+	peer.nextProbeTick = l.tick + peer.detector.roundTripTicks + peer.detector.getTimeoutTicks()/4
+	return true
 }
 
 // discardPromises stops counting the votes and acknowledgements received from a
@@ -140,6 +140,7 @@ func (l *eventLoop) admitHeartbeatResponse(peerID uint64) bool {
 func (l *eventLoop) discardPromises(peerID uint64) {
 	if peer := l.peers[peerID]; peer != nil {
 		peer.hasRestarted, peer.control.isDue = true, true
+		peer.detector.peerTick, peer.nextProbeTick = 0, 0
 	}
 	switch status := l.raft.BasicStatus(); status.RaftState {
 	case raft.StateCandidate:

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -44,51 +45,63 @@ type recoveryFloor struct {
 	term uint64
 	// position is at least as up to date as every entry that this member helped to commit.
 	position *pb.RaftPosition
+	// isReached stays true once this member's log has reached position.
+	isReached bool
 }
 
-// computeFloor returns the floor implied by statuses, which are keyed by member
-// name, include the caller's own, and were all produced after the caller
-// started. It returns nil unless they come from one of these:
+// computeFloor returns the floor implied by statuses, which are keyed by member name, include
+// the caller's own, and were all produced after the caller started. It returns nil unless
 //
-//   - A majority of voters that have a floor themselves, which intersects every
-//     majority of this membership and of the ones just before and after it.
-//   - Half of the voters, which intersects only this membership's majorities. So the
-//     membership must be confirmed, and be the last one in each of their logs. A log may
-//     also end with the demotion of a voter outside that half, which then intersects the
-//     majorities without that voter too. Such a demotion may need the caller in order to commit.
-//   - All voters, which is the only evidence available after the whole group has restarted.
+//   - every majority of voters includes one that has recovered. Voters change through a joint
+//     membership, so the quorums just before and after this membership include one too; or
+//   - every voter has reported. An acknowledged entry is synced at k voters, so one still has it.
 func computeFloor(membership *pb.RaftMembership, statuses map[string]*pb.RaftPeerStatus) *recoveryFloor {
-	var floor recoveryFloor
-	var voterCount, reportingCount, trustedCount, settledCount int
-	isBeingDemoted := map[string]bool{}
-	for _, status := range statuses {
-		isBeingDemoted[status.GetPendingDemotion()] = true
+	hasWitnesses, hasAllReports := true, true
+	for _, voters := range listVoterSets(membership) {
+		hasWitnesses = hasWitnesses && !voters.hasMajority(func(name string) bool { return !statuses[name].GetIsRecovered() })
+		hasAllReports = hasAllReports && !slices.ContainsFunc(voters, func(name string) bool { return statuses[name] == nil })
 	}
-	for _, member := range decodeMembers(membership) {
-		status, isReporting := statuses[member.Name]
-		// Applied entries are committed, even if every voter has lost them. A standby's
-		// other entries may exist on no voter, and would then block every election.
-		floor.position = maxPosition(floor.position, status.GetApplied())
-		if !member.Voter {
-			continue
-		}
-		floor.term = max(floor.term, status.GetTerm())
-		floor.position = maxPosition(floor.position, status.GetLast())
-		voterCount++
-		if isReporting {
-			reportingCount++
-		}
-		if status.GetHasFloor() {
-			trustedCount++
-		}
-		if membership.GetIsConfirmed() && status.GetLoggedMembershipIndex() == membership.GetIndex() && !isBeingDemoted[member.Name] {
-			settledCount++
-		}
-	}
-	if voterCount == 0 || (2*trustedCount <= voterCount && 2*settledCount < voterCount && reportingCount < voterCount) {
+	voters := slices.Concat(listVoterSets(membership)...)
+	if len(voters) == 0 || (!hasWitnesses && !hasAllReports) {
 		return nil
 	}
+	// No log of an earlier epoch may lead, even if every voter has fallen back to one.
+	floor := recoveryFloor{position: &pb.RaftPosition{Index: membership.GetIndex()}}
+	for name, status := range statuses {
+		// Applied entries are committed, even if every voter has lost them. A standby's
+		// other entries may exist on no voter, and would then block every election.
+		floor.term, floor.position = max(floor.term, status.GetTerm()), maxPosition(floor.position, status.GetApplied())
+		if slices.Contains(voters, name) {
+			floor.position = maxPosition(floor.position, status.GetSynced())
+		}
+	}
 	return &floor
+}
+
+func (l *eventLoop) isRecovering() bool { return l.floor == nil || !l.floor.isReached }
+
+// updateFloor keeps the lowest position of all the floors since the start. Each is safe,
+// but an earlier one may include an uncommitted entry that no log has any more.
+func (l *eventLoop) updateFloor() {
+	if !l.isRecovering() {
+		return
+	}
+	statuses := map[string]*pb.RaftPeerStatus{l.config.Self.Name: l.buildPeerStatus()}
+	for _, peer := range l.peers {
+		statuses[peer.member.Name] = peer.status
+	}
+	switch floor := computeFloor(l.newestMembership, statuses); {
+	case floor == nil:
+	case l.floor == nil:
+		l.floor = floor
+		l.config.Logger.Info("recovery floor learned", "term", floor.term, "index", floor.position.GetIndex())
+		l.advanceTerm(floor.term)
+	case ComparePositions(floor.position, l.floor.position) < 0:
+		l.floor.position = floor.position
+	}
+	if l.floor.isReachedBy(l.synced) {
+		l.floor.isReached = true
+	}
 }
 
 // isReachedBy reports whether a member whose log ends at last may become the leader.
@@ -97,7 +110,7 @@ func (f *recoveryFloor) isReachedBy(last *pb.RaftPosition) bool {
 }
 
 // admitsMessage reports whether Raft may see message, whose sender's state is at senderIndex.
-func (f *recoveryFloor) admitsMessage(message *raftpb.Message, senderIndex uint64, ownLast *pb.RaftPosition) bool {
+func (f *recoveryFloor) admitsMessage(message *raftpb.Message, senderIndex uint64) bool {
 	if f == nil {
 		return false
 	}
@@ -105,7 +118,7 @@ func (f *recoveryFloor) admitsMessage(message *raftpb.Message, senderIndex uint6
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return message.GetTerm() > f.term && f.isReachedBy(&pb.RaftPosition{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	case raftpb.MsgTimeoutNow, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		return f.isReachedBy(ownLast)
+		return f.isReached
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgReadIndexResp:
 		return getEpoch(senderIndex) >= getEpoch(f.position.GetIndex())
 	default:

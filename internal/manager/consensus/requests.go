@@ -49,7 +49,7 @@ func decodeEntry(logEntry *raftpb.Entry) (id requestID, entry Entry) {
 }
 
 // Propose replicates command and returns once this node has applied it, and
-// k sites have synced it, or as many as have a working member.
+// k sites have synced it, or as many as have a working voter.
 //
 // The command is proposed again after a leader change, so it can be applied
 // more than once, even after later commands. The state machine must recognize
@@ -76,8 +76,8 @@ func (n *Node) hasSmallQuorum() bool {
 // that the loss of fewer than k disks would erase, while more disks are available.
 func (n *Node) waitForWorkingSites(ctx context.Context, index uint64) error {
 	for n.hasSmallQuorum() {
-		workingSiteCount := n.Status().CountSites(func(member MemberStatus) bool { return member.CaughtUp })
-		attemptCtx, cancel := context.WithTimeout(ctx, statusTicks*tickInterval)
+		workingSiteCount := n.Status().CountSites(func(member MemberStatus) bool { return member.Voter && member.CaughtUp })
+		attemptCtx, cancel := context.WithTimeout(ctx, heartbeatTicks*tickInterval)
 		err := n.WaitDurable(attemptCtx, index, min(workingSiteCount, n.config.GetPolicy().SiteCount))
 		cancel()
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
@@ -125,8 +125,8 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 	})
 }
 
-// WaitDurable returns once the committed entry at index is synced on managers,
-// voters or standbys, at siteCount distinct sites.
+// WaitDurable returns once the committed entry at index is synced on managers
+// at siteCount distinct sites. Standbys count only beyond the first k.
 func (n *Node) WaitDurable(ctx context.Context, index uint64, siteCount int) error {
 	return waitUntil(ctx, n, &n.durableIndexes, nil, func(indexes []uint64) bool {
 		return siteCount <= 0 || (siteCount <= len(indexes) && indexes[siteCount-1] >= index)

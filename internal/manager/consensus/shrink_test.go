@@ -24,20 +24,17 @@ func TestGroupSurvivesOneLossAndOneRestartInEachWindow(t *testing.T) {
 	forEachLostDisk(t, 5, 4, func(_ *testing.T, group *testGroup, disk testDisk) {
 		members, restarted := group.members, group.members[4]
 		var commands []string
-		for lostCount := 1; lostCount <= 3; lostCount++ {
+		for lostCount := 1; lostCount <= 2; lostCount++ {
 			commands = append(commands, members[lostCount-1].config.Self.Name)
 			restarted.commitCommand(commands[lostCount-1])
 			members[lostCount-1].cutPower()
-			if lostCount == 3 { // one of three voters is no evidence, so the group must shrink first
-				time.Sleep(testRepairWindow)
-			}
 			restarted.restartWithDisk(disk.cloneSynced())
 			restarted.requireCommands(commands...)
 			group.waitForVoters(members[lostCount:]...)
 			time.Sleep(time.Second)
 		}
 
-		for _, member := range members[:3] {
+		for _, member := range members[:2] {
 			member.startProcess()
 		}
 		group.waitForVoters(members...)

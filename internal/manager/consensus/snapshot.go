@@ -76,7 +76,7 @@ func (n *Node) sendSnapshot(ctx context.Context, address string, term uint64) er
 	}
 	header := &pb.RaftSnapshotHeader{SenderName: n.config.Self.Name, Term: term, Checkpoint: checkpoint}
 	url := "https://" + address + snapshotPath
-	return peerstream.Send(ctx, n.config.Client, url, snapshotIdleTimeout, func(_ context.Context, destination io.Writer) error {
+	return peerstream.Send(ctx, n.config.Client, url, func() time.Duration { return snapshotIdleTimeout }, func(_ context.Context, destination io.Writer) error {
 		writer := bufio.NewWriterSize(destination, snapshotBufferBytes)
 		if _, err := protodelim.MarshalTo(writer, header); err != nil {
 			return err

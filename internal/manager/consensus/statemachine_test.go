@@ -5,6 +5,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // testState is an append-only list of distinct commands.
@@ -24,6 +26,7 @@ func (s testState) WriteTo(destination io.Writer) (int64, error) {
 type testStateMachine struct {
 	mutex           sync.Mutex
 	current, synced testState
+	applyDelay      atomic.Int64 // nanoseconds for each entry
 }
 
 func (m *testStateMachine) getState() testState {
@@ -44,6 +47,9 @@ func (m *testStateMachine) AppliedIndex() uint64        { return m.getState().In
 func (m *testStateMachine) Snapshot() (Snapshot, error) { return m.getState(), nil }
 
 func (m *testStateMachine) Apply(entries []Entry) ([]any, error) {
+	for range entries {
+		time.Sleep(time.Duration(m.applyDelay.Load()))
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	results := make([]any, len(entries))

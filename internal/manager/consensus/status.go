@@ -25,19 +25,16 @@ type Status struct {
 // MemberStatus is one node's view of a member.
 type MemberStatus struct {
 	Member
-	// Live means that the member was heard from in the last 3 seconds.
+	// Live means that the member was heard from lately: in the last 3 seconds, on an idle network.
 	Live bool
 	// Connected means that the member is live, and also hears from this node.
 	Connected bool
-	// CaughtUp means that the member is answering, and its state is at most about 2 seconds behind.
+	// CaughtUp means that the member is answering, and its log is not far behind: about 2 seconds, on an idle network.
 	CaughtUp bool
 
-	// failedTickCount is the time since the member was last caught up.
-	failedTickCount int
-	diskState       pb.DiskState
+	hasFailed bool
+	diskState pb.DiskState
 }
-
-func (m MemberStatus) hasFailed() bool { return m.failedTickCount > replacementTicks }
 
 // CountSites returns the number of sites with a member that satisfies condition.
 func (s Status) CountSites(condition func(MemberStatus) bool) int {
@@ -101,11 +98,6 @@ func (n *Node) describeOutage() string {
 	return fmt.Sprintf("manager %s %s (live voters %v, unreachable voters %v)", n.config.Self.Name, state, live, silent)
 }
 
-func (l *eventLoop) isCaughtUp(peer *peer) bool {
-	return l.tick-peer.heardTick < electionTicks && peer.status.GetHasFloor() &&
-		peer.status.GetApplied().GetIndex() >= max(l.caughtUpIndex, 1)
-}
-
 func (l *eventLoop) describeMembers() []MemberStatus {
 	members := l.node.Members()
 	statuses := make([]MemberStatus, len(members))
@@ -115,14 +107,14 @@ func (l *eventLoop) describeMembers() []MemberStatus {
 			statuses[i] = MemberStatus{
 				Member: member, Live: true, Connected: true, CaughtUp: !l.isRecovering(), diskState: l.config.GetDiskState(),
 			}
-		} else if peer := l.peers[deriveMemberID(member.Name)]; peer != nil {
+		} else if peer := l.findPeer(member.Name); peer != nil {
 			statuses[i] = MemberStatus{
-				Member:          member,
-				Live:            peer.isLive(l.tick),
-				Connected:       peer.isLive(l.tick) && peer.hearsThisNode,
-				CaughtUp:        l.isCaughtUp(peer),
-				failedTickCount: l.tick - peer.caughtUpTick,
-				diskState:       peer.status.GetDiskState(),
+				Member:    member,
+				Live:      peer.isLive(l.tick),
+				Connected: peer.isLive(l.tick) && peer.detector.hasRecentEcho(l.tick),
+				CaughtUp:  peer.isCaughtUp(l.tick),
+				hasFailed: peer.hasFailed(l.tick),
+				diskState: peer.status.GetDiskState(),
 			}
 		}
 	}
@@ -148,12 +140,23 @@ func (l *eventLoop) publishStatus() {
 	l.node.status.store(status)
 }
 
+// isElectionOverdue reports whether requests should fail instead of waiting for a leader.
+func (l *eventLoop) isElectionOverdue() bool {
+	timeoutTicks := electionTicks
+	for _, peer := range l.peers {
+		if peer.isLive(l.tick) {
+			timeoutTicks = max(timeoutTicks, peer.detector.getTimeoutTicks())
+		}
+	}
+	return l.tick-l.lastLeaderTick > 3*timeoutTicks
+}
+
 func (l *eventLoop) publishLeadership() {
 	basic := l.raft.BasicStatus()
 	if basic.Lead != raft.None {
 		l.lastLeaderTick = l.tick
 	}
-	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: l.tick-l.lastLeaderTick > leaderlessTicks}
+	current := leadership{leaderID: basic.Lead, term: basic.GetTerm(), isUnavailable: basic.Lead == raft.None && l.isElectionOverdue()}
 	if current == l.leadership {
 		return
 	}
@@ -161,7 +164,10 @@ func (l *eventLoop) publishLeadership() {
 	if current.leaderID != l.leadership.leaderID {
 		l.config.Logger.Info("leader changed", "leader", l.node.Status().Leader, "term", current.term)
 	}
-	l.leadership, l.leader = current, leaderState{}
+	l.leadership, l.leader = current, leaderState{lastMembership: l.node.log.GetLastMembership()}
+	for _, peer := range l.peers {
+		peer.control.isDue = true
+	}
 	l.node.leadership.store(current)
 }
 
@@ -178,19 +184,16 @@ func (l *eventLoop) publishDurableIndexes(indexes []uint64) {
 }
 
 func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
-	status := &pb.RaftPeerStatus{Term: l.raft.BasicStatus().GetTerm(), Last: l.node.log.LastPosition(), Applied: l.applied, DiskState: l.config.GetDiskState()}
-	if l.floor != nil {
-		status.HasFloor = true
-		status.Last = maxPosition(status.GetLast(), l.floor.position)
+	status := &pb.RaftPeerStatus{
+		Term:          l.raft.BasicStatus().GetTerm(),
+		Synced:        l.synced,
+		Applied:       l.applied,
+		IsRecovered:   !l.isRecovering(),
+		IsLeader:      l.isLeader(),
+		IsReadyToVote: l.isReadyToVote(),
+		DiskState:     l.config.GetDiskState(),
 	}
-	if !l.isRecovering() {
-		previous, last := l.node.log.GetLastMemberships()
-		status.LoggedMembershipIndex = last.GetIndex()
-		if name := findDroppedVoter(previous, last); name != "" && last.GetIndex() > l.applied.GetIndex() {
-			status.LoggedMembershipIndex, status.PendingDemotion = previous.GetIndex(), name
-		}
-	}
-	if l.leadership.leaderID == l.selfID {
+	if status.GetIsLeader() {
 		status.DurableIndexes = l.node.durableIndexes.load()
 		status.LiveSiteCount = uint32(l.node.LiveSites())
 	}

@@ -17,6 +17,12 @@ import (
 // needs the entries. Without it, a long snapshot transfer would be obsolete on arrival.
 const laggingPeerRetentionFactor = 128
 
+// A backlog is applied in chunks, so that each request waits only for the entries before its own, and the node's progress is visible.
+const (
+	maxChunkEntries = 16
+	maxChunkBytes   = 32 << 10
+)
+
 // raftStorage adapts the log to raft.Storage.
 type raftStorage struct {
 	*raftlog.Log
@@ -43,6 +49,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // logTask is a write, and the messages that may be sent once it is durable.
 type logTask struct {
 	write     func(context.Context) error
+	isAppend  bool
 	responses []*raftpb.Message
 }
 
@@ -54,17 +61,25 @@ type applyTask struct {
 
 // processLogTasks writes tasks with one sync, and then releases the messages that depend on them.
 func (n *Node) processLogTasks(ctx context.Context, tasks []logTask) error {
-	var responses []*raftpb.Message
 	for _, task := range tasks {
 		if err := task.write(ctx); err != nil {
 			return fmt.Errorf("write Raft state: %w", err)
 		}
-		responses = append(responses, task.responses...)
 	}
 	if err := n.log.Sync(); err != nil {
 		return fmt.Errorf("sync Raft log: %w", err)
 	}
-	return n.postEvent(func(loop *eventLoop) { loop.deliverResponses(responses) })
+	synced := n.log.LastPosition()
+	return n.postEvent(func(loop *eventLoop) {
+		loop.synced = synced
+		loop.updateFloor()
+		for _, task := range tasks {
+			if task.isAppend {
+				loop.pendingWriteCount--
+			}
+			loop.deliverResponses(task.responses)
+		}
+	})
 }
 
 // writeAppendMessage carries out a MsgStorageAppend. snapshot is nil unless message has one.
@@ -83,22 +98,18 @@ func (n *Node) writeAppendMessage(ctx context.Context, message *raftpb.Message, 
 
 func (n *Node) processApplyTasks(_ context.Context, tasks []applyTask) error {
 	var entries []*raftpb.Entry
-	var responses []*raftpb.Message
 	for _, task := range tasks {
 		entries = append(entries, task.message.GetEntries()...)
-		responses = append(responses, task.message.GetResponses()...)
 	}
-	if len(entries) > 0 {
-		if err := n.applyEntries(entries); err != nil {
+	for len(entries) > 0 {
+		count := 0
+		for byteCount := 0; count < min(len(entries), maxChunkEntries) && byteCount < maxChunkBytes; count++ {
+			byteCount += len(entries[count].GetData())
+		}
+		if err := n.applyEntries(entries[:count]); err != nil {
 			return err
 		}
-		last := entries[len(entries)-1]
-		if err := n.postEvent(func(loop *eventLoop) {
-			loop.deliverResponses(responses)
-			loop.setApplied(&pb.RaftPosition{Term: last.GetTerm(), Index: last.GetIndex()})
-		}); err != nil {
-			return err
-		}
+		entries = entries[count:]
 	}
 	for _, task := range tasks {
 		if task.barrier != nil {
@@ -120,7 +131,14 @@ func (n *Node) applyEntries(logEntries []*raftpb.Entry) error {
 	for i, id := range ids {
 		n.completeProposal(id, Result{Index: entries[i].Index, Value: values[i]})
 	}
-	return nil
+	last := logEntries[len(logEntries)-1]
+	return n.postEvent(func(loop *eventLoop) {
+		loop.stepMessage(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: &loop.selfID, Entries: logEntries})
+		loop.setApplied(&pb.RaftPosition{Term: last.GetTerm(), Index: last.GetIndex()})
+		if isJoint(loop.newestMembership) {
+			loop.maintainMembership()
+		}
+	})
 }
 
 // compactLog shortens the log to its retained size once it is twice as long.

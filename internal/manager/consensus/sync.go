@@ -56,6 +56,14 @@ func (q *workQueue[T]) push(item T) {
 	}
 }
 
+// takeItems empties the queue. The caller must have received from nonEmpty.
+func (q *workQueue[T]) takeItems() (items []T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	items, q.items = q.items, nil
+	return items
+}
+
 // processBatches passes everything queued to process, repeatedly, until process fails or ctx ends.
 func (q *workQueue[T]) processBatches(ctx context.Context, process func(context.Context, []T) error) error {
 	for {
@@ -64,11 +72,7 @@ func (q *workQueue[T]) processBatches(ctx context.Context, process func(context.
 			return ctx.Err()
 		case <-q.nonEmpty:
 		}
-		q.mutex.Lock()
-		items := q.items
-		q.items = nil
-		q.mutex.Unlock()
-		if err := process(ctx, items); err != nil {
+		if err := process(ctx, q.takeItems()); err != nil {
 			return err
 		}
 	}

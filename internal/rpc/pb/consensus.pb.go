@@ -146,10 +146,10 @@ type RaftMembership struct {
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"` // random; drawn again when the group is rebuilt
 	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`                     // of the log entry that made this membership current
 	Members []*RaftMember          `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`                  // in the order of addition
-	// The previous membership had the same voters, so no leader can still count an older quorum.
-	IsConfirmed   bool `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// While the voters change, the previous ones. A quorum is then a majority of each set.
+	OutgoingVoters []string `protobuf:"bytes,5,rep,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
@@ -203,11 +203,11 @@ func (x *RaftMembership) GetMembers() []*RaftMember {
 	return nil
 }
 
-func (x *RaftMembership) GetIsConfirmed() bool {
+func (x *RaftMembership) GetOutgoingVoters() []string {
 	if x != nil {
-		return x.IsConfirmed
+		return x.OutgoingVoters
 	}
-	return false
+	return nil
 }
 
 // RaftMembershipFile is stored, as JSON, outside a manager's data directory.
@@ -438,23 +438,20 @@ func (x *RaftSession) GetObservedIncarnations() map[uint64]uint64 {
 }
 
 type RaftPeerStatus struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Last     *RaftPosition          `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"` // the later of the log's end and the recovery floor
-	Applied  *RaftPosition          `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	HasFloor bool                   `protobuf:"varint,4,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"` // false while the sender cannot vouch for its own disk
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Synced      *RaftPosition          `protobuf:"bytes,2,opt,name=synced,proto3" json:"synced,omitempty"` // the end of the log on disk
+	Applied     *RaftPosition          `protobuf:"bytes,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	IsRecovered bool                   `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"` // the log has all that the sender may have acknowledged before it started
 	// From the leader only. Element i is the highest committed index that is
 	// synced at i + 1 sites.
-	DurableIndexes []uint64 `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
-	LiveSiteCount  uint32   `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
-	// The index of the last membership in the sender's log, committed or not, apart
-	// from that of pending_demotion. Zero until that log has reached the sender's floor.
-	LoggedMembershipIndex uint64    `protobuf:"varint,7,opt,name=logged_membership_index,json=loggedMembershipIndex,proto3" json:"logged_membership_index,omitempty"`
-	DiskState             DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
-	// The voter that the last membership in the sender's log drops, if the sender has not applied it.
-	PendingDemotion string `protobuf:"bytes,9,opt,name=pending_demotion,json=pendingDemotion,proto3" json:"pending_demotion,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	DurableIndexes []uint64  `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
+	LiveSiteCount  uint32    `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
+	IsLeader       bool      `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	DiskState      DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
+	IsReadyToVote  bool      `protobuf:"varint,9,opt,name=is_ready_to_vote,json=isReadyToVote,proto3" json:"is_ready_to_vote,omitempty"` // the sender has no leader, and is not waiting for its floor or its disk
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftPeerStatus) Reset() {
@@ -494,9 +491,9 @@ func (x *RaftPeerStatus) GetTerm() uint64 {
 	return 0
 }
 
-func (x *RaftPeerStatus) GetLast() *RaftPosition {
+func (x *RaftPeerStatus) GetSynced() *RaftPosition {
 	if x != nil {
-		return x.Last
+		return x.Synced
 	}
 	return nil
 }
@@ -508,9 +505,9 @@ func (x *RaftPeerStatus) GetApplied() *RaftPosition {
 	return nil
 }
 
-func (x *RaftPeerStatus) GetHasFloor() bool {
+func (x *RaftPeerStatus) GetIsRecovered() bool {
 	if x != nil {
-		return x.HasFloor
+		return x.IsRecovered
 	}
 	return false
 }
@@ -529,11 +526,11 @@ func (x *RaftPeerStatus) GetLiveSiteCount() uint32 {
 	return 0
 }
 
-func (x *RaftPeerStatus) GetLoggedMembershipIndex() uint64 {
+func (x *RaftPeerStatus) GetIsLeader() bool {
 	if x != nil {
-		return x.LoggedMembershipIndex
+		return x.IsLeader
 	}
-	return 0
+	return false
 }
 
 func (x *RaftPeerStatus) GetDiskState() DiskState {
@@ -543,11 +540,11 @@ func (x *RaftPeerStatus) GetDiskState() DiskState {
 	return DiskState_DISK_STATE_UNSPECIFIED
 }
 
-func (x *RaftPeerStatus) GetPendingDemotion() string {
+func (x *RaftPeerStatus) GetIsReadyToVote() bool {
 	if x != nil {
-		return x.PendingDemotion
+		return x.IsReadyToVote
 	}
-	return ""
+	return false
 }
 
 // RaftMemberRequest asks the leader to add, update or remove a member.
@@ -612,12 +609,13 @@ type RaftEnvelope struct {
 	Status        *RaftPeerStatus        `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// The newest committed membership that the sender knows. Its member list is
 	// omitted if the receiver has reported one at least as new.
-	Membership       *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	Messages         [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
-	MemberRequests   []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
-	IsReceiverSilent bool                 `protobuf:"varint,8,opt,name=is_receiver_silent,json=isReceiverSilent,proto3" json:"is_receiver_silent,omitempty"` // the sender has not heard from the receiver lately
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Membership     *RaftMembership      `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	Messages       [][]byte             `protobuf:"bytes,6,rep,name=messages,proto3" json:"messages,omitempty"` // raftpb.Message
+	MemberRequests []*RaftMemberRequest `protobuf:"bytes,7,rep,name=member_requests,json=memberRequests,proto3" json:"member_requests,omitempty"`
+	Tick           int64                `protobuf:"varint,8,opt,name=tick,proto3" json:"tick,omitempty"`                               // of the sender's event loop
+	EchoedTick     int64                `protobuf:"varint,9,opt,name=echoed_tick,json=echoedTick,proto3" json:"echoed_tick,omitempty"` // the receiver's newest tick that the sender has seen
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -699,11 +697,18 @@ func (x *RaftEnvelope) GetMemberRequests() []*RaftMemberRequest {
 	return nil
 }
 
-func (x *RaftEnvelope) GetIsReceiverSilent() bool {
+func (x *RaftEnvelope) GetTick() int64 {
 	if x != nil {
-		return x.IsReceiverSilent
+		return x.Tick
 	}
-	return false
+	return 0
+}
+
+func (x *RaftEnvelope) GetEchoedTick() int64 {
+	if x != nil {
+		return x.EchoedTick
+	}
+	return 0
 }
 
 // RaftSnapshotHeader precedes the state machine's bytes in a snapshot transfer.
@@ -778,12 +783,12 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x04 \x01(\bR\x05voter\"\x96\x01\n" +
+	"\x05voter\x18\x04 \x01(\bR\x05voter\"\xa2\x01\n" +
 	"\x0eRaftMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
-	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x12!\n" +
-	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\"w\n" +
+	"\amembers\x18\x03 \x03(\v2\x16.depotfs.v1.RaftMemberR\amembers\x12'\n" +
+	"\x0foutgoing_voters\x18\x05 \x03(\tR\x0eoutgoingVotersJ\x04\b\x04\x10\x05\"w\n" +
 	"\x12RaftMembershipFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
 	"\n" +
@@ -804,21 +809,21 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8d\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfa\x02\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
-	"\x04last\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x04last\x122\n" +
-	"\aapplied\x18\x03 \x01(\v2\x18.depotfs.v1.RaftPositionR\aapplied\x12\x1b\n" +
-	"\thas_floor\x18\x04 \x01(\bR\bhasFloor\x12'\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
+	"\x06synced\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x06synced\x122\n" +
+	"\aapplied\x18\x03 \x01(\v2\x18.depotfs.v1.RaftPositionR\aapplied\x12!\n" +
+	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12'\n" +
 	"\x0fdurable_indexes\x18\x05 \x03(\x04R\x0edurableIndexes\x12&\n" +
-	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\x126\n" +
-	"\x17logged_membership_index\x18\a \x01(\x04R\x15loggedMembershipIndex\x124\n" +
+	"\x0flive_site_count\x18\x06 \x01(\rR\rliveSiteCount\x12\x1b\n" +
+	"\tis_leader\x18\a \x01(\bR\bisLeader\x124\n" +
 	"\n" +
-	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\x12)\n" +
-	"\x10pending_demotion\x18\t \x01(\tR\x0fpendingDemotion\"[\n" +
+	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\x12'\n" +
+	"\x10is_ready_to_vote\x18\t \x01(\bR\risReadyToVote\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x8b\x03\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x92\x03\n" +
 	"\fRaftEnvelope\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12%\n" +
@@ -829,8 +834,10 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1a.depotfs.v1.RaftMembershipR\n" +
 	"membership\x12\x1a\n" +
 	"\bmessages\x18\x06 \x03(\fR\bmessages\x12F\n" +
-	"\x0fmember_requests\x18\a \x03(\v2\x1d.depotfs.v1.RaftMemberRequestR\x0ememberRequests\x12,\n" +
-	"\x12is_receiver_silent\x18\b \x01(\bR\x10isReceiverSilent\"\x85\x01\n" +
+	"\x0fmember_requests\x18\a \x03(\v2\x1d.depotfs.v1.RaftMemberRequestR\x0ememberRequests\x12\x12\n" +
+	"\x04tick\x18\b \x01(\x03R\x04tick\x12\x1f\n" +
+	"\vechoed_tick\x18\t \x01(\x03R\n" +
+	"echoedTick\"\x85\x01\n" +
 	"\x12RaftSnapshotHeader\x12\x1f\n" +
 	"\vsender_name\x18\x01 \x01(\tR\n" +
 	"senderName\x12\x12\n" +
@@ -877,7 +884,7 @@ var file_depotfs_v1_consensus_proto_depIdxs = []int32{
 	4,  // 2: depotfs.v1.RaftCheckpoint.position:type_name -> depotfs.v1.RaftPosition
 	2,  // 3: depotfs.v1.RaftCheckpoint.membership:type_name -> depotfs.v1.RaftMembership
 	11, // 4: depotfs.v1.RaftSession.observed_incarnations:type_name -> depotfs.v1.RaftSession.ObservedIncarnationsEntry
-	4,  // 5: depotfs.v1.RaftPeerStatus.last:type_name -> depotfs.v1.RaftPosition
+	4,  // 5: depotfs.v1.RaftPeerStatus.synced:type_name -> depotfs.v1.RaftPosition
 	4,  // 6: depotfs.v1.RaftPeerStatus.applied:type_name -> depotfs.v1.RaftPosition
 	0,  // 7: depotfs.v1.RaftPeerStatus.disk_state:type_name -> depotfs.v1.DiskState
 	1,  // 8: depotfs.v1.RaftMemberRequest.member:type_name -> depotfs.v1.RaftMember

@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -22,7 +24,6 @@ const (
 	queueLength      = 1024
 	bufferBytes      = 64 << 10
 	reconnectDelay   = 100 * time.Millisecond
-	maxIdleTimeout   = 2 * IdleTimeout
 	failureLogPeriod = time.Minute
 )
 
@@ -30,28 +31,44 @@ const (
 type Sender struct {
 	client *http.Client
 	url    string
-	queue  chan *pb.RaftEnvelope
+	// Queue holds the envelopes that Run has yet to send.
+	Queue chan *pb.RaftEnvelope
+
+	idleTimeout atomic.Int64
+	lossCount   atomic.Uint64
+	isRefused   atomic.Bool
 }
 
 // NewSender returns a Sender, which transmits while Run runs.
 func NewSender(client *http.Client, url string) *Sender {
-	return &Sender{client: client, url: url, queue: make(chan *pb.RaftEnvelope, queueLength)}
+	return &Sender{client: client, url: url, Queue: make(chan *pb.RaftEnvelope, queueLength)}
 }
 
 // Enqueue never blocks: it drops envelope if the queue is full.
 func (s *Sender) Enqueue(envelope *pb.RaftEnvelope) {
 	select {
-	case s.queue <- envelope:
+	case s.Queue <- envelope:
 	default:
+		s.lossCount.Add(1)
 	}
 }
 
+// CountLosses returns a number that increases whenever envelopes may have been dropped.
+func (s *Sender) CountLosses() uint64 { return s.lossCount.Load() }
+
+// IsRefused reports whether the receiver's host refused the last connection, so that no process listens there.
+func (s *Sender) IsRefused() bool { return s.isRefused.Load() }
+
+// SetIdleTimeout sets the receiver's silence after which the stream is replaced. It is at least IdleTimeout.
+func (s *Sender) SetIdleTimeout(timeout time.Duration) { s.idleTimeout.Store(int64(timeout)) }
+
 // Run keeps a stream open until ctx ends.
 func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
-	idleTimeout := IdleTimeout
+	timeoutFactor := time.Duration(1)
 	var loggedAt time.Time
 	for {
-		err := Send(ctx, s.client, s.url, idleTimeout, s.writeEnvelopes)
+		err := Send(ctx, s.client, s.url, func() time.Duration { return timeoutFactor * max(IdleTimeout, time.Duration(s.idleTimeout.Load())) }, s.writeEnvelopes)
+		s.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 		if wait.Sleep(ctx, reconnectDelay) != nil {
 			return
 		}
@@ -59,13 +76,14 @@ func (s *Sender) Run(ctx context.Context, logger *slog.Logger) {
 			loggedAt = time.Now()
 			logger.Info("stream to manager failed", "error", err)
 		}
-		idleTimeout = IdleTimeout
+		timeoutFactor = 1
 		if errors.Is(err, errIdle) {
-			idleTimeout = maxIdleTimeout // the handshake may be slow
+			timeoutFactor = 2 // the handshake may be slow
 		}
-		for len(s.queue) > 0 {
-			<-s.queue // stale; Raft retransmits what still matters
+		for len(s.Queue) > 0 {
+			<-s.Queue // stale; Raft retransmits what still matters
 		}
+		s.lossCount.Add(1)
 	}
 }
 
@@ -75,13 +93,16 @@ func (s *Sender) writeEnvelopes(ctx context.Context, destination io.Writer) erro
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case envelope := <-s.queue:
+		case envelope := <-s.Queue:
 			_, err := protodelim.MarshalTo(writer, envelope)
-			if err == nil && len(s.queue) == 0 {
+			if err == nil && len(s.Queue) == 0 {
 				err = writer.Flush()
 			}
 			if err != nil {
 				return err
+			}
+			if writer.Buffered() == 0 { // the connection has taken the bytes
+				s.isRefused.Store(false)
 			}
 		}
 	}

@@ -25,8 +25,8 @@ var errIdle = errors.New("the receiver sent no keepalive")
 
 // Send posts what produce writes to url. It returns nil only if the receiver
 // consumed the stream successfully, and fails if the receiver is silent for
-// idleTimeout. produce must return when its context ends.
-func Send(ctx context.Context, client *http.Client, url string, idleTimeout time.Duration, produce func(context.Context, io.Writer) error) error {
+// the result of getIdleTimeout. produce must return when its context ends.
+func Send(ctx context.Context, client *http.Client, url string, getIdleTimeout func() time.Duration, produce func(context.Context, io.Writer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { reader.CloseWithError(context.Cause(ctx)) })
@@ -39,10 +39,10 @@ func Send(ctx context.Context, client *http.Client, url string, idleTimeout time
 		}
 		writer.Close()
 	}()
-	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("%w for %v", errIdle, idleTimeout)) })
+	idleTimer := time.AfterFunc(getIdleTimeout(), func() { cancel(errIdle) })
 	defer idleTimer.Stop()
 
-	err := postStream(ctx, client, url, reader, func() { idleTimer.Reset(idleTimeout) })
+	err := postStream(ctx, client, url, reader, func() { idleTimer.Reset(getIdleTimeout()) })
 	cancel(err)
 	<-produced
 	if err != nil {

@@ -21,7 +21,7 @@ func transferStream(t *testing.T, stop <-chan struct{}, produce func(context.Con
 		received <- Receive(writer, request, stop, consume)
 	}))
 	defer server.Close()
-	sendErr = Send(t.Context(), server.Client(), server.URL, time.Minute, produce)
+	sendErr = Send(t.Context(), server.Client(), server.URL, func() time.Duration { return time.Minute }, produce)
 	return sendErr, <-received
 }
 

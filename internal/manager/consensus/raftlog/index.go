@@ -30,9 +30,16 @@ type entrySummary struct {
 }
 
 // DecodeConfChange returns the change in a configuration entry and the membership that results from it.
-func DecodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, *pb.RaftMembership, error) {
-	change, membership := &raftpb.ConfChange{}, &pb.RaftMembership{}
-	err := proto.Unmarshal(entry.GetData(), change)
+func DecodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *pb.RaftMembership, error) {
+	var encoded interface {
+		proto.Message
+		raftpb.ConfChangeI
+	} = &raftpb.ConfChangeV2{}
+	if entry.GetType() == raftpb.EntryConfChange { // from a log of version 1
+		encoded = &raftpb.ConfChange{}
+	}
+	err := proto.Unmarshal(entry.GetData(), encoded)
+	change, membership := encoded.AsV2(), &pb.RaftMembership{}
 	if err == nil {
 		err = proto.Unmarshal(change.GetContext(), membership)
 	}
@@ -76,7 +83,7 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 	if count := len(x.summaries); count > 0 {
 		summary.endOffset += x.summaries[count-1].endOffset
 	}
-	if entry.GetType() == raftpb.EntryConfChange {
+	if entry.GetType() != raftpb.EntryNormal {
 		if _, summary.membership, err = DecodeConfChange(entry); err != nil {
 			return err
 		}

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// Version 1 had no joint memberships. Its logs open unchanged.
+	formatVersion = 2
 	memTableBytes = 16 << 20
 
 	entryKeyPrefix       = 'e'
@@ -85,8 +86,8 @@ func (l *Log) load(appliedIndex uint64, isReadOnly bool) error {
 	if err := l.readRecord(formatVersionKey, version); err != nil {
 		return err
 	}
-	if version.GetValue() != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version.GetValue(), formatVersion)
+	if version.GetValue() > formatVersion {
+		return fmt.Errorf("format version is %d, expected at most %d", version.GetValue(), formatVersion)
 	}
 	checkpoint, pending := &pb.RaftCheckpoint{}, &pb.RaftCheckpoint{}
 	if err := errors.Join(

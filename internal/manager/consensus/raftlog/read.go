@@ -41,15 +41,11 @@ func (l *Log) LastPosition() *pb.RaftPosition {
 	return &pb.RaftPosition{Term: term, Index: index}
 }
 
-// GetLastMemberships returns the last membership, committed or not, and the one before it. previous is nil if last is the checkpoint's.
-func (l *Log) GetLastMemberships() (previous, last *pb.RaftMembership) {
+// GetLastMembership returns the last membership, committed or not.
+func (l *Log) GetLastMembership() *pb.RaftMembership {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	last = l.index.findMembership(l.index.getLastIndex())
-	if last.GetIndex() > l.index.getCheckpointIndex() {
-		previous = l.index.findMembership(last.GetIndex() - 1)
-	}
-	return previous, last
+	return l.index.findMembership(l.index.getLastIndex())
 }
 
 // Term implements raft.Storage.
