@@ -34,11 +34,11 @@ type PutOptions struct {
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources. It then waits out outages of any length.
 	Watch *WatchOptions
-	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. It keeps,
-	// with a notice, a file that has changed since or that a process of this host has open for writing. Where other hosts may
-	// be writing to a file, it is emptied and moved into ".depotfs-emptied" instead, and a later write fails the next Put.
+	// RemoveSource makes Put remove each local file and symbolic link once exactly that version is saved. A watch removes
+	// only finished outputs until its run has succeeded. Put keeps, with a notice, a file that has changed since or is known to have a writer.
 	RemoveSource bool
-	// Partial makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
+	// Partial makes Put leave the destination directory unfinished, for a later Put to continue and finish.
+	// It makes Import save the export of an unfinished tree as a finished one. Otherwise Import saves all
 	// that the export has, leaves the same directories unfinished, and fails with [ErrConflict] and an [UnfinishedError].
 	Partial bool
 	// DryRun makes Put change nothing. It reports the files that it would send to OnAction, and counts only those.
@@ -57,8 +57,14 @@ type WatchOptions struct {
 	// MinAge is how long an entry must stay unchanged before it is saved. A file also waits
 	// while a process of this host has it open for writing.
 	MinAge time.Duration
-	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns.
+	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns. If it holds
+	// a nonzero integer, Put then removes nothing more, leaves the run unfinished, and fails.
 	UntilFile string
+	// ByAge takes each file as a finished output once it has been unchanged for MinAge. Otherwise an output
+	// is the outermost name with digits, and is finished once the next of its series appears or it is renamed into place.
+	ByAge bool
+	// KeepLast is how many of the newest finished outputs of each series RemoveSource leaves until the run is finished. Nil selects 1.
+	KeepLast *int
 }
 
 func (o PutOptions) toInternal() upload.Options {

@@ -28,7 +28,7 @@ func (b *benchmark) measureDelivery(ctx context.Context, name string) error {
 	defer r.close()
 	var flags []string
 	if b.scratchLimit > 0 {
-		flags = []string{"--remove-source"}
+		flags = []string{"--remove-source", "--by-age", "--keep-last", "0"} // the outputs follow each other without a pause
 	}
 	if err := b.startWatchAndFollower(r, flags); err != nil {
 		return err

@@ -13,6 +13,9 @@ import (
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
+// incompleteListName is in the last line of a list that does not cover its whole tree.
+const incompleteListName = "!INCOMPLETE"
+
 // checksumReport is the JSON form of one line.
 type checksumReport struct {
 	Path      string `json:"path"`
@@ -30,7 +33,8 @@ func (a *app) newChecksumCommand() *cobra.Command {
 		Long: `Print the SHA-256 or MD5 of a file, or of each regular file in a tree, in the format
 of sha256sum and with paths relative to REMOTE.
 
-A file is read only once: both digests are then stored, if you may write the file.`,
+A file is read only once: both digests are then stored, if you may write the file.
+If the command fails, the list ends in a line for "!INCOMPLETE", which fails its check.`,
 		Example: `  depotfs checksum /runs/42 > SHA256SUMS
   depotfs checksum /runs/42 --algorithm md5 | (cd run-42 && md5sum --check)`,
 		Args: cobra.ExactArgs(1),
@@ -42,13 +46,19 @@ A file is read only once: both digests are then stored, if you may write the fil
 			return nil
 		},
 		RunE: a.withRemoteArgument(0, func(ctx context.Context, c *client.Client, arguments []string) error {
+			digitCount := 0 // of the digests that have been printed
 			result, err := c.Checksum(a.withWaitNotices(ctx), arguments[0], options, func(file exnode.File) error {
 				report := checksumReport{Path: file.Path, Size: file.Size, Algorithm: algorithm, Checksum: file.Checksums.SHA256}
 				if options.OnlyMD5 {
 					report.Checksum = file.Checksums.MD5
 				}
+				digitCount = len(report.Checksum)
 				return a.printChecksum(path.Clean(arguments[0]), report)
 			})
+			if err != nil && digitCount > 0 && !a.json {
+				// A pipeline has the status of "sha256sum --check", which would accept the lines so far.
+				_ = a.printChecksum("/", checksumReport{Path: "/" + incompleteListName, Checksum: strings.Repeat("0", digitCount)})
+			}
 			if result.UnstoredFiles > 0 {
 				a.printProgress("The checksums of %s were not stored, because that needs permission to write them", terminal.FormatCount(result.UnstoredFiles, "file"))
 			}

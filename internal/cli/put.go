@@ -23,7 +23,7 @@ import (
 const defaultMinAge = 30 * time.Second
 
 // localSourceFlags are the flags that need a file or directory as the source.
-var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source"}
+var localSourceFlags = []string{"include", "exclude", "dry-run", "watch", "remove-source", "partial"}
 
 func (a *app) newPutCommand() *cobra.Command {
 	var flags uploadFlags
@@ -44,9 +44,11 @@ A file keeps the replica count and sites of the one that it replaces.
 --watch follows the sources for as long as a run writes them, through outages of
 any length. Its upload stays open, so "get --follow" ends when the run does.
 
-On a shared file system, --remove-source cannot see the writers on other hosts. It
-empties a file instead of unlinking it, in ".depotfs-emptied", so that later writes
-are kept and reported. A watch leaves small files, such as logs, until its end.`,
+If --until-file holds a nonzero exit status, the run stays unfinished, and put exits 1.
+
+The outermost name with digits is an output, such as plt00010. It is finished when
+the next of its series appears, when it is renamed into place, or when the run
+succeeds. Until then its directory reads as unfinished, and --remove-source keeps it.`,
 		Example: `  depotfs put ./run-42 /runs/42
   depotfs put plt0001 plt0002 /runs/42/ --exclude '*.tmp'
   depotfs put ./run-42 /runs/42 --replicas 4 --site site-02 --retention 30d
@@ -79,7 +81,10 @@ are kept and reported. A watch leaves small files, such as logs, until its end.`
 	command.Flags().BoolVar(&flags.isWatch, "watch", false, "keep running, and save each file once it is quiet and closed")
 	command.Flags().Var(&flags.minAge, "min-age", "with --watch, how long a file must stay unchanged")
 	command.Flags().StringVar(&flags.untilFile, "until-file", "", "with --watch, save the rest and end once `path` exists")
-	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved")
+	command.Flags().BoolVar(&flags.options.RemoveSource, "remove-source", false, "delete each local file once exactly that version is saved and its output is finished")
+	command.Flags().IntVar(&flags.keepLast, "keep-last", 1, "with --watch --remove-source, leave the newest `n` finished outputs of each series until the run is finished")
+	command.Flags().BoolVar(&flags.isByAge, "by-age", false, "with --watch, take each file as finished once it has been unchanged for --min-age")
+	command.Flags().BoolVar(&flags.options.Partial, "partial", false, "leave REMOTE unfinished, for a later put to continue and finish")
 	command.Flags().Var((*units.Size)(&flags.options.ExtentSize), "extent-size", "length of an extent, 64 to 64MiB (default: grows with the file)")
 	command.Flags().BoolVar(&flags.options.VerifyAll, "verify-all", false, "have depots re-read every file before it is skipped, even one that they verified recently")
 	command.Flag("extent-size").DefValue = "" // omitted from the help text
@@ -119,6 +124,8 @@ type uploadFlags struct {
 	isWatch   bool
 	minAge    units.Duration
 	untilFile string
+	isByAge   bool
+	keepLast  int
 }
 
 func (f *uploadFlags) register(command *cobra.Command) {
@@ -142,12 +149,16 @@ func (f *uploadFlags) getOptions() (client.PutOptions, error) {
 		options.IfVersion = new(exnode.Version(f.ifVersion))
 	}
 	switch {
-	case !f.isWatch && (flags.Changed("min-age") || flags.Changed("until-file")):
-		return options, newUsageError("--min-age and --until-file need --watch")
+	case !f.isWatch && (flags.Changed("min-age") || flags.Changed("until-file") || f.isByAge):
+		return options, newUsageError("--min-age, --until-file and --by-age need --watch")
+	case flags.Changed("keep-last") && (!f.isWatch || !options.RemoveSource):
+		return options, newUsageError("--keep-last needs --watch and --remove-source")
+	case f.keepLast < 0:
+		return options, newUsageError("--keep-last is %d, expected at least 0", f.keepLast)
 	case flags.Changed("until-file") && f.untilFile == "":
 		return options, newUsageError("--until-file is empty, expected a path")
 	case f.isWatch:
-		options.Watch = &client.WatchOptions{MinAge: time.Duration(f.minAge), UntilFile: f.untilFile}
+		options.Watch = &client.WatchOptions{MinAge: time.Duration(f.minAge), UntilFile: f.untilFile, ByAge: f.isByAge, KeepLast: &f.keepLast}
 	}
 	options.Sites = pbconv.ConvertStrings[exnode.Site](f.sites)
 	return options, nil

@@ -180,11 +180,15 @@ func testRemoveUnderRacesAndKills(t *testing.T, user harness.User) {
 		lineCount = index + 1
 		return appendToFile(fmt.Sprint(run.source, "/", writerRandom.IntN(fileCount)), fmt.Appendln(nil, index))
 	})
+	listHidden := func() []string {
+		paths, _ := filepath.Glob(run.source + "/.depotfs-unlinking-*")
+		return paths
+	}
 	for range killCount {
-		watch := run.startWatch("--remove-source", "--min-age", "0")
+		leftOver := listHidden()
+		watch := run.startWatch("--remove-source", "--by-age", "--keep-last", "0", "--min-age", "0")
 		harness.WaitUntil(t, "a removal is in progress", func() bool {
-			quarantines, _ := filepath.Glob(fmt.Sprintf("%s/.depotfs-removing-%d-*", run.source, watch.Process.Pid))
-			return len(quarantines) > 0
+			return slices.ContainsFunc(listHidden(), func(path string) bool { return !slices.Contains(leftOver, path) })
 		})
 		time.Sleep(time.Duration(killRandom.IntN(800)) * time.Millisecond)
 		require.NoError(t, watch.Process.Kill())

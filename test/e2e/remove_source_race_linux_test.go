@@ -21,17 +21,7 @@ import (
 	"github.com/suvela/depotfs/test/harness"
 )
 
-type interceptedMoves struct {
-	pbconnect.FileServiceClient
-	beforeMove func()
-}
-
-func (f interceptedMoves) Move(ctx context.Context, request *pb.MoveRequest) (*pb.MoveResponse, error) {
-	f.beforeMove()
-	return f.FileServiceClient.Move(ctx, request)
-}
-
-// Two hosts find the same remote file, whose source is removed, and both decide to rename it to the same numbered name.
+// Two hosts find the same remote file, whose source is removed, and both save another file at its path.
 func TestConcurrentRemovalsOfOneNameKeepEveryVersion(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
@@ -44,7 +34,7 @@ func TestConcurrentRemovalsOfOneNameKeepEveryVersion(t *testing.T) {
 
 	fastHostLog := writeLog("fast host")
 	engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
-		services.Files = interceptedMoves{services.Files, sync.OnceFunc(func() {
+		services.Uploads = interceptedSaves{services.Uploads, sync.OnceFunc(func() {
 			result := cluster.Run("put", fastHostLog, "/run/log", "--remove-source")
 			assert.Zero(t, result.ExitCode, result.Stderr)
 		})}

@@ -66,6 +66,20 @@ func TestWatch(t *testing.T) {
 		"growing log":                testWatchGrowingLog,
 		"patterns":                   testWatchPatterns,
 		"resumes after a kill":       testWatchAfterKill,
+
+		"purged copy is saved again before its source goes": testRemovalNeedsFreshProof,
+		"output is renamed into place":                      testOutputRenamedIntoPlace,
+		"checkpoint and logs stay":                          testCheckpointAndLogsStay,
+		"removal never truncates":                           testRemovalNeverTruncates,
+		"other puts leave a killed one unfinished":          testOtherPutsLeaveKilledPutUnfinished,
+		"empty scratch leaves an output unfinished":         testEmptyScratchLeavesOutputUnfinished,
+		"remote changes are made good":                      testWatchSavesRemovedFilesAgain,
+		"lost only copy fails the watch":                    testWatchReportsLostOnlyCopy,
+		"failed run stays unfinished":                       testFailedRunStaysUnfinished,
+		"partial put":                                       testPartialPut,
+		"killed job is continued elsewhere":                 testKilledJobIsContinuedElsewhere,
+		"closed modes stay closed":                          testRepeatedPutReportsClosedModes,
+		"model":                                             testRunsAgainstModel,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,7 +101,8 @@ func testWatchWithFollower(t *testing.T, user harness.User) {
 			return err == nil
 		})
 	}
-	harness.WaitUntil(t, "a finished output can be read", func() bool { return user.Run("get", run.remotePath+"/plt2", t.TempDir()).ExitCode == 0 })
+	harness.WaitUntil(t, "a finished output can be read", func() bool { return user.Run("get", run.remotePath+"/plt1", t.TempDir()).ExitCode == 0 })
+	user.Run("get", run.remotePath+"/plt2", t.TempDir()).RequireExitCode(6)
 	user.Run("get", run.remotePath, t.TempDir()).RequireExitCode(6)
 
 	harness.WriteRandomFile(t, run.source+"/summary", 20)

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -179,7 +178,7 @@ func (f sourceFixture) testWatchAndRemoval(t *testing.T) {
 func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 	backing, untilFile := makeDirectory(t, 0o777), makeDirectory(t, 0o755)+"/DONE"
 	scratch := mountFileSystem(t, "bindfs", backing)
-	firstParts := map[string]string{"log": "step 1\n", "finished": strings.Repeat("f", 17<<20), "paused": strings.Repeat("p", 17<<20)}
+	firstParts := map[string]string{"log": "step 1\n", "paused1": strings.Repeat("p", 17<<20)}
 	writers := map[string]*os.File{}
 	for name, content := range firstParts {
 		writer, err := os.Create(backing + "/" + name)
@@ -191,28 +190,18 @@ func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 	}
 	arguments := []string{scratch, "/other-host", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source"}
 	watch := f.newUpload(t, arguments...).Start()
-	harness.WaitUntil(t, "the log is saved, and the outputs take no space", func() bool {
-		isEmptied := func(name string) bool {
-			info, err := writers[name].Stat()
-			return err == nil && info.Size() == 0
-		}
-		return isEmptied("finished") && isEmptied("paused") && f.cluster.Run("stat", "/other-host/log").ExitCode == 0
-	})
-	for _, name := range []string{"log", "paused"} {
-		_, err := writers[name].WriteString("step 2\n")
+	for name, content := range firstParts {
+		harness.WaitUntil(t, name+" is saved", func() bool { return f.cluster.Run("cat", "/other-host/"+name).Stdout == content })
+	}
+	for _, writer := range writers {
+		_, err := writer.WriteString("step 2\n")
 		require.NoError(t, err)
 	}
 	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
-	require.Contains(t, watch.Wait().RequireExitCode(1).Stderr, scratch+"/paused was written again")
-	require.Equal(t, "step 1\nstep 2\n", f.readRemoteFile(t, "/other-host/log"))
-	f.cluster.ForTest(t).Run("get", "/other-host", t.TempDir()).RequireExitCode(6)
-	f.newUpload(t, scratch, "/other-host").Run().RequireExitCode(1)
-
-	latePaths, _ := filepath.Glob(backing + "/.depotfs-emptied/*")
-	require.Len(t, latePaths, 1)
-	harness.RequireFileContent(t, latePaths[0], append(make([]byte, 17<<20), "step 2\n"...))
-	require.NoError(t, os.Remove(latePaths[0]))
-	f.newUpload(t, arguments...).Run().RequireExitCode(0)
+	watch.Wait().RequireExitCode(0)
+	for name, content := range firstParts {
+		require.Equal(t, content+"step 2\n", f.readRemoteFile(t, "/other-host/"+name))
+	}
 	remaining, err := os.ReadDir(backing)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
@@ -228,10 +217,10 @@ func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	content := strings.Repeat("s", 17<<20)
 	_, err = writer.WriteString(content)
 	require.NoError(t, err)
-	watch := f.newUpload(t, scratch, "/locked", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
+	watch := f.newUpload(t, scratch, "/locked", "--watch", "--by-age", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
 	harness.WaitUntil(t, "the removal has begun", func() bool {
-		quarantined, _ := filepath.Glob(backing + "/.depotfs-removing-*/series")
-		return len(quarantined) > 0
+		_, err := os.Stat(backing + "/.depotfs-unlinking-series")
+		return err == nil
 	})
 	harness.WaitUntil(t, "the lock has been found, and the file is back", func() bool {
 		_, err := os.Stat(backing + "/series")

@@ -46,3 +46,20 @@ func IsMarkedForRemoval(fingerprint []byte) bool {
 	_, flags := splitFingerprint(fingerprint)
 	return bytes.Equal(flags, []byte{removalFlag})
 }
+
+// Identity is the part of a fingerprint that a rename keeps.
+type Identity struct {
+	Inode                  uint64
+	ModificationTime, Size int64
+}
+
+// GetIdentity reports false if fingerprint is malformed.
+func GetIdentity(fingerprint []byte) (Identity, bool) {
+	fields, _ := splitFingerprint(fingerprint)
+	reader := bytes.NewReader(fields)
+	inode, _ := binary.ReadUvarint(reader)
+	changeTime, _ := binary.ReadVarint(reader)
+	changeDelay, _ := binary.ReadVarint(reader)
+	size, err := binary.ReadVarint(reader)
+	return Identity{inode, changeTime - changeDelay, size}, err == nil
+}

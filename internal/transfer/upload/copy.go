@@ -17,9 +17,13 @@ func (e *Engine) Copy(ctx context.Context, source exnode.ExNode, remotePath stri
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
-	o := e.newOperation(ctx, remotePath, options)
+	o := e.newOperation(ctx, options)
 	defer o.cancel(nil)
-	return o.run(e.cluster, session.Options{ExpectedBytes: source.Size}, func() error {
+	o.root = remotePath
+	if err := o.openSession(session.Options{ExpectedBytes: source.Size}); err != nil {
+		return Result{}, err
+	}
+	return o.run(func() error {
 		o.addProgress(Progress{TotalFiles: 1, TotalBytes: source.Size})
 		if err := o.session.Reserve(o.ctx, source.Size); err != nil {
 			return err

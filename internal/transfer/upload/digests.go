@@ -14,8 +14,9 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/link"
 )
+
+var errMismatch = errors.New("the source does not have the saved content")
 
 type hashBuffer [4 * exnode.BlockSize]byte
 
@@ -25,17 +26,6 @@ var hashBuffers = sync.Pool{New: func() any { return new(hashBuffer) }}
 var getHashSlots = sync.OnceValue(func() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0), 8), max(1, budget.Get().LocalFiles/4))))
 })
-
-// flowKey is the context key of the [link.Flow] whose profile counts the reads for hashing.
-type flowKey struct{}
-
-func readSource(ctx context.Context, data io.ReaderAt, buffer []byte, offset int64) (int, error) {
-	if flow, hasFlow := ctx.Value(flowKey{}).(*link.Flow); hasFlow {
-		flow.StartDiskWait()
-		defer flow.FinishDiskWait()
-	}
-	return data.ReadAt(buffer, offset)
-}
 
 // hashRange returns the extent of up to length bytes of data at offset. It is shorter only if a read reached the end of data.
 func hashRange(ctx context.Context, data io.ReaderAt, offset, length int64) (exnode.Extent, error) {
@@ -47,7 +37,7 @@ func hashRange(ctx context.Context, data io.ReaderAt, offset, length int64) (exn
 	defer hashBuffers.Put(buffer)
 	extent, hashes := exnode.Extent{Offset: offset}, exnode.BlockHashes(nil)
 	for extent.Length < length {
-		byteCount, err := readSource(ctx, data, buffer[:min(length-extent.Length, int64(len(buffer)))], extent.End())
+		byteCount, err := data.ReadAt(buffer[:min(length-extent.Length, int64(len(buffer)))], extent.End())
 		hashes, extent.Length = hashes.AppendBlocks(buffer[:byteCount]), extent.Length+int64(byteCount)
 		if errors.Is(err, io.EOF) {
 			break

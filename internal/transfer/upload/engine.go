@@ -1,6 +1,6 @@
 // Package upload saves local trees, streams and existing exNodes as files in a cluster.
 //
-// It decides what to send and cuts it into extents. Package session takes those through the
+// It decides what to send and cuts it into extents; [pipeline] lists the stages. Package session takes those through the
 // catalog's upload protocol, and package replicate gets them onto depots. Remote paths are
 // canonical, and errors that callers can act on carry a Connect code.
 package upload
@@ -8,6 +8,7 @@ package upload
 import (
 	"context"
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
@@ -47,9 +48,9 @@ type Options struct {
 	Include, Exclude []string
 	// Watch, if set, makes Put follow its sources, through outages of any length.
 	Watch *WatchOptions
-	// RemoveSource makes Put remove each local file once exactly that version is saved.
+	// RemoveSource makes Put remove each local file once exactly that version is saved and its output is finished.
 	RemoveSource bool
-	// Partial makes Import save the export of an unfinished tree as a finished one.
+	// Partial makes Put leave the destination unfinished, and Import save the export of an unfinished tree as a finished one.
 	Partial bool
 	// DryRun makes Put only report its actions.
 	DryRun bool
@@ -80,6 +81,14 @@ type Destination struct {
 	Path string
 	// IsDirectory puts the source into Path under its own name, even if no directory exists there yet.
 	IsDirectory bool
+}
+
+// getRoot returns the remote path of a source with the given name, before any symlink or existing directory is considered.
+func (d Destination) getRoot(name string) string {
+	if d.IsDirectory {
+		return path.Join(d.Path, name)
+	}
+	return d.Path
 }
 
 // Engine runs the uploads of one client. It is safe for concurrent use.
@@ -114,6 +123,8 @@ func (o Options) validate() error {
 	switch {
 	case o.Watch != nil && (o.DryRun || o.IfVersion != nil || o.Watch.MinAge < 0):
 		return newInvalidArgumentError("a watch takes no dry run, version condition or negative minimum age")
+	case o.Watch != nil && o.Watch.KeepLast != nil && *o.Watch.KeepLast < 0:
+		return newInvalidArgumentError("the number of outputs to keep is %d, expected at least 0", *o.Watch.KeepLast)
 	case o.Replicas < 0 || max(o.Replicas, len(o.Sites)) > wire.MaxChainLength:
 		return newInvalidArgumentError("replica count %d with %d sites is out of range, expected 1 to %d", o.Replicas, len(o.Sites), wire.MaxChainLength)
 	case o.ExtentSize != 0 && (o.ExtentSize < exnode.MinExtentSize || o.ExtentSize > exnode.MaxExtentSize):
@@ -137,17 +148,17 @@ func newInvalidArgumentError(format string, values ...any) error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, values...))
 }
 
-// resolveRoot returns the remote path of a source's root, and whether an entry exists there. name is the one that the
+// resolveRoot returns the entry at the remote path of a source's root. It has only that Path if there is none. name is the one that the
 // source has inside a directory; it is empty for the contents of a tree. resolveRoot rejects what the commit
 // certainly would, before any bytes are sent.
-func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name string, isTree bool, options Options) (root string, exists bool, err error) {
+func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name string, isTree bool, options Options) (_ exnode.File, err error) {
 	if err := options.validate(); err != nil {
-		return "", false, err
+		return exnode.File{}, err
 	}
 	if isTree && options.IfVersion != nil {
-		return "", false, newInvalidArgumentError("a version condition requires a single file, but the source of %q is a tree", destination.Path)
+		return exnode.File{}, newInvalidArgumentError("a version condition requires a single file, but the source of %q is a tree", destination.Path)
 	}
-	root = destination.getRoot(name)
+	root := destination.getRoot(name)
 	// Most paths have no symbolic link, so the two requests are made at once.
 	var existing listing.Entry
 	var stat sync.WaitGroup
@@ -156,18 +167,18 @@ func (e *Engine) resolveRoot(ctx context.Context, destination Destination, name 
 	stat.Wait()
 	switch isDirectory := existing.Type == exnode.TypeDirectory; {
 	case resolveErr != nil:
-		return "", false, resolveErr
+		return exnode.File{}, resolveErr
 	case resolved != destination.Path:
 		return e.resolveRoot(ctx, Destination{Path: resolved, IsDirectory: destination.IsDirectory}, name, isTree, options)
 	case connect.CodeOf(err) == connect.CodeNotFound:
-		return root, false, nil
+		return exnode.File{Path: root}, nil
 	case err != nil || isTree == isDirectory:
-		return root, true, err
+		return existing.File, err
 	case isDirectory && !destination.IsDirectory:
 		return e.resolveRoot(ctx, Destination{Path: root, IsDirectory: true}, name, isTree, options)
 	case isTree:
-		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the %s %q with a directory", existing.Type, root))
+		return exnode.File{}, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the %s %q with a directory", existing.Type, root))
 	default:
-		return "", false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the directory %q with a file", root))
+		return exnode.File{}, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cannot replace the directory %q with a file", root))
 	}
 }

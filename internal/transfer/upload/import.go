@@ -6,12 +6,17 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
+	"maps"
 	"path"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -19,8 +24,10 @@ import (
 // treeImport is the state of one Import.
 type treeImport struct {
 	*operation
-	portable *exnode.Portable
-	resumed  map[string]resumedCopy // by remote path
+	portable    *exnode.Portable
+	modes       localsource.DirectoryModes
+	comparisons map[string]comparison  // by remote path
+	resumed     map[string]resumedCopy // by remote path
 }
 
 // Import is Copy for the file or tree in a portable exNode. Like Put, it copies only what the
@@ -30,18 +37,23 @@ func (e *Engine) Import(ctx context.Context, portable *exnode.Portable, destinat
 	if !portable.IsTree {
 		name = path.Base(portable.Root)
 	}
-	root, exists, err := e.resolveRoot(ctx, destination, name, portable.IsTree, options)
+	root, err := e.resolveRoot(ctx, destination, name, portable.IsTree, options)
 	if err != nil {
 		return Result{}, err
 	}
 	source := sha256.Sum256([]byte(portable.Root))
-	u := &treeImport{operation: e.newOperation(ctx, root, options), portable: portable}
+	u := &treeImport{operation: e.newOperation(ctx, options), portable: portable, comparisons: map[string]comparison{}}
 	defer u.cancel(nil)
-	return u.run(e.cluster, session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree)}, func() error { return u.saveTree(exists) })
+	u.setRoot(root)
+	if err := u.openSession(session.Options{Source: source[:], Kind: getUploadKind(portable.IsTree), GetClosedBits: u.getClosedBits}); err != nil {
+		return Result{}, err
+	}
+	return u.run(u.saveTree)
 }
 
-func (u *treeImport) saveTree(destinationExists bool) error {
-	if destinationExists {
+// saveTree has the stages of a pipeline. A portable exNode can only be read in order, so each reads all of it.
+func (u *treeImport) saveTree() error {
+	if !u.isRootNew {
 		if err := u.compareExported(); err != nil {
 			return err
 		}
@@ -49,52 +61,62 @@ func (u *treeImport) saveTree(destinationExists bool) error {
 	if err := u.resumePendingFiles(); err != nil {
 		return err
 	}
-	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
-	reservedBytes, unfinished := int64(0), map[string]bool{}
-	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		source := u.newSourceFile(remotePath, node)
-		if source.saved != nil {
-			progress.Bytes += source.size
-			return nil
+	d, err := u.reserveAndCollectDeclarations()
+	if err != nil {
+		return err
+	}
+	waitForDeclarations := u.startDeclarations(d)
+	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+		if source := u.newSourceFile(remotePath, node); node.Type != exnode.TypeDirectory {
+			source.parent = d.findParent(u.getRelativePath(remotePath))
+			u.saveFile(source)
 		}
-		progress.Bytes += source.skippedBytes
-		reservedBytes += u.scaleReservation(remotePath, source.size-source.skippedBytes)
-		u.destination.addAncestors(unfinished, remotePath)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	u.addProgress(progress)
-	if err := u.session.Reserve(u.ctx, reservedBytes); err != nil {
-		return err
-	}
-	u.markUnfinished(unfinished)
-	var unfinishedSource exnode.UnfinishedError
-	err = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		u.saveFile(u.newSourceFile(remotePath, node))
-		if len(node.Tree.Unfinished) > 0 && !u.options.Partial {
-			unfinishedSource.AddDirectory(node.File)
-			u.directories.recordWalkError()
+	u.expectCompletion()
+	return waitForDeclarations(u.recordFile)
+}
+
+func (u *treeImport) reserveAndCollectDeclarations() (*declarations, error) {
+	progress := Progress{TotalFiles: u.portable.FileCount, TotalBytes: u.portable.ByteCount}
+	reservedBytes, d := int64(0), newDeclarations(map[string]bool{})
+	var unfinished exnode.UnfinishedError
+	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+		source, relativePath := u.newSourceFile(remotePath, node), u.getRelativePath(remotePath)
+		progress.Bytes += source.skippedBytes
+		reservedBytes += u.scaleReservation(source.comparison, source.size-source.skippedBytes)
+		if node.Type != exnode.TypeDirectory {
+			d.addFile(relativePath, source.saved != nil)
+			return nil
+		}
+		u.modes.SetDirectory(relativePath, node.Mode)
+		if d.addDirectory(relativePath, source, true); len(node.Tree.Unfinished) > 0 && !u.options.Partial {
+			unfinished.AddDirectory(node.File)
+			d.addWork(relativePath).HasUnknownNames = true
 		}
 		return nil
 	})
-	if err == nil {
-		if err := listing.WrapUnfinished(unfinishedSource); err != nil {
-			u.recordError(fmt.Errorf("the export has only a part of its tree: %w", err))
-		}
-		u.directories.advanceWalk("", false)
-		u.expectCompletion()
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if err := listing.WrapUnfinished(unfinished); err != nil {
+		u.recordError(fmt.Errorf("the export has only a part of its tree: %w", err))
+	}
+	u.addProgress(progress)
+	return d, u.session.Reserve(u.ctx, reservedBytes)
+}
+
+func (u *treeImport) getClosedBits(remotePath string) fs.FileMode {
+	return u.modes.GetClosedBits(u.getRelativePath(remotePath))
 }
 
 func (u *treeImport) newSourceFile(remotePath string, node exnode.ExNode) *sourceFile {
 	source := newCopiedFile(node, remotePath, u.resumed[remotePath])
-	if len(u.destination.saved)+len(u.destination.replaced) > 0 {
-		if key, err := computeContentKey(remotePath, node.Type, node.Extents); err == nil { // copying the file will report the error
-			u.applyDestination(source, key)
-		}
+	if source.comparison = u.comparisons[remotePath]; source.saved != nil {
+		source.extents, source.skippedBytes = nil, source.size
 	}
 	return source
 }
@@ -111,43 +133,76 @@ func (u *treeImport) visitExNodes(visit func(remotePath string, node exnode.ExNo
 	return nil
 }
 
-// compareExported sets u.destination. A portable exNode can only be read in order, so it is indexed first.
-func (u *treeImport) compareExported() error {
-	attributesKeys := map[entryKey]entryKey{} // by content key
-	err := u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
-		key, err := computeContentKey(remotePath, node.Type, node.Extents)
-		attributesKeys[key] = computeAttributesKey(node.Attributes)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	compare := func(ctx context.Context, remote listing.Entry) (match, error) {
-		key, err := computeContentKey(remote.Path, remote.Type, u.reader.Extents(ctx, remote))
-		attributesKey, isExported := attributesKeys[key]
-		if err != nil || !isExported {
-			return match{}, cmp.Or(err, errMismatch)
-		}
-		return match{key, attributesKey == computeAttributesKey(remote.Attributes)}, nil
-	}
-	return u.compareDestination(nil, func([]listing.Entry) compareFunc { return compare })
+// exportedEntry is an entry of the portable exNode, with its extents reduced to a digest.
+type exportedEntry struct {
+	*sourceFile
+	contentKey contentKey
 }
 
-func computeContentKey(remotePath string, fileType exnode.FileType, extents iter.Seq2[exnode.Extent, error]) (entryKey, error) {
+// compareExported sets u.comparisons.
+func (u *treeImport) compareExported() error {
+	var readErr error
+	entries := func(yield func(exportedEntry) bool) {
+		readErr = u.visitExNodes(func(remotePath string, node exnode.ExNode) error {
+			key, err := computeContentKey(node.Type, node.Extents)
+			if err == nil && !yield(exportedEntry{newCopiedFile(node, remotePath, resumedCopy{}), key}) {
+				return context.Canceled
+			}
+			return err
+		})
+	}
+	for entry, err := range mapPages(u.ctx, entries, func(entry exportedEntry) int64 { return entry.size }, u.comparePage) {
+		if err != nil {
+			return err
+		} else if entry.comparison != (comparison{}) {
+			u.comparisons[entry.path] = entry.comparison
+		}
+	}
+	return readErr
+}
+
+func (u *treeImport) comparePage(ctx context.Context, page []exportedEntry) ([]exportedEntry, error) {
+	var paths []string
+	for _, entry := range page {
+		paths = append(paths, u.getRelativePath(entry.path))
+	}
+	remotes, err := u.statPaths(ctx, paths, true)
+	if err != nil {
+		return nil, err
+	}
+	comparisons := make([]comparison, len(page))
+	for index, remote := range remotes {
+		if comparisons[index] = newMismatch(&remote.File); remote.Type != page[index].attributes.Type || remote.Unreadable {
+			continue
+		}
+		key, err := computeContentKey(remote.Type, u.reader.Extents(ctx, remote))
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return nil, err
+		} else if attributes := page[index].attributes; key == page[index].contentKey {
+			comparisons[index] = u.options.newMatch(attributes, &remote.File)
+			comparisons[index].saved.needsCommit = !comparisons[index].isUnchanged() || !maps.Equal(attributes.Metadata, remote.Metadata)
+		}
+	}
+	err = u.confirmWithDepots(ctx, comparisons, remotes, u.takeRereadBytes)
+	for index, entry := range page {
+		entry.comparison = comparisons[index]
+	}
+	return page, err
+}
+
+// contentKey is equal for two entries of one type whose extents have the same lengths and digests.
+type contentKey [sha256.Size]byte
+
+func computeContentKey(fileType exnode.FileType, extents iter.Seq2[exnode.Extent, error]) (contentKey, error) {
 	hash := sha256.New()
-	_, _ = fmt.Fprintf(hash, "%s\x00%s\x00", remotePath, fileType)
+	_, _ = fmt.Fprintf(hash, "%s\x00", fileType)
 	for extent, err := range extents {
 		if err != nil {
-			return entryKey{}, err
+			return contentKey{}, err
 		}
 		_, _ = fmt.Fprintf(hash, "%d\x00%s", extent.Length, extent.Digest[:])
 	}
-	return entryKey(hash.Sum(nil)), nil
-}
-
-func computeAttributesKey(a exnode.Attributes) entryKey {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q", a.Mode, a.ModTime.Unix(), a.ModTime.Nanosecond(), a.LinkTarget, a.Metadata))
-	return entryKey(sum[:])
+	return contentKey(hash.Sum(nil)), nil
 }
 
 // resumePendingFiles sets u.resumed to the files of an interrupted import whose registered extents

@@ -5,13 +5,13 @@ import (
 	"crypto/md5"
 	"hash"
 	"io"
+	"iter"
 	"sync"
 	"sync/atomic"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
-	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
 // S3 clients compare files by MD5, and rclone takes two files of one size for equal if it has none. An upload therefore records
@@ -38,7 +38,7 @@ func hashChunk(ctx context.Context, sum hash.Hash, data io.ReaderAt, offset, siz
 	buffer, _ := hashBuffers.Get().(*hashBuffer)
 	defer hashBuffers.Put(buffer)
 	chunk := buffer[:min(size-offset, int64(len(buffer)))]
-	if byteCount, err := readSource(ctx, data, chunk, offset); byteCount < len(chunk) {
+	if byteCount, err := data.ReadAt(chunk, offset); byteCount < len(chunk) {
 		return 0, err
 	}
 	sum.Write(chunk)
@@ -162,7 +162,7 @@ func (m *inlineMD5) finishChecksums(ctx context.Context, size int64) (checksums 
 
 // rereadSmallFile returns the MD5 of a small file whose reads do not detect a change, or errMismatch
 // unless one more read finds the digests of sent. Those extents must cover the file.
-func rereadSmallFile(ctx context.Context, data io.ReaderAt, size int64, sent []*replicate.Extent) (*pb.Checksums, error) {
+func rereadSmallFile(ctx context.Context, data io.ReaderAt, size int64, sent iter.Seq2[exnode.Extent, error]) (*pb.Checksums, error) {
 	if getHashSlots().Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -170,11 +170,13 @@ func rereadSmallFile(ctx context.Context, data io.ReaderAt, size int64, sent []*
 	buffer, _ := hashBuffers.Get().(*hashBuffer)
 	defer hashBuffers.Put(buffer)
 	content := buffer[:size]
-	if byteCount, err := readSource(ctx, data, content, 0); byteCount < len(content) {
+	if byteCount, err := data.ReadAt(content, 0); byteCount < len(content) {
 		return nil, err
 	}
-	for _, extent := range sent {
-		if exnode.BlockHashes(nil).AppendBlocks(content[extent.Offset:][:extent.Length]).Digest() != extent.Digest {
+	for extent, err := range sent {
+		if err != nil {
+			return nil, err
+		} else if exnode.BlockHashes(nil).AppendBlocks(content[extent.Offset:][:extent.Length]).Digest() != extent.Digest {
 			return nil, errMismatch
 		}
 	}

@@ -69,14 +69,14 @@ func TestSecondReadOfASmallFileFindsAnyChange(t *testing.T) {
 		require.NoError(t, err)
 		sent = append(sent, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
 	}
-	checksums, err := rereadSmallFile(t.Context(), bytes.NewReader(content), int64(len(content)), sent)
+	checksums, err := rereadSmallFile(t.Context(), bytes.NewReader(content), int64(len(content)), listDigests(sent))
 	require.NoError(t, err)
 	expected := md5.Sum(content)
 	require.Equal(t, expected[:], checksums.GetMd5())
 	for index := range content {
 		changed := bytes.Clone(content)
 		changed[index]++
-		_, err := rereadSmallFile(t.Context(), bytes.NewReader(changed), int64(len(content)), sent)
+		_, err := rereadSmallFile(t.Context(), bytes.NewReader(changed), int64(len(content)), listDigests(sent))
 		require.ErrorIs(t, err, errMismatch)
 	}
 }

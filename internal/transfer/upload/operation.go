@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
+	"path"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -39,81 +40,96 @@ func chooseFilesInFlight(managerLatency time.Duration, availableBytes int64) int
 // they would fail for the same reason.
 type operation struct {
 	reporter
-	root        string
+	cluster     session.Cluster
 	reader      listing.Reader
-	rereadBytes atomic.Int64 // what is left of [Engine.RereadBytes]
-	destination destinationState
-	directories directoryTracker
-	session     *session.Session
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
-	commits     errgroup.Group
-	drained     chan struct{} // closed once the last commit has ended
-	marks       sync.WaitGroup
+	rereadBytes atomic.Int64 // what is left of [Engine.RereadBytes]
 
-	resultMutex    sync.Mutex
-	result         Result
-	errs           []error
-	errorCount     int
-	isRootRejected bool // the only file lost to another writer, so there is nothing to resume or wait for
-	missing        []exnode.MissingExtent
-	privateCount   int    // of the entries sent that other users cannot read
-	privatePath    string // one of those
+	root string
+	// isRootNew means that nothing is at root, until the first declarations. wasUnfinished means that root had marks at first.
+	isRootNew, wasUnfinished bool
+	// leavesRootOpen keeps a successful operation from completing its upload.
+	leavesRootOpen bool
+
+	session *session.Session
+	commits errgroup.Group
+	// renameLock is held shared from the last check of a source until its commit, which thus cannot follow a rename of its directory.
+	renameLock sync.RWMutex
+
+	resultMutex sync.Mutex // guards the fields below
+	results
+	private entryCount // the entries sent that other users cannot read
 }
 
-// newOperation returns an operation without a session. The caller must call its cancel function.
-func (e *Engine) newOperation(ctx context.Context, root string, options Options) *operation {
-	o := &operation{reporter: reporter{options: options}, root: root, reader: e.reader, destination: newDestinationState(), drained: make(chan struct{})}
-	o.directories = directoryTracker{root: root, onFinished: o.finishDirectory, open: map[string]*openDirectory{}}
+// newOperation returns an operation without a root or a session. The caller must call its cancel function.
+func (e *Engine) newOperation(ctx context.Context, options Options) *operation {
+	o := &operation{reporter: reporter{options: options}, cluster: e.cluster, reader: e.reader}
 	o.rereadBytes.Store(e.RereadBytes)
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	return o
 }
 
-// run opens the session, lets saveFiles queue its files, and waits for them.
-func (o *operation) run(cluster session.Cluster, upload session.Options, saveFiles func() error) (Result, error) {
-	upload.Root, upload.Policy, upload.OnWait = o.root, o.options.getPolicy(), o.reportWait
-	var err error
-	if o.session, err = session.Open(o.ctx, cluster, upload); err != nil {
-		return Result{}, err
+// setRoot takes a result of resolveRoot.
+func (o *operation) setRoot(root exnode.File) {
+	o.root, o.isRootNew, o.wasUnfinished = root.Path, root.Type == "", len(root.Tree.Unfinished) > 0
+}
+
+func (o *operation) getRemotePath(relativePath string) string { return path.Join(o.root, relativePath) }
+
+func (o *operation) getRelativePath(remotePath string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(remotePath, o.root), "/")
+}
+
+func getUploadKind(isTree bool) pb.UploadKind {
+	if isTree {
+		return pb.UploadKind_UPLOAD_KIND_TREE
 	}
+	return pb.UploadKind_UPLOAD_KIND_FILE
+}
+
+func (o *operation) openSession(upload session.Options) (err error) {
+	upload.Root, upload.Policy, upload.OnWait = o.root, o.options.getPolicy(), o.reportWait
+	o.session, err = session.Open(o.ctx, o.cluster, upload)
+	return err
+}
+
+// run lets saveFiles queue its files, waits for them, and closes the session.
+func (o *operation) run(saveFiles func() error) (Result, error) {
 	o.commits.SetLimit(chooseFilesInFlight(o.session.GetManagerLatency(), budget.Get().Buffers.GetAllowance(0)))
 	if err := saveFiles(); err != nil {
 		o.cancel(err)
 	}
 	_ = o.commits.Wait() // the commits record their own errors
-	close(o.drained)
-	o.marks.Wait()
-	fatalErr := o.session.Err()
-	fatalErr = cmp.Or(fatalErr, o.session.Close(o.getOutcome()))
-
-	if o.privateCount > 0 {
-		o.sendNotice(fmt.Sprintf("other users cannot read %d of the saved entries, such as %s; to allow that, run: depotfs chmod -R a+rX %q", o.privateCount, o.privatePath, o.root))
+	fatalErr, outcome := o.session.Err(), o.getOutcome()
+	if outcome == session.Completed && o.leavesRootOpen {
+		outcome = session.Dropped
 	}
-	o.result.TransferredBytes, o.result.RepeatedBytes = o.session.GetSentBytes()
-	if omittedCount := o.errorCount - len(o.errs); omittedCount > 0 {
-		o.errs = append(o.errs, fmt.Errorf("%d more entries were not saved", omittedCount))
+	if fatalErr = cmp.Or(fatalErr, o.session.Close(outcome)); fatalErr == nil && outcome == session.Completed && o.wasUnfinished {
+		_ = o.reportUnfinished() // the files are saved, and readers see the marks in any case
 	}
-	if len(o.missing) > 0 {
-		slices.SortFunc(o.missing, exnode.MissingExtent.Compare)
-		o.errs = append(o.errs, &exnode.MissingExtentsError{Extents: o.missing})
-	}
-	return o.result, errors.Join(append([]error{fatalErr}, o.errs...)...)
+	o.reportModes()
+	o.totals.TransferredBytes, o.totals.RepeatedBytes = o.session.GetSentBytes()
+	return o.totals, errors.Join(fatalErr, o.getError())
 }
 
-// saveFile is startFile for an entry of a depth-first walk. It records the result.
+// expectCompletion lets the request with the last commit close the upload, unless something has failed. Every entry must have been passed to startFile.
+func (o *operation) expectCompletion() {
+	if o.getOutcome() == session.Completed {
+		o.session.ExpectCompletion()
+	}
+}
+
+// saveFile is startFile, and records the result.
 func (o *operation) saveFile(source *sourceFile) {
-	isDirectory := source.attributes.Type == exnode.TypeDirectory
-	o.directories.advanceWalk(source.path, isDirectory)
-	finish := o.directories.beginEntry(source.path, isDirectory)
-	o.startFile(source, func(saved session.Saved, err error) { finish(o.recordFile(source, saved, err)) })
+	o.startFile(source, func(saved session.Saved, err error) { o.recordFile(source, saved, err) })
 }
 
 // startFile queues a file's extents, and then commits it and calls onDone in the background. Calls come
 // from one goroutine, so files are sent one after another and each is saved as early as possible.
 func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, error)) {
 	commit := o.queueFile(source)
-	if source.saved != nil && !source.saved.needsCommit && !o.options.RemoveSource { // a removal takes time
+	if source.isUnchanged() {
 		onDone(commit())
 		return
 	}
@@ -135,7 +151,7 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		source.skippedBytes = source.size
 	}
 	source.countedBytes.Store(source.skippedBytes) // the caller has added them to the progress
-	if source.saved != nil && !source.saved.needsCommit {
+	if source.isUnchanged() {
 		return func() (session.Saved, error) { return source.saved.Saved, nil }
 	}
 	file := o.session.NewFile(o.ctx, source.path, source.data)
@@ -153,28 +169,35 @@ func (o *operation) queueFile(source *sourceFile) (commit func() (session.Saved,
 		}
 	}
 	return func() (session.Saved, error) {
-		message := o.options.newCommit(source.attributes, source.size)
-		message.IsSameContent = source.isSameContent
-		switch {
-		case source.saved != nil:
-			message.KeepContentId = uint64(source.saved.Content)
-		case o.options.checksReplacedVersion() && source.attributes.Type == exnode.TypeFile:
-			message.IfVersion = new(uint64(source.replacedVersion))
-		case source.preservesOnlyCopy && o.options.IfVersion == nil:
-			message.IfOnlyCopyVersion = new(uint64(source.replacedVersion))
-		}
-		if source.prefix != nil {
-			message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length
-		}
+		unlock := func() {}
+		defer func() { unlock() }()
+		message := o.encodeCommit(source)
 		return file.Commit(message, func() (err error) {
+			if source.parent != nil {
+				_, _ = source.parent.Wait() // the commit meets the same failure
+			}
 			if hasher != nil {
 				source.checksums, err = hasher.waitForResult()
 			}
-			if err == nil && source.checkSource != nil {
+			o.renameLock.RLock()
+			if unlock = o.renameLock.RUnlock; err == nil && source.checkSource != nil {
 				err = source.checkSource()
 			}
 			message.Checksums = source.checksums
 			return err
 		})
 	}
+}
+
+func (o *operation) encodeCommit(source *sourceFile) *pb.FileCommit {
+	message := o.options.newCommit(source.attributes, source.size)
+	message.IsSameContent = source.isSameContent
+	// A version condition says that the caller means to replace the file.
+	message.PreservesOnlyCopy = source.preservesOnlyCopy && o.options.IfVersion == nil && !source.isSameContent
+	if source.saved != nil {
+		message.KeepContentId = uint64(source.saved.Content)
+	} else if source.prefix.getLength() > 0 {
+		message.PrefixContentId, message.PrefixLength = uint64(source.prefix.remote.Content), source.prefix.length
+	}
+	return message
 }

@@ -1,12 +1,14 @@
 package upload
 
 import (
+	"errors"
 	"iter"
 	"math"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 )
 
@@ -20,7 +22,7 @@ func (o *operation) listPendingExtents(content exnode.ContentID) iter.Seq2[exnod
 // findDamagedExtents checks the byteCount bytes that an interrupted upload has registered for content, as those
 // of a skipped file are checked. It returns the extents that need more replicas, with the intact ones as sources.
 func (o *operation) findDamagedExtents(content exnode.ContentID, byteCount int64) ([]*replicate.Extent, error) {
-	sitesByOffset, err := o.session.FindDamagedExtents(o.ctx, content, o.takeRereadBytes(byteCount))
+	sitesByOffset, err := o.session.FindDamagedExtents(o.ctx, content, o.takeRereadBytes(nil, byteCount))
 	if err != nil || len(sitesByOffset) == 0 {
 		return nil, err
 	}
@@ -41,4 +43,51 @@ func (o *operation) findDamagedExtents(content exnode.ContentID, byteCount int64
 // selectReplicas returns the replicas of extent at sites.
 func selectReplicas(extent exnode.Extent, sites []exnode.Site) []exnode.Replica {
 	return slices.DeleteFunc(extent.Replicas, func(replica exnode.Replica) bool { return !slices.Contains(sites, replica.Depot.Site) })
+}
+
+// resumedFile is what remains to be sent of a local file.
+type resumedFile struct {
+	entry *localsource.Entry // the version that the other bytes match
+	// content, if set, is the pending file for which an interrupted upload has registered the other bytes.
+	content exnode.ContentID
+	missing []byteRange
+	damaged []*replicate.Extent
+}
+
+func (f resumedFile) getUnsentBytes() int64 {
+	byteCount := sumLengths(f.missing)
+	for _, extent := range f.damaged {
+		byteCount += extent.Length
+	}
+	return byteCount
+}
+
+// resumePendingFiles sets p.resumed to the files of an interrupted upload whose registered extents all
+// match the local data. It discards the other files.
+func (p *pipeline) resumePendingFiles() error {
+	p.resumed = map[string]resumedFile{}
+	return p.session.FilterPendingFiles(p.ctx, func(remotePath string, content exnode.ContentID) (bool, error) {
+		file, err := p.comparePendingFile(remotePath, content)
+		if errors.Is(err, errMismatch) {
+			return false, nil
+		}
+		p.resumed[file.entry.RelativePath] = file
+		return true, err
+	})
+}
+
+func (p *pipeline) comparePendingFile(remotePath string, content exnode.ContentID) (resumedFile, error) {
+	local, err := p.tree.Lookup(p.getRelativePath(remotePath))
+	if err != nil || !local.Mode().IsRegular() {
+		return resumedFile{}, errMismatch
+	}
+	file := resumedFile{entry: local, content: content}
+	if file.missing, err = findMissingRanges(p.ctx, local, local.Size(), p.listPendingExtents(content)); err != nil {
+		return file, err
+	}
+	file.damaged, err = p.findDamagedExtents(content, local.Size()-sumLengths(file.missing))
+	for _, extent := range file.damaged {
+		extent.Data = local
+	}
+	return file, err
 }

@@ -13,6 +13,10 @@ type Progress struct {
 	Bytes, TotalBytes int64
 }
 
+func (p *Progress) add(change Progress) {
+	*p = Progress{p.Files + change.Files, p.TotalFiles + change.TotalFiles, p.Bytes + change.Bytes, p.TotalBytes + change.TotalBytes}
+}
+
 // The kinds of action.
 const (
 	ActionSave   = "save"
@@ -41,10 +45,7 @@ func (r *reporter) addProgress(change Progress) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.progress.Files += change.Files
-	r.progress.TotalFiles += change.TotalFiles
-	r.progress.Bytes += change.Bytes
-	r.progress.TotalBytes += change.TotalBytes
+	r.progress.add(change)
 	r.options.OnProgress(r.progress)
 }
 

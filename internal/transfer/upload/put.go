@@ -4,220 +4,179 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// treeUpload is the state of one session of a Put.
-type treeUpload struct {
-	*operation
-	tree    *localsource.Tree
-	resumed map[string]resumedFile // by relative path
-
-	// removalErrs are the first reasons why saved files could not be removed. They leave the upload complete.
-	removalErrs []error
-	// removed counts the files that a watch has saved and removed before its last pass.
-	removed Result
-	// deferred is shared by the sessions of a watch.
-	deferred *deferredRemovals
-	// keptContents has, by remote path, the content of each file whose source this upload has left to its writer.
-	keptContents *sync.Map
-	// hasRunEnded means that the file that ends a watch exists, so that no writer is left on any host.
-	hasRunEnded bool
-
-	// visited has the relative path of each entry that a walk has handled.
-	visited      pathSet
-	hasLostEntry atomic.Bool // during the current walk
-	// hasDeferredFile says that the session's File for some entry is started in the background, after its walk.
-	hasDeferredFile bool
+// put is the state of one Put that outlasts its sessions.
+type put struct {
+	tree   *localsource.Tree
+	upload session.Options
+	// ownName is the name that the source has inside a directory. It is empty for a directory's contents.
+	ownName  string
+	watch    *watch // nil without Options.Watch
+	removals removalLog
 }
 
-// treeSize is what a walk finds before anything is sent.
-type treeSize struct {
-	totals        Progress
-	reservedBytes int64
-	// unfinished has the existing remote directories in or below which something must be saved.
-	unfinished map[string]bool
+// pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
+//
+//	scan     a walk (pass.go) or a watch (watch.go) finds a version of a local entry
+//	compare  the catalog and the depots say what they have of it (compare.go)
+//	declare  the catalog learns that it is missing, and marks its directory (declare.go)
+//	send     the bytes that are missing are stored, and the file is committed (send.go)
+//	remove   the source goes, after another comparison and on a receipt (remove.go)
+type pipeline struct {
+	*put
+	*operation
+	resumed map[string]resumedFile // by relative path; only the goroutine that sends uses it
+	remover stage[*localsource.Entry]
+	// firstWalk, if set, has all entries of a small tree, from before the session was opened.
+	firstWalk []*localsource.Entry
 }
 
 // Put saves local files and trees. It sends only what the destination lacks, and continues an
 // interrupted Put of the same sources. The Result is meaningful with an error too.
 func (e *Engine) Put(ctx context.Context, localPaths []string, destination Destination, options Options) (Result, error) {
-	ctx = context.WithValue(ctx, flowKey{}, e.cluster.Network.Send)
-	if len(localPaths) == 0 {
-		return Result{}, newInvalidArgumentError("there is no local path to save")
+	state, err := newPut(localPaths, destination, options)
+	if err != nil {
+		return Result{}, err
 	}
-	if options.RemoveSource && !options.DryRun {
-		if err := localsource.RestoreInterruptedRemovals(localPaths); err != nil {
-			return Result{}, err
-		}
-	}
-	var earlier Result // what the sessions that failed have removed and sent
-	deferred, keptContents := &deferredRemovals{}, &sync.Map{}
-	for isWaiting := false; ; {
-		u := &treeUpload{removed: earlier, deferred: deferred, keptContents: keptContents, visited: pathSet{}}
-		result, err := e.putOnce(ctx, u, localPaths, destination, options)
-		err = errors.Join(append([]error{err}, u.removalErrs...)...)
+	var earlier Result // of the sessions that have failed
+	for isWaiting := false; ; isWaiting = true {
+		p := &pipeline{put: state, operation: e.newOperation(ctx, options)}
+		result, err := p.runSession(e, destination)
 		result.TransferredBytes += earlier.TransferredBytes
 		result.RepeatedBytes += earlier.RepeatedBytes
 		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err)) {
-			return result, err
+			return result, errors.Join(err, state.removals.getError())
 		}
-		earlier = u.removed
-		earlier.TransferredBytes, earlier.RepeatedBytes = result.TransferredBytes, result.RepeatedBytes
-		if hadSession := u.operation != nil && u.session != nil; hadSession || !isWaiting {
-			(&reporter{options: options}).reportWait(err)
+		if earlier = result; p.session != nil || !isWaiting {
+			p.reportWait(err)
 		}
-		isWaiting = true
 		if wait.Sleep(ctx, reopenDelay) != nil {
 			return result, context.Cause(ctx)
 		}
 	}
 }
 
-// putOnce runs u, in one session.
-func (e *Engine) putOnce(ctx context.Context, u *treeUpload, localPaths []string, destination Destination, options Options) (Result, error) {
-	tree, err := localsource.OpenTree(localPaths, options.Include, options.Exclude)
+func newPut(localPaths []string, destination Destination, options Options) (_ *put, err error) {
+	if len(localPaths) == 0 {
+		return nil, newInvalidArgumentError("there is no local path to save")
+	}
+	if err = options.validate(); err == nil && options.RemoveSource && !options.DryRun {
+		err = localsource.RestoreInterruptedRemovals(localPaths)
+	}
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
-	var name string
-	if len(localPaths) == 1 {
-		name = localsource.GetOwnName(localPaths[0])
+	state, openTree := &put{}, localsource.OpenTree
+	if options.Partial && destination.IsDirectory { // that directory is the one to leave unfinished
+		openTree = localsource.OpenContents
+	} else if len(localPaths) == 1 {
+		state.ownName = localsource.GetOwnName(localPaths[0])
 	}
-	u.tree = tree
-	upload := session.Options{Source: identifySources(localPaths, options.Include), Kind: getUploadKind(tree.IsDirectory()), IsSelection: len(options.Include) > 0}
-	lookup := e.startRootLookup(ctx, destination, name, tree.IsDirectory(), options)
-	defer lookup.cancel()
-	if !options.DryRun && options.Watch == nil && options.IfVersion == nil && options.validate() == nil {
-		if result, isFinal, err := e.putToNewRoot(ctx, u, destination.getRoot(name), upload, options, lookup); isFinal {
-			return result, err
-		}
+	if state.tree, err = openTree(localPaths, options.Include, options.Exclude); err != nil {
+		return nil, err
+	} else if options.Partial && !state.tree.IsDirectory() {
+		return nil, newInvalidArgumentError("a partial upload leaves a directory unfinished, but %s is a file and %q does not end in a slash", localPaths[0], destination.Path)
 	}
-	root, err := lookup.getResult()
-	if err != nil {
-		return Result{}, err
-	}
-	exists := root.exists
-	u.operation = e.newOperation(ctx, root.path, options)
-	defer u.cancel(nil)
-	if options.DryRun {
-		return u.planTree(exists)
+	state.upload = session.Options{Source: identifySources(localPaths, options), Kind: getUploadKind(state.tree.IsDirectory())}
+	if len(options.Include)+len(options.Exclude) > 0 || len(localPaths) > 1 || !state.tree.HasRootEntry() {
+		selection := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", options.Include, options.Exclude, state.tree.ListSourceNames()))
+		state.upload.Selection = selection[:]
 	}
 	if options.Watch != nil {
-		cluster := e.cluster
-		cluster.Timeout = watchTimeout
-		return u.run(cluster, upload, func() error { return u.watchTree(exists) })
+		state.watch = newWatch(state.tree, options)
 	}
-	var size treeSize
-	if !exists || len(options.Include) > 0 {
-		if size, err = u.measureTree(); err != nil {
-			return Result{}, err
-		}
-	}
-	if !exists {
-		upload.ExpectedBytes = size.reservedBytes
-	}
-	return u.run(e.cluster, upload, func() error { return u.saveTree(exists, size) })
-}
-
-func getUploadKind(isTree bool) pb.UploadKind {
-	if isTree {
-		return pb.UploadKind_UPLOAD_KIND_TREE
-	}
-	return pb.UploadKind_UPLOAD_KIND_FILE
+	return state, nil
 }
 
 // identifySources returns the value by which a repeated Put finds its interrupted upload. It need
 // not be exact: every resumed extent is compared with the local data.
-func identifySources(localPaths, includes []string) []byte {
+func identifySources(localPaths []string, options Options) []byte {
 	hostname, _ := os.Hostname()
 	names := []string{hostname}
 	for _, localPath := range localPaths {
 		absolutePath, _ := filepath.Abs(localPath)
 		names = append(names, absolutePath)
 	}
-	sum := sha256.Sum256([]byte(strings.Join(append(names, includes...), "\x00")))
+	if names = append(names, options.Include...); len(options.Exclude) > 0 {
+		names = slices.Concat(names, []string{""}, options.Exclude)
+	}
+	sum := sha256.Sum256([]byte(strings.Join(names, "\x00")))
 	return sum[:]
 }
 
-// measureTree walks the tree. It fails if an include pattern matches nothing.
-func (u *treeUpload) measureTree() (treeSize, error) {
-	size := treeSize{unfinished: map[string]bool{}}
-	for entry, err := range u.tree.Entries() {
-		if u.ctx.Err() != nil {
-			return size, context.Cause(u.ctx)
-		} else if err != nil {
-			continue // the walk that saves the tree reports it
+func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error) {
+	defer p.cancel(nil)
+	getRoot := sync.OnceValues(func() (exnode.File, error) {
+		return e.resolveRoot(p.ctx, destination, p.ownName, p.tree.IsDirectory(), p.options)
+	})
+	go getRoot() //nolint:errcheck // openRoot gets the same result
+	if err := p.openRoot(destination.getRoot(p.ownName), getRoot); err != nil {
+		return Result{}, err
+	} else if p.options.DryRun {
+		return p.reportPlan()
+	}
+	p.leavesRootOpen = p.options.Partial
+	return p.run(func() error {
+		if err := p.resumePendingFiles(); err != nil {
+			return err
 		}
-		isFile := entry.Mode().IsRegular()
-		if isFile {
-			size.totals.TotalFiles++
-			size.totals.TotalBytes += entry.Size()
-		}
-		if u.isSaved(entry) {
-			if isFile {
-				size.totals.Bytes += entry.Size()
+		if p.wasUnfinished {
+			if err := p.repeatEarlierRenames(); err != nil {
+				return err
 			}
-			continue
 		}
-		remotePath := u.getRemotePath(entry)
-		u.destination.addAncestors(size.unfinished, remotePath)
-		if isFile {
-			unsentBytes := u.getUnsentBytes(entry)
-			size.totals.Bytes += entry.Size() - unsentBytes
-			size.reservedBytes += u.scaleReservation(remotePath, unsentBytes)
+		if p.watch != nil {
+			return p.watch.followRun(p)
+		}
+		return p.saveAndRemoveTree()
+	})
+}
+
+// openRoot sets the root, and opens the session unless this is a dry run. Most roots are new and have no symbolic
+// link in their path. The catalog checks that when it opens the upload, so getRoot is waited for only otherwise.
+func (p *pipeline) openRoot(likelyRoot string, getRoot func() (exnode.File, error)) error {
+	upload := p.upload
+	upload.GetClosedBits = func(remotePath string) os.FileMode { return p.tree.GetClosedBits(p.getRelativePath(remotePath)) }
+	if p.watch != nil {
+		p.cluster.Timeout = watchTimeout
+	} else if !p.options.DryRun && p.options.IfVersion == nil {
+		optimistic := upload
+		optimistic.RequiresNewRoot, optimistic.ExpectedBytes = true, p.walkFirstPage()
+		p.setRoot(exnode.File{Path: likelyRoot})
+		if err := p.openSession(optimistic); err == nil || connect.CodeOf(err) == connect.CodeUnavailable {
+			return err
 		}
 	}
-	return size, u.tree.CheckMatches()
-}
-
-func (u *treeUpload) isSaved(entry *localsource.Entry) bool {
-	if len(u.destination.saved) == 0 {
-		return false
-	}
-	_, isSaved := u.destination.saved[newEntryKey(entry)]
-	return isSaved
-}
-
-// prepareUpload finds what the cluster already has.
-func (u *treeUpload) prepareUpload(destinationExists bool) error {
-	if err := u.resumePendingFiles(); err != nil || !destinationExists {
+	root, err := getRoot()
+	if p.setRoot(root); err != nil || p.options.DryRun {
 		return err
 	}
-	includes := u.selectRemoteEntries()
-	var walk sync.WaitGroup
-	defer walk.Wait()
-	if u.options.Watch == nil { // a watch has its own scans
-		walk.Go(func() { u.tree.CacheEntries(u.ctx) })
-	}
-	return u.compareDestination(includes, u.prepareComparison)
+	return p.openSession(upload)
 }
 
-// saveTree takes the size of the tree if the destination does not exist.
-func (u *treeUpload) saveTree(destinationExists bool, size treeSize) error {
-	err := u.prepareUpload(destinationExists)
-	if err == nil && (destinationExists || len(u.resumed) > 0) {
-		size, err = u.measureTree()
+// walkFirstPage returns the bytes of the first entries, so that a small tree needs no other request to reserve them.
+func (p *pipeline) walkFirstPage() (byteCount int64) {
+	var entries []*localsource.Entry
+	for entry, err := range p.tree.Entries() {
+		if err != nil || len(entries) == maxPageEntries {
+			return byteCount
+		}
+		entries, byteCount = append(entries, entry), byteCount+entry.Size()
 	}
-	if err != nil {
-		return err
-	}
-	u.addProgress(size.totals)
-	u.warnOfTinyExtents(size.totals.TotalBytes - size.totals.Bytes)
-	if err := u.session.Reserve(u.ctx, size.reservedBytes); err != nil {
-		return err
-	}
-	u.createRoot(destinationExists)
-	u.markUnfinished(size.unfinished)
-	defer u.removeEmptiedFiles()
-	return u.saveEntries(nil)
+	p.firstWalk = entries
+	return byteCount
 }

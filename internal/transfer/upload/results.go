@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,38 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
+
+// results is what an operation has saved, and what it has failed to.
+type results struct {
+	totals         Result
+	stricter       entryCount // those that keep a stricter mode than their sources have
+	errs           []error    // the first ones
+	errorCount     int
+	isRootRejected bool // the only file lost to another writer, so there is nothing to resume or wait for
+	missing        []exnode.MissingExtent
+}
+
+// entryCount counts the entries of one notice.
+type entryCount struct {
+	count     int
+	firstPath string
+}
+
+func (c *entryCount) addEntry(remotePath string) {
+	c.count, c.firstPath = c.count+1, cmp.Or(c.firstPath, remotePath)
+}
+
+func (r *results) getError() error {
+	errs := r.errs
+	if omittedCount := r.errorCount - len(errs); omittedCount > 0 {
+		errs = append(errs, fmt.Errorf("%d more entries were not saved", omittedCount))
+	}
+	if len(r.missing) > 0 {
+		slices.SortFunc(r.missing, exnode.MissingExtent.Compare)
+		errs = append(errs, &exnode.MissingExtentsError{Extents: r.missing})
+	}
+	return errors.Join(errs...)
+}
 
 func (o *operation) getOutcome() session.Outcome {
 	o.resultMutex.Lock()
@@ -25,41 +58,53 @@ func (o *operation) getOutcome() session.Outcome {
 	}
 }
 
+// resetResults starts the count and the progress anew, for a pass that will find every entry again. No entry may be in progress.
+func (o *operation) resetResults(totals Result) {
+	o.results, o.progress = results{totals: totals}, Progress{}
+}
+
 // recordFile records how the saving of an entry ended.
-func (o *operation) recordFile(source *sourceFile, saved session.Saved, err error) outcome {
+func (o *operation) recordFile(source *sourceFile, saved session.Saved, err error) {
 	if err != nil {
 		o.recordFileError(source.path, err)
-		return outcomeIncomplete
-	}
-	if source.saved == nil && source.attributes.IsPrivate() {
-		o.resultMutex.Lock()
-		o.privateCount, o.privatePath = o.privateCount+1, cmp.Or(o.privatePath, source.path)
-		o.resultMutex.Unlock()
+		return
 	}
 	if source.attributes.Type == exnode.TypeFile {
 		o.addProgress(Progress{Files: 1})
-		o.countFile(source, saved)
 	}
-	if source.saved != nil && !source.saved.needsCommit {
-		return outcomeUnchanged
-	}
-	return outcomeSaved
+	o.countEntry(source, saved)
 }
 
-func (o *operation) countFile(source *sourceFile, saved session.Saved) {
+func (o *operation) countEntry(source *sourceFile, saved session.Saved) {
 	o.resultMutex.Lock()
 	defer o.resultMutex.Unlock()
-	o.result.addFile(source, o.options)
-	if source.path == o.root {
-		o.result.Version, o.result.Content = saved.Version, saved.Content
+	if saved.HasStricterMode {
+		o.stricter.addEntry(source.path)
+	} else if source.saved == nil && source.attributes.IsPrivate() {
+		o.private.addEntry(source.path)
+	}
+	if source.attributes.Type == exnode.TypeFile {
+		o.totals.addFile(source.size, o.options.Retention > 0 && !source.isPermanent())
+		if source.path == o.root {
+			o.totals.Version, o.totals.Content = saved.Version, saved.Content
+		}
 	}
 }
 
-func (r *Result) addFile(source *sourceFile, options Options) {
+func (r *Result) addFile(size int64, isExpiring bool) {
 	r.Files++
-	r.Bytes += source.size
-	if options.Retention > 0 && !source.isPermanent() {
+	r.Bytes += size
+	if isExpiring {
 		r.ExpiringFiles++
+	}
+}
+
+func (o *operation) reportModes() {
+	if o.private.count > 0 {
+		o.sendNotice(fmt.Sprintf("other users cannot read %d of the saved entries, such as %s; to allow that, run: depotfs chmod -R a+rX %q", o.private.count, o.private.firstPath, o.root))
+	}
+	if o.stricter.count > 0 {
+		o.sendNotice(fmt.Sprintf("%d of the entries, such as %s, keep a stricter mode than their sources have; only \"depotfs chmod\" opens what is closed", o.stricter.count, o.stricter.firstPath))
 	}
 }
 

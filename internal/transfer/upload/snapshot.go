@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -38,7 +37,15 @@ var getSnapshotSlots = sync.OnceValue(func() *semaphore.Weighted {
 type snapshot struct {
 	data    io.ReaderAt
 	size    int64
-	extents []*replicate.Extent
+	extents []hashedRange
+}
+
+func (s snapshot) listExtents(yield func(*replicate.Extent, error) bool) {
+	for _, hashed := range s.extents {
+		if !yield(&replicate.Extent{Offset: hashed.start, Length: hashed.end - hashed.start, Digest: hashed.digest, Data: s.data}, nil) {
+			return
+		}
+	}
 }
 
 // shrinkDetector reports the end of a file as a change. A snapshot's second pass reads only what the first has found.
@@ -65,7 +72,7 @@ func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extent
 		}
 		taken.size, isAtEnd = extent.End(), extent.Length < extentSize
 		if extent.Length > 0 {
-			taken.extents = append(taken.extents, &replicate.Extent{Offset: extent.Offset, Length: extent.Length, Digest: extent.Digest})
+			taken.extents = append(taken.extents, hashedRange{byteRange{extent.Offset, extent.End()}, extent.Digest})
 		}
 	}
 	if offset == 0 && taken.size <= maxBufferedSnapshotBytes {
@@ -75,80 +82,88 @@ func takeSnapshot(ctx context.Context, file *os.File, offset, statedSize, extent
 		}
 		taken.data = bytes.NewReader(content)
 	}
-	for _, extent := range taken.extents {
-		extent.Data = taken.data
-	}
 	return taken, nil
 }
 
 // saveSnapshot saves the current version of the regular file that an earlier attempt failed to save.
-func (u *treeUpload) saveSnapshot(request saveRequest, earlier savedVersion, reusesPrefix bool) (savedVersion, error) {
-	if getSnapshotSlots().Acquire(u.ctx, 1) != nil {
-		return earlier, context.Cause(u.ctx)
+func (p *pipeline) saveSnapshot(request sendRequest, earlier sentVersion, reusesPrefix bool) (sentVersion, error) {
+	if getSnapshotSlots().Acquire(p.ctx, 1) != nil {
+		return earlier, context.Cause(p.ctx)
 	}
 	defer getSnapshotSlots().Release(1)
-	if err := u.session.DiscardPendingFile(u.ctx, earlier.source.path); err != nil {
+	if err := p.session.DiscardPendingFile(p.ctx, earlier.source.path); err != nil {
 		return earlier, err
 	}
-	entry, err := u.tree.Lookup(earlier.entry.RelativePath)
+	entry, err := p.tree.Lookup(earlier.entry.RelativePath)
 	if err != nil {
 		return earlier, err
 	} else if !entry.Mode().IsRegular() {
 		return earlier, fmt.Errorf("%s: %w", entry.Path, localsource.ErrChanged)
 	}
-	file, err := entry.Open(u.ctx, u.reportWait)
+	file, err := entry.Open(p.ctx, p.reportWait)
 	if err != nil {
 		return earlier, err
 	}
 	defer file.Close()
-	source, err := u.newSnapshotSource(entry, file, reusesPrefix)
+	source, err := p.newSnapshotSource(entry, file, reusesPrefix)
 	if err != nil {
 		return earlier, err
 	}
-	if request.requiresStableSource {
-		source.checkSource = func() error { return checkEntry(request.entry, true) }
+	if source.parent = request.parent; request.requiresStableSource {
+		source.checkSource = func() error { return checkEntry(request.Entry, true) }
 	}
-	u.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: source.skippedBytes - earlier.source.countedBytes.Load()})
-	u.session.ReleaseReservation(earlier.source.getUnqueuedBytes())
-	version := savedVersion{entry: entry, source: source}
-	if err = u.session.Reserve(u.ctx, source.getUnqueuedBytes()); err == nil {
-		version.Saved, err = u.queueFile(source)()
+	p.addProgress(Progress{TotalBytes: source.size - earlier.source.size, Bytes: source.skippedBytes - earlier.source.countedBytes.Load()})
+	p.session.ReleaseReservation(earlier.source.getUnqueuedBytes())
+	version := sentVersion{entry: entry, source: source}
+	if err = p.session.Reserve(p.ctx, source.getUnqueuedBytes()); err == nil {
+		version.Saved, err = p.queueFile(source)()
 	}
 	return version, err
 }
 
 // newSnapshotSource makes the first pass over file, which entry has opened.
-func (u *treeUpload) newSnapshotSource(entry *localsource.Entry, file *os.File, reusesPrefix bool) (*sourceFile, error) {
-	source := &sourceFile{path: u.getRemotePath(entry), preservesOnlyCopy: true}
-	prefix, err := u.compareRemoteFile(source, entry, file)
-	if err != nil {
-		return nil, err
-	} else if !reusesPrefix {
-		prefix = nil
-	}
-	taken, err := takeSnapshot(u.ctx, file, prefix.getLength(), entry.Size(), u.options.chooseExtentSize(entry.Size(), u.session.GetDepotFreeBytes()))
+func (p *pipeline) newSnapshotSource(entry *localsource.Entry, file *os.File, reusesPrefix bool) (*sourceFile, error) {
+	remotes, err := p.statPaths(p.ctx, []string{entry.RelativePath}, true)
 	if err != nil {
 		return nil, err
 	}
-	source.size, source.data, source.extents = taken.size, taken.data, withoutErrors(slices.Values(taken.extents))
-	if source.checksums, err = computeMD5(u.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree
-		return nil, err
-	}
-	if prefix != nil { // nothing sends these bytes, so they get their second pass here
-		if err := u.rereadFile(entry.Path, file, u.reader.Extents(u.ctx, prefix.remote)); err != nil {
+	comparisons := []comparison{newMismatch(&remotes[0].File)}
+	if reusesPrefix {
+		if comparisons[0].prefix, err = p.findPrefix(p.ctx, entry, file, remotes[0]); err != nil {
 			return nil, err
 		}
 	}
-	source.attributes, err = u.readSnapshotAttributes(entry, file, taken.size)
-	u.applyPrefix(source, prefix)
+	if err := p.confirmWithDepots(p.ctx, comparisons, remotes, p.takeRereadBytes); err != nil {
+		return nil, err
+	}
+	prefix := comparisons[0].prefix
+	taken, err := takeSnapshot(p.ctx, file, prefix.getLength(), entry.Size(), p.options.chooseExtentSize(entry.Size(), p.session.GetDepotFreeBytes()))
+	if err != nil {
+		return nil, err
+	}
+	source := &sourceFile{
+		path: p.getRemotePath(entry.RelativePath), comparison: comparisons[0], preservesOnlyCopy: true,
+		size: taken.size, data: taken.data, extents: taken.listExtents, skippedBytes: prefix.getLength(),
+	}
+	if source.checksums, err = computeMD5(p.ctx, taken.data, taken.size); err != nil { // between the two passes, which must agree
+		return nil, err
+	}
+	if prefix != nil { // nothing sends these bytes, so they get their second pass here
+		if err := p.rereadFile(entry.Path, file, p.reader.Extents(p.ctx, prefix.remote)); err != nil {
+			return nil, err
+		}
+	}
+	if source.attributes, err = readSnapshotAttributes(entry, file, taken.size); prefix != nil && prefix.remote.Size == taken.size {
+		source.comparison, source.extents = p.options.newMatch(source.attributes, &prefix.remote.File), nil
+	}
 	return source, err
 }
 
 // readSnapshotAttributes returns the attributes of file after a snapshot of size bytes. They have a
 // fingerprint only if the snapshot is of entry's version.
-func (u *treeUpload) readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64) (exnode.Attributes, error) {
+func readSnapshotAttributes(entry *localsource.Entry, file *os.File, size int64) (exnode.Attributes, error) {
 	if size == entry.Size() && entry.CheckUnchanged() == nil {
-		return u.readAttributes(entry)
+		return readAttributes(entry)
 	}
 	info, err := file.Stat()
 	if err != nil {

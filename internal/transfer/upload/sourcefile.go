@@ -16,17 +16,13 @@ type sourceFile struct {
 	path       string
 	attributes exnode.Attributes
 	size       int64
-	// saved, if set, has the entry's content already, and at most needs new attributes.
-	saved *savedEntry
-	// replacedPolicy, if set, is that of the file at path, and isSameContent says whether that has the same bytes.
-	replacedPolicy *exnode.Policy
-	isSameContent  bool
-	// replacedVersion is that of the entry at path, if one was found there. See [Options.checksReplacedVersion].
-	replacedVersion exnode.Version
-	// preservesOnlyCopy means that the caller renames a remote file whose source was removed, so none may be replaced unexamined.
+	comparison
+	// parent, if set, is the declaration for which the commit waits.
+	parent *session.Declaration
+	// preservesOnlyCopy keeps a remote file whose source was removed, under a numbered name.
 	preservesOnlyCopy bool
-	// prefix, if set, is the file at path, which has the first bytes of this one.
-	prefix *savedPrefix
+	// sent, if set, collects the digests of extents.
+	sent *sentExtents
 	// extents, if set, yields what the catalog does not list yet. It lists the other skippedBytes.
 	extents      iter.Seq2[*replicate.Extent, error]
 	skippedBytes int64
@@ -42,29 +38,36 @@ type sourceFile struct {
 }
 
 func (s *sourceFile) addExtents(file *session.File, onRegistered func(byteCount int64)) error {
-	batch, byteCount := session.Batch{OnRegistered: onRegistered}, int64(0)
+	var extents []*replicate.Extent
+	var byteCount int64
 	for extent, err := range s.extents {
 		if err != nil {
 			return err
 		}
-		count := len(batch.Extents)
-		if count == replicate.MaxBatchExtents || count > 0 && (byteCount+extent.Length > replicate.MaxBatchBytes || extent.Offset < batch.Extents[count-1].Offset) {
-			if err := file.Add(batch); err != nil {
+		count := len(extents)
+		if count == replicate.MaxBatchExtents || count > 0 && (byteCount+extent.Length > replicate.MaxBatchBytes || extent.Offset < extents[count-1].Offset) {
+			if err := file.Add(s.newBatch(extents, onRegistered)); err != nil {
 				return err
 			}
 			s.queuedBytes += byteCount
-			batch.Extents, byteCount = nil, 0
+			extents, byteCount = nil, 0
 		}
-		batch.Extents, byteCount = append(batch.Extents, extent), byteCount+extent.Length
+		extents, byteCount = append(extents, extent), byteCount+extent.Length
 	}
 	s.queuedBytes += byteCount
-	return file.AddLast(batch)
+	return file.AddLast(s.newBatch(extents, onRegistered))
+}
+
+func (s *sourceFile) newBatch(extents []*replicate.Extent, onRegistered func(byteCount int64)) session.Batch {
+	if s.sent == nil {
+		return session.Batch{Extents: extents, OnRegistered: onRegistered}
+	}
+	recordDigests := s.sent.addBatch(extents)
+	return session.Batch{Extents: extents, OnRegistered: func(byteCount int64) {
+		recordDigests()
+		onRegistered(byteCount)
+	}}
 }
 
 // getUnqueuedBytes returns the part of the file's reservation that no batch has taken.
 func (s *sourceFile) getUnqueuedBytes() int64 { return s.size - s.skippedBytes - s.queuedBytes }
-
-// isPermanent reports whether the destination has this content without a retention, which no upload then adds.
-func (s *sourceFile) isPermanent() bool {
-	return s.saved != nil && s.saved.isPermanent || s.isSameContent && s.replacedPolicy.Retention == 0
-}

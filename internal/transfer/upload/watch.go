@@ -1,39 +1,45 @@
 package upload
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
-	"os"
-	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 const (
+	// DefaultMinAge exceeds the pauses of most writers within one output.
+	DefaultMinAge = 30 * time.Second
+	// DefaultKeepLast leaves the checkpoint from which a job would restart.
+	DefaultKeepLast = 1
+
 	// watchTimeout replaces the timeout of the waits for depots, sites and space.
 	watchTimeout = 100 * 365 * 24 * time.Hour
 	// reopenDelay is the wait before a watch opens its upload again after an outage.
 	reopenDelay = time.Second
-	// failedEntryDelay is the wait before an unchanged entry that could not be saved is tried again.
-	failedEntryDelay = 30 * time.Second
-	// maxQueuedEntries bounds the entries that wait for their turn. The scan goes on meanwhile.
-	maxQueuedEntries = 1 << 15
+	// maxKeepNotices bounds the notices that name a kept file or series, for a tree in which each file has a pattern of its own.
+	maxKeepNotices = 100
 )
 
 // WatchOptions make Put follow its sources.
 type WatchOptions struct {
 	// MinAge is how long an entry must stay unchanged before it is saved.
 	MinAge time.Duration
-	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns.
+	// UntilFile, if set, is a local path. Once it exists, Put saves the rest and returns. A nonzero integer in it fails the run.
 	UntilFile string
+	// ByAge takes each file as a finished output once it is saved.
+	ByAge bool
+	// KeepLast, if set, replaces DefaultKeepLast.
+	KeepLast *int
 }
 
 // isOutage reports whether a watch should open its upload again after err.
@@ -42,91 +48,90 @@ func isOutage(err error) bool {
 	return code == connect.CodeUnavailable || code == connect.CodeResourceExhausted
 }
 
-// watcher is the state of a Put that follows its sources, during one session.
-type watcher struct {
-	*treeUpload
-	scanner *localsource.Scanner
-	// attempted has the relative path of each entry that the sender has handled.
-	attempted pathSet
-	// reported has the failures that the user has been told of.
-	reported sync.Map
+// watch feeds a pipeline with the entries of a run as they become quiet. It outlasts the
+// pipeline's session. Its paths are relative, and one goroutine owns all fields above mutex.
+type watch struct {
+	*pipeline // of the current session
+	untilFile untilFile
+	scanner   *localsource.Scanner
+	outputs   *outputs.Tracker
 
-	mutex     sync.Mutex
-	queue     []localsource.Ready
-	finished  []finishedEntry
-	hasQueued chan struct{}
+	hasScanned bool
+	// hasChanged means that an output may have become finished or removable since the last check.
+	hasChanged bool
+	// marked has the directories that have a mark and are not known to be closed.
+	marked map[string]bool
+	// started has the directory outputs that readers can see. All their files are declared at once, however new.
+	started map[string]bool
+	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
+	removing map[string]bool
+	// These are the changes that the catalog has not been told of.
+	undeclared                 map[string]bool
+	goneFiles, goneDirectories []string
+	renames                    []localsource.Rename
+	keepNoticeCount            int
+
+	mutex    sync.Mutex // guards results
+	results  []func()   // of the send and remove stages, for the goroutine that scans
+	reported sync.Map   // the failures that the user has been told of
+	sender   stage[queuedFile]
+	// isDraining makes the sender drop the files that it has not started.
+	isDraining atomic.Bool
 }
 
-type finishedEntry struct {
-	localsource.Ready
-	isSaved    bool
-	retryDelay time.Duration
+func newWatch(tree *localsource.Tree, options Options) *watch {
+	w := &watch{untilFile: untilFile(options.Watch.UntilFile), marked: map[string]bool{}, started: map[string]bool{}, undeclared: map[string]bool{}}
+	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
+	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(DefaultKeepLast))}
+	if options.RemoveSource {
+		rule.OnKeep = w.reportKept
+	}
+	w.outputs = outputs.NewTracker(rule)
+	w.sender = stage[queuedFile]{processBatch: w.sendQueued, maxBatchSize: 1}
+	return w
 }
 
-// watchTree saves entries as they become quiet, until the watch's file exists. It then saves the rest.
-func (u *treeUpload) watchTree(destinationExists bool) error {
-	if err := u.prepareUpload(destinationExists); err != nil {
+// followRun saves entries as they become quiet, until the run ends. It then saves the rest.
+func (w *watch) followRun(p *pipeline) error {
+	w.pipeline, w.removing, w.hasChanged = p, map[string]bool{}, true
+	w.isDraining.Store(false)
+	w.startRemover(w.retryKeptSource)
+	err := w.followUntilEnd()
+	if err != nil {
+		w.cancel(err)
+	}
+	w.isDraining.Store(true)
+	w.sender.waitUntilIdle()
+	_ = w.commits.Wait() // the commits record their own results
+	w.remover.waitUntilIdle()
+	if w.applyResults(); err != nil {
 		return err
 	}
+	// "echo $? > FILE" creates the file before it writes the status.
+	if err := cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree()); err != nil {
+		return err
+	}
+	return w.finishRun()
+}
+
+func (w *watch) followUntilEnd() error {
 	// An upload that has been admitted stays when it is interrupted, so that followers do not take the run for complete.
-	if err := u.session.Reserve(u.ctx, 0); err != nil {
+	if err := w.session.Reserve(w.ctx, 0); err != nil {
+		return err
+	} else if err := w.openRootDirectory(); err != nil {
 		return err
 	}
-	u.createRoot(destinationExists)
-	if destinationExists && u.tree.IsDirectory() {
-		u.markUnfinished(map[string]bool{u.root: true})
-	}
-	w := &watcher{treeUpload: u, attempted: pathSet{}, hasQueued: make(chan struct{}, 1)}
-	w.scanner = u.tree.NewScanner(localsource.ScanOptions{MinAge: u.options.Watch.MinAge, OnPending: w.beginEntry, OnError: w.reportOnce})
-	u.directories.beginEntry(u.root, true) // the root stays open, since the run may have more
-	if err := w.followTree(); err != nil {
-		return err
-	}
-
-	// What is left is an ordinary put, which counts every file and reports every failure.
-	u.directories.reset()
-	u.resultMutex.Lock()
-	u.result = u.removed
-	u.resultMutex.Unlock()
-	u.tree.ForgetEntries()
-	u.hasRunEnded = true
-	defer u.removeEmptiedFiles()
-	if err := u.saveEntries(w.prepareLastRequest); err != nil {
-		return err
-	}
-	return u.tree.CheckMatches()
-}
-
-func (w *watcher) beginEntry(relativePath string, isDirectory bool) (onSettled func()) {
-	finish := w.directories.beginEntry(path.Join(w.root, relativePath), isDirectory)
-	return func() { finish(outcomeSaved) }
-}
-
-func (w *watcher) reportOnce(err error) {
-	if _, isReported := w.reported.LoadOrStore(err.Error(), nil); !isReported {
-		w.sendNotice(fmt.Sprintf("%v; trying again later", err))
-	}
-}
-
-// followTree returns once the watch's file exists and no entry is in progress.
-func (w *watcher) followTree() error {
-	senderCtx, stopSender := context.WithCancel(w.ctx)
-	var sender sync.WaitGroup
-	sender.Go(func() { w.sendQueuedEntries(senderCtx) })
-	defer func() {
-		stopSender()
-		sender.Wait()
-		_ = w.commits.Wait() // the commits record their own results
-		w.applyFinished()
-	}()
 	ticker := time.NewTicker(localsource.ScanInterval)
 	defer ticker.Stop()
 	for {
-		if _, err := os.Lstat(w.options.Watch.UntilFile); err == nil {
+		if hasEnded, _ := w.untilFile.readStatus(); hasEnded { // finishRun reads the status again
 			return nil
 		}
-		queuedCount := w.applyFinished()
-		w.enqueue(w.scanner.Scan(maxQueuedEntries - queuedCount))
+		for _, runStep := range []func() error{w.scanTree, w.saveReadyFiles, w.finishOutputs} {
+			if err := runStep(); err != nil {
+				return err
+			}
+		}
 		select {
 		case <-ticker.C:
 		case <-w.session.Done():
@@ -135,121 +140,123 @@ func (w *watcher) followTree() error {
 	}
 }
 
-func (w *watcher) enqueue(ready []localsource.Ready) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.queue = append(w.queue, ready...)
-	wait.Notify(w.hasQueued)
+// finishRun is an ordinary pass, which relies on nothing that the watch has seen, and reports every failure.
+func (w *watch) finishRun() error {
+	if err := w.checkRemovedFiles(); err != nil {
+		return err
+	}
+	saved, err := w.saveTreeAndListSources(passOptions{marked: w.marked, withdrawnPaths: w.scanner.ListAllWaiting(), setExpectations: w.setLastExpectations})
+	if err != nil {
+		return err
+	}
+	if _, err = w.untilFile.readStatus(); err == nil && w.getOutcome() == session.Completed {
+		w.startRemover(w.recordKeptSource)
+		w.remover.addItems(w.selectRemovable(saved)...)
+		w.remover.waitUntilIdle()
+		_, err = w.untilFile.readStatus()
+	}
+	if err != nil {
+		w.recordError(err)
+	}
+	return nil
 }
 
-func (w *watcher) applyFinished() (queuedCount int) {
+// setLastExpectations leaves the outputs open that only the success of the run can finish.
+func (w *watch) setLastExpectations(d *declarations) {
+	d.openDirectories()
+	for _, directory := range d.ordered {
+		if w.outputs.IsFinished(outputs.FindDirectoryOutput(directory.relativePath)) {
+			directory.Expectation = pb.Expectation_EXPECTATION_CLOSED
+		}
+	}
+}
+
+// scanTree looks for changes, and tells the catalog of what is gone or renamed.
+func (w *watch) scanTree() error {
+	w.applyResults()
+	for _, rename := range w.scanner.Scan() {
+		w.outputs.RecordFinished(rename.NewPath)
+		w.renames = append(w.renames, rename)
+	}
+	w.hasScanned = true
+	if err := w.withdrawFiles(w.marked, w.goneFiles); err != nil {
+		return err
+	}
+	for w.goneFiles = nil; len(w.renames) > 0; w.renames = w.renames[1:] {
+		if err := w.repeatRename(w.renames[0]); err != nil {
+			return err
+		}
+	}
+	if err := w.deleteVanished(w.goneDirectories); err != nil {
+		return err
+	}
+	for _, relativePath := range w.goneDirectories {
+		if !w.started[outputs.FindDirectoryOutput(relativePath)] { // otherwise it is closed with its output
+			delete(w.marked, relativePath)
+		}
+	}
+	w.goneDirectories = nil
+	return nil
+}
+
+func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
+	w.hasChanged = true
+	directoryOutput := outputs.FindDirectoryOutput(localsource.GetParent(entry.RelativePath))
+	if w.started[directoryOutput] {
+		w.undeclared[entry.RelativePath] = true
+	}
+	if directoryOutput == "" && !w.options.RemoveSource {
+		return // nothing depends on whether the file is finished
+	}
+	change := outputs.Change{RelativePath: entry.RelativePath, Time: entry.ChangeTime(), IsNew: isNew, IsInherited: !w.hasScanned}
+	if change.IsInherited { // a copy or a chmod has kept the order of the modification times
+		change.Time = entry.ModTime()
+	}
+	if w.outputs.RecordChange(change) == "" && isNew && w.options.RemoveSource && !w.options.Watch.ByAge {
+		w.reportKept(entry.RelativePath, "it until the run ends, because it is not a numbered output")
+	}
+}
+
+func (w *watch) recordGone(relativePath string, isDirectory bool) {
+	w.hasChanged = true
+	if !isDirectory {
+		w.outputs.RecordRemoval(relativePath)
+		w.goneFiles = append(w.goneFiles, relativePath)
+	} else if w.marked[relativePath] && relativePath != "" {
+		w.goneDirectories = append(w.goneDirectories, relativePath)
+	}
+	delete(w.started, relativePath)
+	delete(w.removing, relativePath)
+}
+
+// addResult has the goroutine that scans call apply.
+func (w *watch) addResult(apply func()) {
 	w.mutex.Lock()
-	finished, queuedCount := w.finished, len(w.queue)
-	w.finished = nil
+	defer w.mutex.Unlock()
+	w.results = append(w.results, apply)
+}
+
+func (w *watch) applyResults() {
+	w.mutex.Lock()
+	results := w.results
+	w.results = nil
 	w.mutex.Unlock()
-	for _, entry := range finished {
-		w.scanner.Finish(entry.Ready, entry.isSaved, entry.retryDelay)
-	}
-	return queuedCount
-}
-
-func (w *watcher) dequeue() (ready localsource.Ready, isFound bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.queue) == 0 {
-		w.queue = nil
-		return ready, false
-	}
-	ready, w.queue = w.queue[0], w.queue[1:]
-	return ready, true
-}
-
-// sendQueuedEntries runs beside the scans, because queueing a large file takes as long as sending it.
-func (w *watcher) sendQueuedEntries(ctx context.Context) {
-	for ctx.Err() == nil {
-		ready, isFound := w.dequeue()
-		if !isFound {
-			select {
-			case <-w.hasQueued:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		request, err := w.prepareRequest(ready.Entry)
-		if err != nil {
-			w.cancel(err)
-			return
-		}
-		request.requiresStableSource = true
-		w.saveEntry(request, func(version savedVersion, err error) {
-			finished := w.finishEntry(version, err)
-			finished.Ready = ready
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.finished = append(w.finished, finished)
-		})
+	for _, apply := range results {
+		apply()
 	}
 }
 
-func (w *watcher) prepareRequest(entry *localsource.Entry) (saveRequest, error) {
-	request := saveRequest{entry: entry, isRepeated: w.attempted.contains(entry.RelativePath)}
-	w.attempted.add(entry.RelativePath)
-	return request, w.reserveEntry(request)
+func (w *watch) reportKept(relativePattern, reason string) {
+	message := fmt.Sprintf("%s: keeping %s", cmp.Or(relativePattern, w.ownName), reason)
+	if _, isReported := w.reported.Load(message); !isReported && w.keepNoticeCount < maxKeepNotices {
+		w.reported.Store(message, nil)
+		w.keepNoticeCount++
+		w.sendNotice(message)
+	}
 }
 
-// prepareLastRequest is the requestFunc of the pass that ends a watch.
-func (w *watcher) prepareLastRequest(entry *localsource.Entry) (saveRequest, bool, error) {
-	isFile := entry.Mode().IsRegular()
-	if w.isRemovable(entry) && w.deferred.contains(entry) {
-		w.attempted.add(entry.RelativePath) // the first comparison did not expect its removal
-	}
-	if !w.scanner.IsSaved(entry) || w.isRemovable(entry) || isFile && (entry.RelativePath == "" || !entry.HasReliableTimes() || !entry.IsCurrent()) {
-		request, err := w.prepareRequest(entry)
-		return request, true, err
-	}
-	if isFile {
-		saved := w.destination.saved[newEntryKey(entry)]
-		w.countFile(&sourceFile{size: entry.Size(), saved: &saved}, session.Saved{})
-	}
-	return saveRequest{}, false, nil
-}
-
-// finishEntry handles the result of saving an entry before the end of the watch. Only that end can fail it.
-func (w *watcher) finishEntry(version savedVersion, err error) finishedEntry {
-	source := version.source
-	if err == nil {
-		if source.attributes.Type == exnode.TypeFile {
-			w.recordFile(source, version.Saved, nil)
-			w.reportSaved(version)
-		}
-		if !w.isRemovable(version.entry) {
-			return finishedEntry{isSaved: true}
-		}
-		if err = w.removeSource(version); err == nil {
-			w.recordRemoval(source)
-			return finishedEntry{isSaved: true}
-		}
-	} else if source.attributes.Type == exnode.TypeFile {
-		w.addProgress(Progress{TotalFiles: -1, TotalBytes: -source.size, Bytes: -source.countedBytes.Load()})
-		w.session.ReleaseReservation(source.getUnqueuedBytes())
-		if isOutage(err) {
-			w.cancel(err) // the next session resumes the file
-		} else if discardErr := w.session.DiscardPendingFile(w.ctx, source.path); discardErr != nil {
-			w.cancel(discardErr)
-		}
-	}
-	if isSourceConflict(err) || localsource.IsAbsent(err) || errors.Is(err, errSourceKept) || w.session.Err() != nil {
-		return finishedEntry{retryDelay: w.options.Watch.MinAge}
-	}
-	w.reportOnce(fmt.Errorf("%s: %w", source.path, err))
-	return finishedEntry{retryDelay: failedEntryDelay}
-}
-
-// recordRemoval keeps a file in the result, although the pass that ends the watch will not find it.
-func (w *watcher) recordRemoval(source *sourceFile) {
-	w.resultMutex.Lock()
-	defer w.resultMutex.Unlock()
-	if source.attributes.Type == exnode.TypeFile {
-		w.removed.addFile(source, w.options)
+func (w *watch) reportOnce(err error) {
+	if _, isReported := w.reported.LoadOrStore(err.Error(), nil); !isReported && w.session.Err() == nil {
+		w.sendNotice(fmt.Sprintf("%v; trying again later", err))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -45,10 +46,8 @@ func acquireCallSlot() (release func()) {
 	return func() { <-callSlots }
 }
 
-// Entry is one version of a local file, directory or symbolic link.
+// Entry is one version of a local file, directory or symbolic link. An upload may hold millions, so it is kept small.
 type Entry struct {
-	fs.FileInfo
-
 	// Path locates the entry in the local filesystem.
 	Path string
 	// RelativePath is the slash-separated path below the root of the tree; empty for the root.
@@ -56,19 +55,47 @@ type Entry struct {
 
 	source      *source
 	version     fileVersion
+	modTime     time.Time
 	readableAt  time.Time
-	isRecent    bool // an older file has no dirty pages left
+	mode        fs.FileMode
 	protectOnce sync.Once
+	isRecent    bool // an older file has no dirty pages left
 }
 
 func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entry {
 	version := getFileVersion(info)
 	delay := computeReadDelay(time.Unix(0, version.ChangeTime), clock.Wall())
+	if strings.HasSuffix(path, relativePath) {
+		relativePath = path[len(path)-len(relativePath):] // shares its memory
+	}
 	return &Entry{
-		FileInfo: info, Path: path, RelativePath: relativePath,
-		source: source, version: version, readableAt: time.Now().Add(delay), isRecent: delay > 0,
+		Path: path, RelativePath: relativePath, source: source, version: version,
+		mode: info.Mode(), modTime: info.ModTime(), readableAt: time.Now().Add(delay), isRecent: delay > 0,
 	}
 }
+
+// Mode is as in [fs.FileInfo].
+func (e *Entry) Mode() fs.FileMode { return e.mode }
+
+// IsDir is as in [fs.FileInfo].
+func (e *Entry) IsDir() bool { return e.mode.IsDir() }
+
+// IsSavable reports whether the entry is a regular file, a directory or a symbolic link.
+func (e *Entry) IsSavable() bool { return e.mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 }
+
+// Size is the length of a regular file, and zero for any other entry.
+func (e *Entry) Size() int64 {
+	if !e.mode.IsRegular() {
+		return 0
+	}
+	return e.version.Size
+}
+
+// ModTime is as in [fs.FileInfo].
+func (e *Entry) ModTime() time.Time { return e.modTime }
+
+// ChangeTime is the entry's ctime.
+func (e *Entry) ChangeTime() time.Time { return time.Unix(0, e.version.ChangeTime) }
 
 // computeReadDelay returns how long after a stat the first read must wait. Two writes within one
 // timestamp tick share a ctime, so a read within that tick could miss the second one undetected.
@@ -84,14 +111,16 @@ func computeReadDelay(changeTime, now time.Time) time.Duration {
 }
 
 // openFile opens the entry's path, which may hold another version by now.
-func (e *Entry) openFile() (*os.File, error) {
+func (e *Entry) openFile() (*os.File, error) { return e.openPath(e.Path) }
+
+func (e *Entry) openPath(path string) (*os.File, error) {
 	// O_NONBLOCK keeps the open from blocking if the path has been replaced by a FIFO.
-	file, err := os.OpenFile(e.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err == nil {
 		return file, nil
 	} else if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s: %w", e.Path, ErrLeased)
-	} else if changeErr := e.checkVersion(os.Stat(e.Path)); changeErr != nil {
+	} else if changeErr := e.checkVersion(os.Stat(path)); changeErr != nil {
 		return nil, changeErr
 	}
 	return nil, err

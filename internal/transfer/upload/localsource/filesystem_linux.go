@@ -27,9 +27,7 @@ func identifyFilesystem(path string) (filesystem, error) {
 	switch uint32(status.Type) {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
 		unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
-		return filesystem{hasChangeTime: true, isLocal: true}, nil
-	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
-		return filesystem{isLocal: true}, nil
+		return filesystem{hasChangeTime: true}, nil
 	case unix.CEPH_SUPER_MAGIC, gpfsMagic:
 		return filesystem{hasChangeTime: true, refusesLeases: true}, nil
 	case lustreMagic:

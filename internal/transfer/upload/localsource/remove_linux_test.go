@@ -2,9 +2,9 @@ package localsource
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,18 +29,18 @@ func requireContents(t *testing.T, directory string, expected map[string]string)
 func TestRemoveKeepsAFileThatChangesAtAnyStep(t *testing.T) {
 	write := func(path string) error { return os.WriteFile(path, []byte("changed"), 0o644) }
 	for name, test := range map[string]struct {
-		before       func(path string) error
-		inQuarantine func(path, quarantinedPath string) error
-		expected     map[string]string
+		before      func(path string) error
+		whileHidden func(path, hiddenPath string) error
+		expected    map[string]string
 	}{
 		"unchanged":       {expected: map[string]string{}},
 		"written before":  {before: write, expected: map[string]string{"file": "changed"}},
 		"replaced before": {before: func(path string) error { return errors.Join(write(path+".new"), os.Rename(path+".new", path)) }, expected: map[string]string{"file": "changed"}},
-		"written late":    {inQuarantine: func(_, moved string) error { return write(moved) }, expected: map[string]string{"file": "changed"}},
-		"created again":   {inQuarantine: func(path, _ string) error { return write(path) }, expected: map[string]string{"file": "changed"}},
+		"written late":    {whileHidden: func(_, moved string) error { return write(moved) }, expected: map[string]string{"file": "changed"}},
+		"created again":   {whileHidden: func(path, _ string) error { return write(path) }, expected: map[string]string{"file": "changed"}},
 		"written late, and created again": {
-			inQuarantine: func(path, moved string) error { return errors.Join(os.WriteFile(path, nil, 0o644), write(moved)) },
-			expected:     map[string]string{"file": "", "file.~1~": "changed"},
+			whileHidden: func(path, moved string) error { return errors.Join(os.WriteFile(path, nil, 0o644), write(moved)) },
+			expected:    map[string]string{"file": "", "file.~1~": "changed"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -51,14 +51,16 @@ func TestRemoveKeepsAFileThatChangesAtAnyStep(t *testing.T) {
 			if test.before != nil {
 				require.NoError(t, test.before(path))
 			}
-			original := waitInQuarantine
-			defer func() { waitInQuarantine = original }()
-			waitInQuarantine = func() {
-				if test.inQuarantine != nil {
-					require.NoError(t, test.inQuarantine(path, directory+"/"+quarantineName+"/file"))
+			original := hideFile
+			defer func() { hideFile = original }()
+			hideFile = func(path, hiddenPath string) error {
+				require.NoError(t, os.Rename(path, hiddenPath))
+				if test.whileHidden != nil {
+					require.NoError(t, test.whileHidden(path, hiddenPath))
 				}
+				return nil
 			}
-			if err := entry.Remove(acceptContent, false); err != nil {
+			if err := entry.Remove(acceptContent); err != nil {
 				require.ErrorIs(t, err, ErrChanged)
 			}
 			requireContents(t, directory, test.expected)
@@ -72,32 +74,44 @@ func TestRemoveKeepsAFileWithAWriterOrOtherContent(t *testing.T) {
 	writer, err := os.Create(path)
 	require.NoError(t, err)
 	entry := openRoot(t, path)
-	require.ErrorIs(t, entry.Remove(acceptContent, false), ErrHasWriter)
+	require.ErrorIs(t, entry.Remove(acceptContent), ErrHasWriter)
 	require.NoError(t, writer.Close())
 
 	entry.source.tree.filesystems.Store(entry.version.Device, filesystem{})
 	errDiffers := errors.New("the content differs")
-	require.ErrorIs(t, entry.Remove(func(io.ReaderAt) error { return errDiffers }, false), errDiffers)
+	require.ErrorIs(t, entry.Remove(func(io.ReaderAt) error { return errDiffers }), errDiffers)
 	requireContents(t, directory, map[string]string{"file": ""})
 }
 
+func TestRemoveNeedsNoFreeSpace(t *testing.T) {
+	original := hideFile
+	defer func() { hideFile = original }()
+	for _, errFull := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		hideFile = func(string, string) error { return &os.LinkError{Err: errFull} }
+		directory := t.TempDir()
+		createFiles(t, directory+"/file")
+		require.NoError(t, openRoot(t, directory+"/file").Remove(acceptContent))
+		requireContents(t, directory, map[string]string{})
+	}
+}
+
 func TestEveryStateOfAKilledRemovalIsRestored(t *testing.T) {
-	quarantine := fmt.Sprintf("%s%d-earlier/", quarantinePrefix, os.Getpid())
-	for _, argument := range []string{"run", "run/output/renamed"} {
+	for _, arguments := range [][]string{{"run"}, {"run/output/renamed", "run/output/linked", "run/output/reused"}} {
 		t.Chdir(t.TempDir())
-		moved := "run/output/" + quarantine
+		moved := "run/output/" + hiddenPrefix
 		createFiles(t, moved+"renamed", moved+"linked", moved+"reused", "run/output/reused")
 		require.NoError(t, os.Link(moved+"linked", "run/output/linked"))
-		require.NoError(t, RestoreInterruptedRemovals([]string{argument}))
+		require.NoError(t, RestoreInterruptedRemovals(arguments))
 		requireContents(t, "run/output", map[string]string{
 			"renamed": moved + "renamed", "linked": moved + "linked", "reused": "run/output/reused", "reused.~1~": moved + "reused",
 		})
 	}
 }
 
-func TestWalkSkipsTheQuarantineOfAnotherProcess(t *testing.T) {
+func TestWalkSkipsAFileThatAnotherProcessIsRemoving(t *testing.T) {
 	t.Chdir(t.TempDir())
-	createFiles(t, "run/"+quarantinePrefix+"1-other/file")
-	_, err := walkAgain(t, "run")
+	createFiles(t, "run/"+hiddenPrefix+"file")
+	tree, err := OpenTree([]string{"run"}, nil, nil)
 	require.NoError(t, err)
+	require.Equal(t, []string{""}, listRelativePaths(t, tree))
 }

@@ -1,7 +1,9 @@
 package localsource
 
 import (
+	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +34,9 @@ const (
 	maxRecheckedChildren = 1024
 )
 
+// partialDownloadPattern matches the names under which "get" writes files, as when a job fetches its checkpoint.
+var partialDownloadPattern = regexp.MustCompile(`^\.depotfs-[0-9a-f]+\.partial`)
+
 // Scanner follows a tree by polling, which unlike inotify also sees the writers on other hosts of a parallel filesystem.
 // Its cost follows what changes. Each Scan checks the entries that changed last, and as many others, in turn, as fit in a
 // budget. A directory is listed only if its own status has changed. A Scanner is not safe for concurrent use.
@@ -41,18 +46,22 @@ type Scanner struct {
 
 	roots              map[*source]*scanItem
 	directories, files itemSet
-	pending            []*scanItem // in order of discovery, so a directory precedes its contents
+	pending            []*scanItem // in order of discovery
 	isFirstScanDone    bool
 	cost               int // of all checks so far
+	// renames and newItems have what is gone and what is new since the last Scan.
+	renames  *RenameFinder
+	newItems []*scanItem
 }
 
 // ScanOptions are the options of a [Scanner].
 type ScanOptions struct {
 	// MinAge is how long an entry must stay unchanged before it is ready.
 	MinAge time.Duration
-	// OnPending is called when an entry is found to be new or changed. The function that it returns is
-	// called once, when the entry has been saved as it is, or has vanished.
-	OnPending func(relativePath string, isDirectory bool) (onSettled func())
+	// OnChange is called for each file or symbolic link that is new, or whose size or modification time has changed.
+	OnChange func(entry *Entry, isNew bool)
+	// OnGone is called for each entry that no longer exists, and for a directory after its contents.
+	OnGone func(relativePath string, isDirectory bool)
 	// OnError receives the reasons why entries cannot be read. It may get the same one many times.
 	OnError func(error)
 }
@@ -62,34 +71,31 @@ type scanItem struct {
 	parent  *scanItem
 	name    string
 	version fileVersion
-	// directory is set for a directory, and pending while the current version is not saved.
-	directory  *directoryState
-	pending    *pendingState
-	source     *source
-	isSelected bool // a pattern selects the item or something below it
-	isGone     bool
-	isListed   bool // in Scanner.pending
+	// directory is set for a directory. pending is set for any other entry while its current version is not saved.
+	directory *directoryState
+	pending   *pendingState
+	source    *source
+	isGone    bool
+	isListed  bool // in Scanner.pending
 }
 
 type directoryState struct {
 	relativePath string
 	children     map[string]*scanItem
 	// relistAt, if set, is when a change within the same timestamp tick as the last listing can no longer happen.
-	relistAt time.Time
-	isKnown  bool // it has been ready before
+	relistAt     time.Time
+	pendingCount int // of all descendants
 }
 
 type pendingState struct {
-	readyAt   time.Time
-	isActive  bool // between Scan and Finish
-	onSettled func()
+	readyAt  time.Time
+	isActive bool // between Scan and Finish
 }
 
-// Ready is a version of an entry that should be saved now.
+// Ready is a version of a file or symbolic link that should be saved now.
 type Ready struct {
 	*Entry
-	item    *scanItem
-	isQuiet bool
+	item *scanItem
 }
 
 // itemSet is all directories, or all other entries.
@@ -102,7 +108,7 @@ type itemSet struct {
 
 // NewScanner returns a scanner to which every entry of the tree is new.
 func (t *Tree) NewScanner(options ScanOptions) *Scanner {
-	return &Scanner{tree: t, options: options, roots: map[*source]*scanItem{}}
+	return &Scanner{tree: t, options: options, roots: map[*source]*scanItem{}, renames: NewRenameFinder()}
 }
 
 func (i *scanItem) getRelativePath() string {
@@ -116,9 +122,8 @@ func (i *scanItem) getRelativePath() string {
 	}
 }
 
-// Scan looks for changes. It returns up to maxCount entries that have been unchanged for MinAge and have no
-// known writer, or that are new directories. The caller must pass each to Finish.
-func (s *Scanner) Scan(maxCount int) []Ready {
+// Scan looks for changes. It returns the renames among them, whose files it has also reported as gone and as new.
+func (s *Scanner) Scan() []Rename {
 	for _, source := range s.tree.sources {
 		if root := s.roots[source]; root != nil && !root.isGone {
 			s.checkItem(root, false)
@@ -134,7 +139,36 @@ func (s *Scanner) Scan(maxCount int) []Ready {
 	}
 	s.sweep(&s.directories, directorySweepBudget)
 	s.sweep(&s.files, fileSweepBudget)
-	return s.collectReady(maxCount)
+	s.pending = slices.DeleteFunc(s.pending, func(item *scanItem) bool {
+		item.isListed = item.pending != nil
+		return !item.isListed
+	})
+	// Checking the newest ones early finds the moment at which their writers stop.
+	for _, item := range s.pending[max(0, len(s.pending)-pendingCheckBudget):] {
+		if item.pending != nil && !item.pending.isActive {
+			s.checkItem(item, false)
+		}
+	}
+	return s.takeRenames()
+}
+
+// takeRenames makes the files that were renamed ready at once, since a writer renames what it has finished.
+func (s *Scanner) takeRenames() []Rename {
+	for _, item := range s.newItems {
+		if !s.renames.IsEmpty() && !item.isGone {
+			s.renames.AddNew(item.getRelativePath(), item.version.getIdentity(), item.directory != nil)
+		}
+	}
+	renames := s.renames.TakeRenames()
+	s.renames, s.newItems = NewRenameFinder(), nil
+	for _, rename := range renames {
+		for item := range s.walkItems(rename.NewPath) {
+			if item.pending != nil {
+				item.pending.readyAt = time.Now()
+			}
+		}
+	}
+	return renames
 }
 
 // sweep checks the next items of set, each at most once.
@@ -157,63 +191,6 @@ func (s *Scanner) sweep(set *itemSet, budget int) {
 	set.credit -= s.cost - initialCost
 }
 
-func (s *Scanner) collectReady(maxCount int) (ready []Ready) {
-	s.pending = slices.DeleteFunc(s.pending, func(item *scanItem) bool {
-		item.isListed = item.pending != nil
-		return !item.isListed
-	})
-	// Checking the newest ones early finds the moment at which their writers stop.
-	for _, item := range s.pending[max(0, len(s.pending)-pendingCheckBudget):] {
-		if item.pending != nil && !item.pending.isActive {
-			s.checkItem(item, false)
-		}
-	}
-	isDue := func(item *scanItem) bool {
-		return item.pending != nil && !item.pending.isActive && (item.directory != nil && !item.directory.isKnown || !time.Now().Before(item.pending.readyAt))
-	}
-	for _, item := range s.pending {
-		if len(ready) >= maxCount {
-			break
-		} else if !isDue(item) {
-			continue
-		}
-		if entry := s.checkItem(item, false); entry != nil && isDue(item) && (!entry.Mode().IsRegular() || !entry.HasWriter()) {
-			item.pending.isActive = true
-			if item.directory != nil {
-				item.directory.isKnown = true
-			}
-			ready = append(ready, Ready{Entry: entry, item: item, isQuiet: !time.Now().Before(item.pending.readyAt)})
-		}
-	}
-	return ready
-}
-
-// Finish records that ready is saved, or else that it may be tried again after retryDelay.
-func (s *Scanner) Finish(ready Ready, isSaved bool, retryDelay time.Duration) {
-	item := ready.item
-	item.pending.isActive = false
-	switch {
-	case item.isGone || isSaved && ready.isQuiet && item.version == ready.version:
-		s.settleItem(item)
-	case !isSaved && item.version == ready.version:
-		item.pending.readyAt = time.Now().Add(retryDelay)
-	}
-}
-
-// IsSaved reports whether this version of an entry has been passed to Finish as saved.
-func (s *Scanner) IsSaved(entry *Entry) bool {
-	item := s.roots[entry.source]
-	if entry.RelativePath != entry.source.name {
-		for name := range strings.SplitSeq(entry.source.getFilterName(entry.RelativePath), "/") {
-			if item == nil || item.directory == nil {
-				return false
-			}
-			item = item.directory.children[name]
-		}
-	}
-	return item != nil && item.isSelected && !item.isGone && item.pending == nil && item.version == entry.version
-}
-
 // checkItem reads the status of item, and returns its entry unless it cannot be read. isThorough
 // makes it list a directory whose times may not show a change.
 func (s *Scanner) checkItem(item *scanItem, isThorough bool) *Entry {
@@ -231,16 +208,13 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 		s.options.OnError(status.err)
 		return nil
 	}
-	if status.err != nil || entry.IsDir() != (item.directory != nil) {
-		s.removeItem(item)
-		if item.parent != nil {
-			item.parent.directory.relistAt = time.Now() // the name may be back already
-		}
+	if status.err != nil || entry.IsDir() != (item.directory != nil) || entry.version.Inode != item.version.Inode {
+		s.replaceItem(item, entry)
 		return nil
 	}
 	hasChanged := entry.version != item.version
 	if hasChanged {
-		s.recordChange(item, entry)
+		s.recordChange(item, entry, false)
 	}
 	if directory := item.directory; directory != nil {
 		isOverdue := !directory.relistAt.IsZero() && time.Now().After(directory.relistAt)
@@ -251,7 +225,19 @@ func (s *Scanner) updateItem(item *scanItem, status walkResult, isThorough bool)
 	return entry
 }
 
-// listDirectory adds the new children of item. Those that are gone are removed when they are next checked.
+// replaceItem takes the entry that is now at the item's path, or nil. It checks the
+// parent too, so that both sides of a rename of any ancestor are found by the same Scan.
+func (s *Scanner) replaceItem(item *scanItem, successor *Entry) {
+	s.removeItem(item)
+	if item.parent != nil {
+		if successor != nil {
+			s.addItem(item.parent, successor)
+		}
+		s.checkItem(item.parent, false)
+	}
+}
+
+// listDirectory adds the new children of item, and removes those that are gone.
 func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 	directory := item.directory
 	directory.relistAt = (time.Time{})
@@ -260,6 +246,7 @@ func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 	}
 	s.cost += listingCost
 	rechecksChildren := hasChanged && len(directory.children) <= maxRecheckedChildren // a rename may have replaced one
+	unlisted := maps.Clone(directory.children)
 	for names, err := range readNamePages(entry.Path) {
 		if err != nil {
 			directory.relistAt = time.Now().Add(relistDelay)
@@ -269,16 +256,22 @@ func (s *Scanner) listDirectory(item *scanItem, entry *Entry, hasChanged bool) {
 			return
 		}
 		s.cost += len(names) / namesPerCost
-		names = slices.DeleteFunc(names, func(name string) bool { return !rechecksChildren && directory.children[name] != nil })
+		names = slices.DeleteFunc(names, func(name string) bool {
+			delete(unlisted, name)
+			return !rechecksChildren && directory.children[name] != nil || partialDownloadPattern.MatchString(name)
+		})
 		for _, status := range item.source.statChildren(directory.relativePath, names) {
 			s.updateChild(item, status)
 		}
 	}
+	for _, child := range unlisted {
+		s.removeItem(child)
+	}
 }
 
 func (s *Scanner) updateChild(parent *scanItem, status walkResult) {
-	if status.err != nil {
-		if !IsAbsent(status.err) {
+	if status.err != nil || parent.isGone {
+		if status.err != nil && !IsAbsent(status.err) {
 			s.options.OnError(status.err)
 		}
 	} else if child := parent.directory.children[path.Base(status.entry.RelativePath)]; child != nil {
@@ -288,84 +281,63 @@ func (s *Scanner) updateChild(parent *scanItem, status walkResult) {
 	}
 }
 
-// addItem returns nil if the patterns leave the entry out.
+// addItem returns nil if the entry is not savable, or the patterns leave it out.
 func (s *Scanner) addItem(parent *scanItem, entry *Entry) *scanItem {
-	isSelected := entry.source.isSelected(entry.RelativePath, entry.IsDir())
-	if !isSelected && (!entry.IsDir() || !entry.source.mayContainSelected(entry.RelativePath)) {
+	if !entry.IsSavable() || !entry.source.isSelected(entry.RelativePath, entry.IsDir()) && (!entry.IsDir() || !entry.source.mayContainSelected(entry.RelativePath)) {
 		return nil
 	}
 	item, set := &scanItem{parent: parent, name: strings.Clone(path.Base(entry.RelativePath)), source: entry.source}, &s.files
 	if entry.IsDir() {
 		item.directory, set = &directoryState{relativePath: entry.RelativePath, children: map[string]*scanItem{}}, &s.directories
 	}
-	set.all = append(set.all, item)
+	set.all, s.newItems = append(set.all, item), append(s.newItems, item)
 	if parent != nil {
 		parent.directory.children[item.name] = item
 	}
-	if isSelected {
-		s.selectItem(item)
-	}
-	s.recordChange(item, entry)
+	s.recordChange(item, entry, true)
 	if entry.IsDir() {
 		s.listDirectory(item, entry, true)
 	}
 	return item
 }
 
-// selectItem makes item, and the directories above it, part of what is saved.
-func (s *Scanner) selectItem(item *scanItem) {
-	if item != nil && !item.isSelected {
-		s.selectItem(item.parent)
-		item.isSelected = true
-		s.makePending(item, time.Now().Add(s.options.MinAge))
-	}
-}
-
-func (s *Scanner) recordChange(item *scanItem, entry *Entry) {
-	item.version = entry.version
-	// Age is measured on this host's clock, since a file server's may differ, except where no such skew could matter.
-	readyAt := time.Now().Add(s.options.MinAge)
-	if clock.Wall().Sub(time.Unix(0, entry.version.ChangeTime)) > s.options.MinAge+maxFileServerSkew && !s.isFirstScanDone && entry.HasReliableTimes() {
-		readyAt = time.Now()
-	}
-	if item.isSelected {
-		s.makePending(item, readyAt)
-	}
-	if set := &s.files; s.isFirstScanDone {
-		if entry.IsDir() {
-			set = &s.directories
+func (s *Scanner) recordChange(item *scanItem, entry *Entry, isNew bool) {
+	set := &s.directories
+	if !entry.IsDir() {
+		// Age is measured on this host's clock, since a file server's may differ, except where no such skew could matter.
+		readyAt := time.Now().Add(s.options.MinAge)
+		if clock.Wall().Sub(entry.ChangeTime()) > s.options.MinAge+maxFileServerSkew && !s.isFirstScanDone && entry.HasReliableTimes() {
+			readyAt = time.Now()
 		}
+		s.makePending(item, readyAt)
+		if set = &s.files; isNew || entry.GetIdentity() != item.version.getIdentity() {
+			s.options.OnChange(entry, isNew)
+		}
+	}
+	item.version = entry.version
+	if s.isFirstScanDone {
 		set.recent = append(slices.DeleteFunc(set.recent, func(other *scanItem) bool { return other == item || other.isGone }), item)
 		set.recent = set.recent[max(0, len(set.recent)-recentItemCount):]
 	}
 }
 
-func (s *Scanner) makePending(item *scanItem, readyAt time.Time) {
-	if item.pending == nil {
-		item.pending = &pendingState{onSettled: s.options.OnPending(item.getRelativePath(), item.directory != nil)}
-	}
-	if !item.isListed {
-		s.pending, item.isListed = append(s.pending, item), true
-	}
-	item.pending.readyAt = readyAt
-}
-
-func (s *Scanner) settleItem(item *scanItem) {
-	item.pending.onSettled()
-	item.pending = nil
-}
-
 func (s *Scanner) removeItem(item *scanItem) {
+	if item.isGone {
+		return
+	}
 	item.isGone = true
 	if item.parent != nil {
 		delete(item.parent.directory.children, item.name)
 	}
+	relativePath := item.getRelativePath()
 	if item.directory != nil {
 		for _, child := range item.directory.children {
 			s.removeItem(child)
 		}
 	}
-	if item.pending != nil && !item.pending.isActive {
+	s.renames.AddGone(relativePath, item.version.getIdentity(), item.directory != nil)
+	if item.pending != nil {
 		s.settleItem(item)
 	}
+	s.options.OnGone(relativePath, item.directory != nil)
 }

@@ -1,6 +1,7 @@
 package localsource
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,20 +16,24 @@ import (
 // scanFixture saves whatever its scanner finds ready.
 type scanFixture struct {
 	*Scanner
-	pendingCount int
-	saved        map[string]string
+	isKnown map[string]bool
+	saved   map[string]string
 }
 
 func newScanFixture(t *testing.T, minAge time.Duration) *scanFixture {
 	t.Chdir(t.TempDir())
 	tree, err := OpenTree([]string{"."}, nil, nil)
 	require.NoError(t, err)
-	f := &scanFixture{saved: map[string]string{}}
+	f := &scanFixture{saved: map[string]string{}, isKnown: map[string]bool{}}
 	f.Scanner = tree.NewScanner(ScanOptions{
 		MinAge: minAge, OnError: func(err error) { t.Error(err) },
-		OnPending: func(string, bool) func() {
-			f.pendingCount++
-			return func() { f.pendingCount-- }
+		OnChange: func(entry *Entry, isNew bool) {
+			require.NotEqual(t, isNew, f.isKnown[entry.RelativePath], entry.Path)
+			f.isKnown[entry.RelativePath] = true
+		},
+		OnGone: func(relativePath string, isDirectory bool) {
+			require.NotEqual(t, isDirectory, f.isKnown[relativePath])
+			delete(f.isKnown, relativePath)
 		},
 	})
 	return f
@@ -37,13 +42,14 @@ func newScanFixture(t *testing.T, minAge time.Duration) *scanFixture {
 // scanFor scans periodically. meanwhile runs between the reading of each file and its Finish.
 func (f *scanFixture) scanFor(duration time.Duration, meanwhile func()) {
 	for range duration / ScanInterval {
-		for _, ready := range f.Scan(100) {
+		f.Scan()
+		for _, ready := range f.TakeReady(100) {
 			content, err := os.ReadFile(ready.Path)
 			if err == nil {
 				f.saved[ready.RelativePath] = string(content)
 			}
 			meanwhile()
-			f.Finish(ready, err == nil || ready.IsDir(), 0)
+			f.Finish(ready, err == nil, 0)
 		}
 		time.Sleep(ScanInterval)
 	}
@@ -59,7 +65,7 @@ func TestFileIsReadyOnceItHasBeenQuietForMinAge(t *testing.T) {
 		}
 		f.scanFor(ScanInterval, func() {})
 		require.Equal(t, map[string]string{"output": "abc"}, f.saved)
-		require.Zero(t, f.pendingCount)
+		require.True(t, f.IsSaved(""))
 	})
 }
 
@@ -90,10 +96,10 @@ func TestScannerEndsWithTheLastVersionOfEveryFile(t *testing.T) {
 			}
 			f.scanFor(10*time.Second, func() {})
 
-			require.Zero(t, f.pendingCount, "seed %d", seed)
+			require.Empty(t, f.ListAllWaiting(), "seed %d", seed)
 			for entry, err := range f.tree.Entries() {
 				require.NoError(t, err)
-				require.True(t, f.IsSaved(entry), "seed %d: %s", seed, entry.Path)
+				require.True(t, f.IsSaved(entry.RelativePath), "seed %d: %s", seed, entry.Path)
 				if !entry.IsDir() {
 					require.Len(t, f.saved[entry.RelativePath], int(entry.Size()), "seed %d: %s", seed, entry.Path)
 				}
@@ -108,7 +114,8 @@ func TestIdleScanCostsNoMoreInALargeTreeAndFindsANewFile(t *testing.T) {
 		createFiles(t, fmt.Sprintf("%d/%d", index%10, index))
 	}
 	saveReady := func() (relativePaths []string) {
-		for _, ready := range f.Scan(math.MaxInt) {
+		f.Scan()
+		for _, ready := range f.TakeReady(math.MaxInt) {
 			f.Finish(ready, true, 0)
 			relativePaths = append(relativePaths, ready.RelativePath)
 		}
@@ -123,4 +130,39 @@ func TestIdleScanCostsNoMoreInALargeTreeAndFindsANewFile(t *testing.T) {
 
 	createFiles(t, "7/new")
 	require.Contains(t, saveReady(), "7/new")
+}
+
+func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
+	grow := func(path string) error { return os.WriteFile(path, make([]byte, 1000), 0o644) }
+	for name, test := range map[string]struct {
+		change   func() error
+		expected []Rename
+	}{
+		"directory":         {func() error { return os.Rename("chk1", "old") }, []Rename{{"chk1", "old"}}},
+		"file moved inside": {func() error { return os.Rename("out.tmp", "chk1/level/out") }, []Rename{{"out.tmp", "chk1/level/out"}}},
+		"file written until its rename": {
+			func() error { return errors.Join(grow("out.tmp"), os.Rename("out.tmp", "out")) }, []Rename{{"out.tmp", "out"}},
+		},
+		"directory written until it replaces another": {
+			func() error {
+				return errors.Join(grow("chk1.temp/level/data"), os.Rename("chk1", "chk1.old.7"), os.Rename("chk1.temp", "chk1"))
+			},
+			[]Rename{{"chk1", "chk1.old.7"}, {"chk1.temp", "chk1"}},
+		},
+		"removed and created": {
+			func() error {
+				return errors.Join(os.RemoveAll("chk1"), os.MkdirAll("chk2/level", 0o755), grow("chk2/level/data"))
+			}, nil,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newScanFixture(t, time.Hour)
+			createFiles(t, "chk1/level/data", "chk1.temp/level/data", "out.tmp")
+			require.Empty(t, f.Scan())
+			time.Sleep(fineTimestampResolution)
+			require.NoError(t, test.change())
+			require.Equal(t, test.expected, f.Scan())
+			require.Len(t, f.TakeReady(10), len(test.expected))
+		})
+	}
 }

@@ -3,6 +3,7 @@ package localsource
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -16,17 +17,14 @@ import (
 )
 
 // Tree is what one upload saves: a regular file, a directory, or several of them as the contents of a
-// directory. Its methods are safe for concurrent use, except for [Tree.Entries].
+// directory. Its methods are safe for concurrent use.
 type Tree struct {
 	sources []*source
 	byName  map[string][]*source
 	filter  *pattern.Filter
 
-	cached      []walkResult // all entries, or nil
-	filesystems sync.Map     // by device number
+	filesystems sync.Map // by device number
 	writers     writerTable
-	// emptiedParents has the path of each directory that may have emptied files, with a final slash.
-	emptiedParents sync.Map
 }
 
 // source is one path that the user has named. Only there is a symbolic link followed.
@@ -35,11 +33,21 @@ type source struct {
 	path        string
 	name        string // its relative path in the tree; empty if it is the root
 	isDirectory bool
+	modes       DirectoryModes
 }
 
 // OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below
 // the root under its [GetOwnName].
 func OpenTree(paths, includes, excludes []string) (*Tree, error) {
+	return openTree(paths, includes, excludes, len(paths) > 1)
+}
+
+// OpenContents is like [OpenTree], but even a single path goes below the root.
+func OpenContents(paths, includes, excludes []string) (*Tree, error) {
+	return openTree(paths, includes, excludes, true)
+}
+
+func openTree(paths, includes, excludes []string, keepsNames bool) (*Tree, error) {
 	t := &Tree{byName: map[string][]*source{}}
 	var rootPaths []string
 	for _, localPath := range paths {
@@ -51,7 +59,7 @@ func OpenTree(paths, includes, excludes []string) (*Tree, error) {
 			return nil, fmt.Errorf(`%s is neither a regular file nor a directory; to save a pipe, make it standard input and pass "-"`, localPath)
 		}
 		added := &source{tree: t, path: localPath, isDirectory: info.IsDir()}
-		if len(paths) > 1 {
+		if keepsNames {
 			added.name = GetOwnName(localPath)
 		}
 		isRepeated := func(other *source) bool {
@@ -62,8 +70,6 @@ func OpenTree(paths, includes, excludes []string) (*Tree, error) {
 			t.sources, t.byName[added.name] = append(t.sources, added), append(t.byName[added.name], added)
 		}
 		if !info.IsDir() {
-			parent, _ := filepath.Split(localPath)
-			t.emptiedParents.Store(parent, nil)
 			localPath = filepath.Dir(localPath)
 		}
 		absolutePath, _ := filepath.Abs(localPath) // without it, only relative patterns match
@@ -92,14 +98,12 @@ func (t *Tree) IsDirectory() bool { return t.sources[0].isDirectory || t.sources
 // HasRootEntry reports whether a local entry stands for the root. None does if each source has a name of its own.
 func (t *Tree) HasRootEntry() bool { return t.byName[""] != nil }
 
-// HasMergedDirectories reports whether two sources may have a directory at the same relative path.
-func (t *Tree) HasMergedDirectories() bool {
-	return len(t.sources) > 1 && (len(t.byName) < len(t.sources) || t.HasRootEntry())
-}
+// ListSourceNames returns the distinct relative paths of the sources, in order.
+func (t *Tree) ListSourceNames() []string { return slices.Sorted(maps.Keys(t.byName)) }
 
 // checkCollisions fails if two sources have an entry at the same relative path, unless both are directories.
 func (t *Tree) checkCollisions() error {
-	if !t.HasMergedDirectories() {
+	if len(t.sources) == 1 || len(t.byName) == len(t.sources) && !t.HasRootEntry() {
 		return nil
 	}
 	for entry, err := range t.Entries() {
@@ -167,7 +171,18 @@ func (s *source) statEntry(relativePath string) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	if info.IsDir() {
+		s.modes.SetDirectory(relativePath, info.Mode())
+	}
 	return newEntry(s, localPath, relativePath, info), nil
+}
+
+// GetClosedBits is [DirectoryModes.GetClosedBits] for the directories as they were last seen.
+func (t *Tree) GetClosedBits(relativePath string) (bits fs.FileMode) {
+	for _, source := range t.findSources(relativePath) {
+		bits |= source.modes.GetClosedBits(relativePath)
+	}
+	return bits
 }
 
 func (s *source) readStatus(relativePath string) (localPath string, info fs.FileInfo, err error) {

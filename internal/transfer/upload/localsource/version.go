@@ -25,11 +25,12 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 	return version
 }
 
-func (v fileVersion) differsOnlyInChangeTime(other fileVersion) bool {
-	isSameTime := v.ChangeTime == other.ChangeTime
-	other.ChangeTime = v.ChangeTime
-	return v == other && !isSameTime
+func (v fileVersion) getIdentity() fingerprint.Identity {
+	return fingerprint.Identity{Inode: v.Inode, ModificationTime: v.ModificationTime, Size: v.Size}
 }
+
+// GetIdentity returns the part of the entry's version that a rename or a new hard link keeps.
+func (e *Entry) GetIdentity() fingerprint.Identity { return e.version.getIdentity() }
 
 // Fingerprint identifies this version of the file. See [fingerprint.IsSame].
 func (e *Entry) Fingerprint() []byte {
@@ -55,8 +56,6 @@ type filesystem struct {
 	hasWholeSeconds bool
 	// cachesStatus means that stat may answer from a cache, which only an open refreshes.
 	cachesStatus bool
-	// isLocal means that no other host mounts the filesystem, so a lease shows every writer.
-	isLocal bool
 	// refusesLeases means that a refused lease does not show that the file has a writer.
 	refusesLeases bool
 }

@@ -1,85 +1,67 @@
 package localsource
 
 import (
-	"context"
 	"errors"
 	"io"
 	"iter"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
-
-	"github.com/suvela/depotfs/internal/base/budget"
 )
 
 const (
 	// directoryPageSize is the number of names that a walk holds for each open directory.
 	directoryPageSize = 1024
 	namesPerGoroutine = 64
-	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
-	cachedEntryBytes = 1 << 10
 )
 
-// maxCachedEntries is the size of the largest tree that is walked only once.
-var maxCachedEntries = int(budget.Get().Buffers.GetAllowance(0) / cachedEntryBytes)
-
-type walkResult struct {
-	entry *Entry
-	err   error
+// WalkError reports that a walk has not seen all that a directory has.
+type WalkError struct {
+	// Directory is a relative path, as in [Entry].
+	Directory string
+	Err       error
 }
 
+func (e *WalkError) Error() string { return e.Err.Error() }
+func (e *WalkError) Unwrap() error { return e.Err }
+
 // Entries yields each directory before its contents, in the order that the filesystem lists them.
-// An entry or directory that cannot be read yields an error, and the walk continues. For one that
+// An entry or directory that cannot be read yields a [*WalkError], and the walk continues. For one that
 // vanishes after its name was listed, the error satisfies [IsAbsent].
-//
-// It may repeat the result of an earlier walk, unless [Tree.ForgetEntries] was called since.
 func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
-		if t.cached == nil {
-			t.walkAndCache(yield)
-			return
-		}
-		for _, result := range t.cached {
-			if !yield(result.entry, result.err) {
+		w := walker{yield: yield}
+		for _, source := range t.sources {
+			entry, err := source.statEntry(source.name)
+			if !w.visitEntry("", walkResult{entry, err}) {
 				return
 			}
 		}
 	}
 }
 
-// CacheEntries makes the walk that [Tree.Entries] will repeat. It gives up once ctx has ended, or the tree has proved too large.
-func (t *Tree) CacheEntries(ctx context.Context) {
-	entryCount := 0
-	for range t.Entries() { //nolint:errcheck // the errors are cached too
-		entryCount++
-		if entryCount > maxCachedEntries || ctx.Err() != nil {
-			return
+// EntriesAt is [Tree.Entries] for the part of the tree at and below relativePath, which need not exist.
+func (t *Tree) EntriesAt(relativePath string) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		w := walker{yield: yield}
+		for _, source := range t.findSources(relativePath) {
+			if entry, err := source.statEntry(relativePath); !IsAbsent(err) && !w.visitEntry(GetParent(relativePath), walkResult{entry, err}) {
+				return
+			}
 		}
 	}
 }
 
-// ForgetEntries makes the next walk read the filesystem.
-func (t *Tree) ForgetEntries() { t.cached = nil }
+// GetParent returns the relative path of the directory that has the entry at relativePath.
+func GetParent(relativePath string) string {
+	return relativePath[:max(0, strings.LastIndexByte(relativePath, '/'))]
+}
 
-func (t *Tree) walkAndCache(yield func(*Entry, error) bool) {
-	var results []walkResult
-	w := walker{yield: func(entry *Entry, err error) bool {
-		if len(results) <= maxCachedEntries {
-			results = append(results, walkResult{entry, err})
-		}
-		return yield(entry, err)
-	}}
-	for _, source := range t.sources {
-		if !w.visitEntry(source.statEntry(source.name)) {
-			return
-		}
-	}
-	if len(results) <= maxCachedEntries {
-		t.cached = results
-	}
+type walkResult struct {
+	entry *Entry
+	err   error
 }
 
 type walker struct {
@@ -88,9 +70,10 @@ type walker struct {
 	deferred []*Entry
 }
 
-func (w *walker) visitEntry(entry *Entry, err error) (shouldContinue bool) {
-	if err != nil {
-		return w.yield(nil, err)
+func (w *walker) visitEntry(parentPath string, status walkResult) (shouldContinue bool) {
+	entry := status.entry
+	if status.err != nil {
+		return w.yield(nil, &WalkError{parentPath, status.err})
 	}
 	if entry.source.isSelected(entry.RelativePath, entry.IsDir()) {
 		for _, selected := range append(w.deferred, entry) {
@@ -112,27 +95,12 @@ func (w *walker) visitEntry(entry *Entry, err error) (shouldContinue bool) {
 func (w *walker) visitChildren(parent *Entry) (shouldContinue bool) {
 	for names, err := range readNamePages(parent.Path) {
 		if err != nil {
-			return w.yield(nil, err)
-		}
-		if slices.Contains(names, EmptiedDirectoryName) && !w.visitEmptiedFiles(parent) {
-			return false
+			return w.yield(nil, &WalkError{parent.RelativePath, err})
 		}
 		for _, child := range parent.source.statChildren(parent.RelativePath, names) {
-			if !w.visitEntry(child.entry, child.err) {
+			if !w.visitEntry(parent.RelativePath, child) {
 				return false
 			}
-		}
-	}
-	return true
-}
-
-// visitEmptiedFiles yields an error for each emptied file of parent that has been written since.
-func (w *walker) visitEmptiedFiles(parent *Entry) (shouldContinue bool) {
-	directory := strings.TrimSuffix(parent.Path, "/") + "/"
-	parent.source.tree.emptiedParents.Store(directory, nil)
-	for _, err := range listEmptiedFiles(directory) {
-		if err != nil && !w.yield(nil, err) {
-			return false
 		}
 	}
 	return true
@@ -165,7 +133,7 @@ func readNamePages(directoryPath string) iter.Seq2[[]string, error] {
 func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	var paths []string
 	for _, name := range names {
-		if child := path.Join(parentPath, name); !isRemovalDirectory(name) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
+		if child := path.Join(parentPath, name); !strings.HasPrefix(name, hiddenPrefix) && (s.mayContainSelected(child) || s.isSelected(child, false)) {
 			paths = append(paths, child)
 		}
 	}

@@ -30,7 +30,7 @@ func (e *Entry) HasWriter() bool {
 
 // MayHaveWriter is a cheap test for whether HasWriter is worth its call. It opens nothing, and may miss the processes of other users.
 func (e *Entry) MayHaveWriter() bool {
-	return e.RelativePath == "" || len(e.source.tree.writers.findPaths(e.Name(), time.Now().Add(-maxWriterTableAge))) > 0
+	return e.RelativePath == "" || len(e.source.tree.writers.findPaths(filepath.Base(e.Path), time.Now().Add(-maxWriterTableAge))) > 0
 }
 
 // hasWriterSince is HasWriter for the entry's open file, as known at since or later. Until file is closed, it may

@@ -13,7 +13,7 @@ import (
 type completionTracker struct {
 	mutex      sync.Mutex
 	isExpected bool
-	// unsavedCount counts the Files without an acknowledged commit. One that has failed counts for good.
+	// unsavedCount counts the commits and declarations that have not been acknowledged. One that has failed counts for good.
 	unsavedCount uint32
 	inFlight     []*pb.SaveFilesRequest
 
@@ -30,7 +30,7 @@ func (s *Session) ExpectCompletion() {
 	s.completion.isExpected = true
 }
 
-func (t *completionTracker) addFile() {
+func (t *completionTracker) addUpdate() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.unsavedCount++
@@ -79,7 +79,7 @@ func (t *completionTracker) waitForOutcome() (isCompleted bool) {
 
 func countCommits(request *pb.SaveFilesRequest) (commitCount uint32) {
 	for _, update := range request.GetFiles() {
-		if update.GetCommit() != nil {
+		if update.GetCommit() != nil || update.GetDeclaration() != nil {
 			commitCount++
 		}
 	}

@@ -11,7 +11,7 @@ import (
 func newTracker(fileCount int) *completionTracker {
 	tracker := &completionTracker{isExpected: true}
 	for range fileCount {
-		tracker.addFile()
+		tracker.addUpdate()
 	}
 	return tracker
 }

@@ -46,6 +46,8 @@ type Batch struct {
 type Saved struct {
 	Version exnode.Version
 	Content exnode.ContentID
+	// HasStricterMode means that the mode of the source would have opened the entry to more users.
+	HasStricterMode bool
 }
 
 // File is a file being written. One goroutine at a time calls Add any number of times, AddLast at
@@ -86,7 +88,7 @@ type submittedBatch struct {
 // NewFile starts the file at a canonical path. data, if set, can supply any of its bytes until the commit.
 func (s *Session) NewFile(parent context.Context, path string, data io.ReaderAt) *File {
 	ctx, cancel := context.WithCancelCause(parent)
-	s.completion.addFile()
+	s.completion.addUpdate()
 	return &File{
 		session: s, path: path, data: data, minReplicas: s.Policy.MinReplicas, scheduler: s.scheduler,
 		parent: parent, ctx: ctx, cancel: cancel, committing: make(chan struct{}),
@@ -224,11 +226,10 @@ func (f *File) Commit(commit *pb.FileCommit, checkSource func() error) (Saved, e
 	if err != nil {
 		return Saved{}, err
 	}
-	saved := Saved{Version: exnode.Version(reply.GetVersion()), Content: exnode.ContentID(reply.GetContentId())}
 	if commit.GetSize() > 0 {
 		err = f.session.checkLateCommit(f.ctx, reply)
 	}
-	return saved, err
+	return reply.getSaved(), err
 }
 
 // recordError stops the file's other batches, unless err is nil or only names missing extents: the others may have more.

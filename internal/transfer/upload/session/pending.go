@@ -36,8 +36,16 @@ func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
 	return err
 }
 
-// SetDirectoryProgress sets or clears the upload's unfinished mark on a directory.
-func (s *Session) SetDirectoryProgress(ctx context.Context, path string, progress pb.DirectoryProgress) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Progress: progress}, 0)
+// Rename moves an entry below the upload's root, with its marks.
+func (s *Session) Rename(ctx context.Context, oldPath, newPath string) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath)}, 0)
+	return err
+}
+
+// RequestReceipt stores a source fingerprint with the file at path, at k sites. It fails with CodeAborted unless that file has content.
+func (s *Session) RequestReceipt(ctx context.Context, path string, content exnode.ContentID, sourceFingerprint []byte) error {
+	s.completion.addUpdate()
+	attributes := &pb.Attributes{Type: pb.FileType_FILE_TYPE_FILE, SourceFingerprint: sourceFingerprint}
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(path), Commit: &pb.FileCommit{IsReceipt: true, KeepContentId: uint64(content), Attributes: attributes}}, 0)
 	return err
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"path"
 	"sync"
 	"time"
 
@@ -25,6 +25,8 @@ const (
 	latencyPerSaveRequest             = 20 * time.Millisecond
 	// maxSaveRequestBytes keeps one catalog command short: about 2,000 small files.
 	maxSaveRequestBytes = 512 << 10
+	// maxSaveRequestDirectories does the same for deep paths, since the catalog rewrites the record of each ancestor.
+	maxSaveRequestDirectories = 4096
 	// saveRequestInterval spaces out concurrent requests. Each costs a round of consensus and a
 	// call to every depot involved, however few files it has (journal/s3-gateway.md).
 	saveRequestInterval = 4 * time.Millisecond
@@ -67,15 +69,30 @@ type saveReply struct {
 	findUnsaved func() (map[exnode.ContentID]bool, error)
 }
 
+func (r saveReply) getSaved() Saved {
+	return Saved{Version: exnode.Version(r.GetVersion()), Content: exnode.ContentID(r.GetContentId()), HasStricterMode: r.FileResult != nil && r.Mode != nil}
+}
+
 // GetManagerLatency returns the time that the managers took to open the upload.
 func (s *Session) GetManagerLatency() time.Duration { return s.openLatency }
 
 // saveUpdate applies one update. After an error other than the file's own rejection, the update may still take effect.
 func (s *Session) saveUpdate(ctx context.Context, update *pb.FileUpdate, attempt int) (saveReply, error) {
-	queued := &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
+	queued := s.newQueuedUpdate(update, attempt)
 	if s.saver.enqueue(queued) {
 		go s.sendQueuedUpdates()
 	}
+	return s.waitForReply(ctx, queued)
+}
+
+func (s *Session) newQueuedUpdate(update *pb.FileUpdate, attempt int) *queuedUpdate {
+	if s.options.GetClosedBits != nil {
+		update.ClosedBits = uint32(s.options.GetClosedBits(string(update.GetPath())))
+	}
+	return &queuedUpdate{update: update, encodedSize: proto.Size(update), attempt: attempt, reply: make(chan saveReply, 1)}
+}
+
+func (s *Session) waitForReply(ctx context.Context, queued *queuedUpdate) (saveReply, error) {
 	select {
 	case reply := <-queued.reply:
 		if code := reply.GetErrorCode(); code != 0 {
@@ -121,9 +138,12 @@ func (q *saver) takeBatch() (batch []*queuedUpdate) {
 	time.Sleep(q.scheduleRequest())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := 0
-	for size := 0; count < len(q.queue) && size < maxSaveRequestBytes; count++ {
+	count, directories := 0, map[string]bool{}
+	for size := 0; count < len(q.queue) && size < maxSaveRequestBytes && len(directories) < maxSaveRequestDirectories; count++ {
 		size += q.queue[count].encodedSize
+		for parent := path.Dir(string(q.queue[count].update.GetPath())); !directories[parent]; parent = path.Dir(parent) {
+			directories[parent] = true
+		}
 	}
 	if count == 0 {
 		q.requestCount--
@@ -184,10 +204,6 @@ func (s *Session) sendSaveRequest(batch []*queuedUpdate) error {
 		s.completion.endRequest(request, response)
 		return err
 	})
-	if countCommits(request) == 0 && s.isEndedByCompletion(err) {
-		// Only the progress of directories can follow a completion, which has finished them all.
-		response, err = &pb.SaveFilesResponse{Results: slices.Repeat([]*pb.FileResult{{}}, len(batch))}, nil
-	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,8 +53,10 @@ type Options struct {
 	// Source, if set, makes the upload resumable by a later one with the same Root and Source.
 	Source []byte
 	Kind   pb.UploadKind
-	// IsSelection means that the upload covers only a part of its tree, and so does not finish what others have left unfinished.
-	IsSelection bool
+	// Selection is as in [pb.OpenUploadRequest].
+	Selection []byte
+	// GetClosedBits, if set, returns the closed_bits of a [pb.FileUpdate].
+	GetClosedBits func(path string) fs.FileMode
 	// Policy takes the cluster's defaults for its zero fields.
 	Policy exnode.Policy
 	// ExpectedBytes are reserved at once if they fit, so that Reserve needs no request for them.
@@ -111,7 +114,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 		response, err = cluster.Uploads.OpenUpload(ctx, &pb.OpenUploadRequest{
 			RequestId: managerclient.NewRequestID(), Root: []byte(options.Root), Source: options.Source, Kind: options.Kind,
 			Policy: pbconv.EncodePolicy(options.Policy), RemainingBytes: remainingBytes, WriterSite: string(cluster.Site),
-			RequiresNewRoot: options.RequiresNewRoot, IsSelection: options.IsSelection,
+			RequiresNewRoot: options.RequiresNewRoot, Selection: options.Selection, SendsDeclarations: true,
 		})
 		s.openLatency = time.Since(sentAt)
 		return err

@@ -1,0 +1,155 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+)
+
+const (
+	// Each append adds an extent. Once a file ends in maxShortExtents that are below shortExtentSize, they are sent again as one.
+	maxShortExtents = 256
+	shortExtentSize = 256 << 10
+)
+
+// task is one version of a local entry, and what the destination had of it a moment ago.
+type task struct {
+	*localsource.Entry
+	comparison
+}
+
+// compareEntries is the compare stage. It remembers nothing: each result rests on new answers of the catalog and the depots.
+func (p *pipeline) compareEntries(entries iter.Seq[*localsource.Entry], chooseRereadBytes rereadRule) iter.Seq2[task, error] {
+	return mapPages(p.ctx, entries, (*localsource.Entry).Size, func(ctx context.Context, page []*localsource.Entry) (tasks []task, err error) {
+		comparisons := make([]comparison, len(page))
+		if !p.isRootNew {
+			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes)
+		}
+		for index, entry := range page {
+			tasks = append(tasks, task{entry, comparisons[index]})
+		}
+		return tasks, err
+	})
+}
+
+// comparePage fills in comparisons. It fetches the extents only of the files whose status does not decide.
+func (p *pipeline) comparePage(ctx context.Context, page []*localsource.Entry, comparisons []comparison, chooseRereadBytes rereadRule) error {
+	var paths, undecidedPaths []string
+	var undecidedIndexes []int
+	for _, entry := range page {
+		paths = append(paths, entry.RelativePath)
+	}
+	remotes, err := p.statPaths(ctx, paths, false)
+	if err != nil {
+		return err
+	}
+	for index, entry := range page {
+		var isDecided bool
+		if comparisons[index], isDecided = p.compareStatus(entry, &remotes[index].File); !isDecided {
+			undecidedPaths, undecidedIndexes = append(undecidedPaths, entry.RelativePath), append(undecidedIndexes, index)
+		}
+	}
+	withExtents, err := p.statPaths(ctx, undecidedPaths, true)
+	if err != nil {
+		return err
+	}
+	for position, index := range undecidedIndexes {
+		remotes[index] = withExtents[position]
+		if comparisons[index], err = p.compareContent(ctx, page[index], remotes[index]); err != nil {
+			return err
+		}
+	}
+	return p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
+}
+
+// compareStatus reports false if only the bytes of entry can tell.
+func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) (_ comparison, isDecided bool) {
+	attributes, err := readAttributes(entry) // the send stage reports the error
+	switch {
+	case err != nil || remote.Type == "" || attributes.Type != remote.Type || attributes.LinkTarget != remote.LinkTarget:
+		return newMismatch(remote), true
+	case attributes.Type != exnode.TypeFile:
+		return p.options.newMatch(attributes, remote), true
+	case remote.Size == entry.Size() && !p.options.Checksum && fingerprint.IsSame(attributes.SourceFingerprint, remote.SourceFingerprint) && entry.HasReliableTimes() && entry.IsCurrent():
+		return p.options.newMatch(attributes, remote), true
+	default:
+		return newMismatch(remote), remote.Size > entry.Size()
+	}
+}
+
+func (p *pipeline) compareContent(ctx context.Context, entry *localsource.Entry, remote listing.Entry) (c comparison, err error) {
+	c = newMismatch(&remote.File)
+	if c.prefix, err = p.findPrefix(ctx, entry, entry, remote); c.prefix == nil || remote.Size < entry.Size() {
+		return c, err
+	} else if entry.CheckUnchanged() != nil {
+		return newMismatch(&remote.File), nil //nolint:nilerr // the send stage saves the new version
+	}
+	attributes, err := readAttributes(entry)
+	return p.options.newMatch(attributes, &remote.File), err
+}
+
+// findPrefix returns nil unless data, which is that of entry, begins with all bytes of remote.
+func (p *pipeline) findPrefix(ctx context.Context, entry *localsource.Entry, data io.ReaderAt, remote listing.Entry) (*savedPrefix, error) {
+	// A file that is new since the removal of remote's source may begin with the same bytes, as a log does that repeats its first line.
+	isOtherFile := p.options.RemoveSource && remote.Size > 0 && fingerprint.IsMarkedForRemoval(remote.SourceFingerprint) && !remote.ModTime.Equal(entry.ModTime())
+	if remote.Type != exnode.TypeFile || remote.Size > entry.Size() || remote.Unreadable || isOtherFile {
+		return nil, nil
+	}
+	var shortCount, shortOffset int64 // of the last run of short extents
+	err := checkDigests(ctx, data, func(yield func(exnode.Extent, error) bool) {
+		for extent, err := range p.reader.Extents(ctx, remote) {
+			if shortCount++; extent.Length >= shortExtentSize {
+				shortCount, shortOffset = 0, extent.End()
+			}
+			if !yield(extent, err) {
+				return
+			}
+		}
+	})
+	switch {
+	case errors.Is(err, errMismatch), connect.CodeOf(err) == connect.CodeNotFound:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case shortCount >= maxShortExtents && p.options.ExtentSize == 0 && remote.Size < entry.Size():
+		return &savedPrefix{remote: remote, length: shortOffset}, nil
+	default:
+		return &savedPrefix{remote: remote, length: remote.Size}, nil
+	}
+}
+
+// collectTasks returns no task with an error.
+func collectTasks(results iter.Seq2[task, error]) (tasks []task, _ error) {
+	for t, err := range results {
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, t)
+	}
+	return tasks, nil
+}
+
+// readAttributes returns attributes with no Type unless entry is savable.
+func readAttributes(entry *localsource.Entry) (attributes exnode.Attributes, err error) {
+	attributes = exnode.Attributes{Mode: entry.Mode().Perm(), ModTime: entry.ModTime()}
+	switch entry.Mode().Type() {
+	case 0:
+		attributes.Type, attributes.SourceFingerprint = exnode.TypeFile, entry.Fingerprint()
+	case fs.ModeDir:
+		attributes.Type = exnode.TypeDirectory
+	case fs.ModeSymlink:
+		attributes.Type = exnode.TypeSymlink
+		attributes.LinkTarget, err = os.Readlink(entry.Path)
+	}
+	return attributes, err
+}

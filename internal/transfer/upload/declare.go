@@ -1,0 +1,149 @@
+package upload
+
+import (
+	"path"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// declarations collects what an upload tells the catalog about directories before it saves
+// into them; see [pb.Declaration]. All its paths are relative to the upload's root.
+type declarations struct {
+	// marked has the directories that are known to have a mark, in which saved names are therefore confirmed.
+	marked  map[string]bool
+	byPath  map[string]*declaredDirectory
+	ordered []*declaredDirectory // each after its parent
+}
+
+type declaredDirectory struct {
+	session.Declaration
+	relativePath string
+	source       *sourceFile // set if the directory needs a commit
+	// hasWork means that the directory is new, or that something below it is going to be saved.
+	hasWork bool
+}
+
+func newDeclarations(marked map[string]bool) *declarations {
+	return &declarations{marked: marked, byPath: map[string]*declaredDirectory{}}
+}
+
+func (d *declarations) getDirectory(relativePath string) *declaredDirectory {
+	if d.byPath[relativePath] == nil {
+		if relativePath != "" {
+			d.getDirectory(localsource.GetParent(relativePath))
+		}
+		d.byPath[relativePath] = &declaredDirectory{relativePath: relativePath}
+		d.ordered = append(d.ordered, d.byPath[relativePath])
+	}
+	return d.byPath[relativePath]
+}
+
+// addWork declares a directory in its ancestors, so that they are unfinished even before its own declaration arrives.
+func (d *declarations) addWork(relativePath string) *declaredDirectory {
+	directory := d.getDirectory(relativePath)
+	if !directory.hasWork && relativePath != "" {
+		parent := d.addWork(localsource.GetParent(relativePath))
+		parent.Names = append(parent.Names, path.Base(relativePath)+"/")
+	}
+	directory.hasWork = true
+	return directory
+}
+
+// addFile declares a regular file or a symbolic link, or confirms it if it is saved.
+func (d *declarations) addFile(relativePath string, isSaved bool) {
+	switch parentPath := localsource.GetParent(relativePath); {
+	case relativePath == "":
+	case !isSaved:
+		parent := d.addWork(parentPath)
+		parent.Names = append(parent.Names, path.Base(relativePath))
+	case d.marked[parentPath]:
+		parent := d.getDirectory(parentPath)
+		parent.ConfirmedNames = append(parent.ConfirmedNames, path.Base(relativePath))
+	}
+}
+
+// addDirectory must precede the calls for its contents. isWalked means that those will cover all of them.
+func (d *declarations) addDirectory(relativePath string, source *sourceFile, isWalked bool) {
+	if source.isMarked {
+		d.marked[relativePath] = true
+		d.getDirectory(relativePath).IsComplete = isWalked
+	}
+	if source.saved == nil {
+		d.addWork(relativePath)
+	} else if relativePath != "" && isWalked && d.marked[localsource.GetParent(relativePath)] {
+		d.getDirectory(relativePath).IsComplete = true // an earlier upload may have declared it, and got no further
+	}
+	if !source.isUnchanged() {
+		d.getDirectory(relativePath).source = source
+	}
+}
+
+// withdrawFile takes back the declaration of a file, if there was one.
+func (d *declarations) withdrawFile(relativePath string) {
+	if parentPath := localsource.GetParent(relativePath); relativePath != "" && d.marked[parentPath] {
+		parent := d.getDirectory(parentPath)
+		parent.WithdrawnNames = append(parent.WithdrawnNames, path.Base(relativePath))
+	}
+}
+
+// openDirectories states that more is to come in each directory that has work.
+func (d *declarations) openDirectories() {
+	for _, directory := range d.ordered {
+		if directory.hasWork {
+			directory.Expectation = pb.Expectation_EXPECTATION_OPEN
+		}
+	}
+}
+
+// findParent returns the declaration for which the commit of a file must wait, or nil.
+func (d *declarations) findParent(relativePath string) *session.Declaration {
+	if parent := d.byPath[localsource.GetParent(relativePath)]; parent != nil {
+		return &parent.Declaration
+	}
+	return nil
+}
+
+// startDeclarations is the declare stage. It sends d in the background, while the caller may already send files.
+// waitForResults passes the result of each directory's commit, and each rejection, to onResult.
+func (o *operation) startDeclarations(d *declarations) (waitForResults func(onResult func(*sourceFile, session.Saved, error)) error) {
+	all := make([]*session.Declaration, len(d.ordered))
+	for index, directory := range d.ordered {
+		directory.Path, all[index] = o.getRemotePath(directory.relativePath), &directory.Declaration
+		if directory.source != nil {
+			directory.Commit = o.options.newCommit(directory.source.attributes, 0)
+		} else {
+			directory.source = &sourceFile{path: directory.Path, comparison: comparison{saved: &savedEntry{}}}
+		}
+		if directory.hasWork {
+			d.marked[directory.relativePath] = true
+		}
+	}
+	o.isRootNew = false
+	o.session.StartDeclarations(all)
+	return func(onResult func(*sourceFile, session.Saved, error)) error {
+		for _, directory := range d.ordered {
+			if saved, err := directory.Wait(); directory.hasWork || connect.CodeOf(err) != connect.CodeNotFound {
+				onResult(directory.source, saved, err)
+			}
+		}
+		return o.session.Err()
+	}
+}
+
+// deleteVanished has the catalog delete those of the directories that the upload has opened and left empty. Each must precede its parent.
+func (o *operation) deleteVanished(relativePaths []string) error {
+	var all []*session.Declaration
+	for _, relativePath := range relativePaths {
+		all = append(all, &session.Declaration{Path: o.getRemotePath(relativePath), Expectation: pb.Expectation_EXPECTATION_VANISHED})
+	}
+	o.session.StartDeclarations(all)
+	for _, declaration := range slices.Backward(all) {
+		_, _ = declaration.Wait() // one that was renamed is not found
+	}
+	return o.session.Err()
+}

@@ -1,0 +1,170 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/filemode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// defaultRereadBytes is the initial [Engine.RereadBytes].
+const defaultRereadBytes = 8 << 30
+
+// comparison is what the destination has of one source entry. The zero value stands for an unused path.
+type comparison struct {
+	// saved, if set, has the entry's content already, and at most needs new attributes.
+	saved *savedEntry
+	// prefix, if set, has the first bytes of the file.
+	prefix *savedPrefix
+	// replacedPolicy, if set, is that of the regular file at the path. isSameContent means that this has the
+	// source's bytes, but that its replicas are too few or in the wrong places.
+	replacedPolicy *exnode.Policy
+	isSameContent  bool
+	// isMarked means that the entry is a directory with an unfinished mark of its own.
+	isMarked bool
+}
+
+// savedEntry is a remote entry with the same content as its source.
+type savedEntry struct {
+	session.Saved
+	needsCommit bool // to update its attributes or retention, or to check the version condition
+	isPermanent bool
+}
+
+// savedPrefix is a saved file with which its source begins. The new version takes over its first length bytes.
+type savedPrefix struct {
+	remote listing.Entry
+	length int64
+}
+
+// getLength returns zero for no prefix.
+func (p *savedPrefix) getLength() int64 {
+	if p == nil {
+		return 0
+	}
+	return p.length
+}
+
+func (c comparison) isUnchanged() bool { return c.saved != nil && !c.saved.needsCommit }
+
+// isPermanent reports whether the destination has this content without a retention, which no upload then adds.
+func (c comparison) isPermanent() bool {
+	return c.saved != nil && c.saved.isPermanent || c.isSameContent && c.replacedPolicy.Retention == 0
+}
+
+// newMismatch returns the comparison of a source with a remote entry that has none of its content.
+func newMismatch(remote *exnode.File) (c comparison) {
+	if remote.Type == exnode.TypeFile {
+		c.replacedPolicy = new(remote.Policy)
+	}
+	return c
+}
+
+// newMatch returns the comparison of a source with a remote entry that has its type and content.
+func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) comparison {
+	mode := filemode.LimitReplacement(source.Mode, remote.Mode, remote.Type == exnode.TypeDirectory)
+	hasSameAttributes := mode == remote.Mode && source.ModTime.Equal(remote.ModTime) && source.LinkTarget == remote.LinkTarget &&
+		(source.SourceFingerprint == nil || fingerprint.IsSame(source.SourceFingerprint, remote.SourceFingerprint))
+	c, isPermanent := newMismatch(remote), remote.Policy.Retention == 0
+	c.isMarked = len(remote.Tree.GetDirectMarks()) > 0
+	c.saved = &savedEntry{
+		Saved:       session.Saved{Version: remote.Version, Content: remote.Content, HasStricterMode: source.Mode&^mode != 0},
+		needsCommit: !hasSameAttributes || !isPermanent || remote.Type == exnode.TypeFile && o.IfVersion != nil,
+		isPermanent: isPermanent,
+	}
+	return c
+}
+
+// statPaths returns the entry at each relative path. That of an unused path has no Type.
+func (o *operation) statPaths(ctx context.Context, relativePaths []string, includeExtents bool) ([]listing.Entry, error) {
+	request := &pb.StatBatchRequest{IncludeExtents: includeExtents}
+	for _, relativePath := range relativePaths {
+		request.Paths = append(request.Paths, []byte(o.getRemotePath(relativePath)))
+	}
+	entries := make([]listing.Entry, 0, len(relativePaths))
+	for len(request.GetPaths()) > 0 {
+		sentAt := time.Now()
+		page, err := o.reader.Files.StatBatch(ctx, request)
+		if err != nil {
+			return nil, err
+		} else if fileCount := len(page.GetFiles()); fileCount == 0 || fileCount > len(request.GetPaths()) {
+			return nil, fmt.Errorf("manager returned %d entries for %d paths", fileCount, len(request.GetPaths()))
+		}
+		depots := pbconv.NewDepotTable(page.GetDepots())
+		for _, file := range page.GetFiles() {
+			var entry listing.Entry
+			if file.GetAttributes() != nil {
+				if entry, err = listing.DecodeEntry(file, depots, sentAt); err != nil {
+					return nil, err
+				}
+			}
+			entries = append(entries, entry)
+		}
+		request.Paths = request.GetPaths()[len(page.GetFiles()):]
+	}
+	return entries, nil
+}
+
+// confirmWithDepots takes back each comparison whose remote file, at the same index, lacks the
+// requested policy or is not confirmed by its depots. chooseRereadBytes gets the files to confirm.
+func (o *operation) confirmWithDepots(ctx context.Context, comparisons []comparison, remotes []listing.Entry, chooseRereadBytes rereadRule) error {
+	isUnsaved := map[exnode.ContentID]bool{}
+	var contents []exnode.ContentID
+	var byteCount int64
+	for index, c := range comparisons {
+		switch remote := &remotes[index]; {
+		case remote.Type != exnode.TypeFile || c.saved == nil && c.prefix == nil:
+		case o.options.isSatisfiedBy(remote.Policy):
+			contents, byteCount = append(contents, remote.Content), byteCount+remote.Size
+		default:
+			isUnsaved[remote.Content] = true
+		}
+	}
+	if !o.options.DryRun {
+		damaged, err := o.session.FindDamaged(ctx, contents, chooseRereadBytes(contents, byteCount))
+		if err != nil {
+			return err
+		}
+		maps.Copy(isUnsaved, damaged)
+	}
+	for index, c := range comparisons {
+		if isUnsaved[remotes[index].Content] {
+			comparisons[index] = comparison{replacedPolicy: c.replacedPolicy, isSameContent: c.saved != nil}
+		}
+	}
+	return nil
+}
+
+// rereadRule returns how many of the byteCount bytes of contents their depots must re-read, even if they have just verified them.
+type rereadRule func(contents []exnode.ContentID, byteCount int64) int64
+
+// takeRereadBytes is the rereadRule for files that are about to be skipped.
+func (o *operation) takeRereadBytes(_ []exnode.ContentID, byteCount int64) int64 {
+	if o.options.VerifyAll {
+		return byteCount
+	}
+	return min(max(o.rereadBytes.Add(-byteCount)+byteCount, 0), byteCount)
+}
+
+// isSatisfiedBy reports whether a saved file has every part of the policy that the options state.
+func (o Options) isSatisfiedBy(actual exnode.Policy) bool {
+	isMissing := func(site exnode.Site) bool { return !slices.Contains(actual.PinnedSites, site) }
+	return (o.Replicas == 0 || actual.MinReplicas == o.Replicas) && !slices.ContainsFunc(o.Sites, isMissing)
+}
+
+// scaleReservation returns the bytes to reserve, at the upload's replica count, for byteCount bytes of a file.
+func (o *operation) scaleReservation(c comparison, byteCount int64) int64 {
+	if c.replacedPolicy == nil {
+		return byteCount
+	}
+	return byteCount * int64(o.session.GetInheritedPolicy(*c.replacedPolicy).TargetReplicas) / int64(o.session.Policy.TargetReplicas)
+}

@@ -1,0 +1,88 @@
+package localsource
+
+import (
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+)
+
+// Rename says that a file or a directory has got another relative path.
+type Rename struct{ OldPath, NewPath string }
+
+// RenameFinder infers renames from what has left one path and appeared at another. An inode number alone is no evidence,
+// because a filesystem may give it to the next entry at once. It takes either a file with the same size and modification
+// time too, or a name that has only lost a word, as "plt10.temp" has in "plt10".
+type RenameFinder struct {
+	goneFiles       map[fingerprint.Identity]string
+	goneByInode     map[uint64][]string
+	goneDirectories map[string]bool
+	renames         map[string]string // the new path by the old
+	order           []string          // of the old paths
+}
+
+// NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
+func NewRenameFinder() *RenameFinder {
+	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]string{}, goneDirectories: map[string]bool{}, renames: map[string]string{}}
+}
+
+// AddGone records that an entry has left relativePath. Of a directory's identity only the inode counts.
+func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
+	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], relativePath)
+	if isDirectory {
+		f.goneDirectories[relativePath] = true
+	} else {
+		f.goneFiles[identity] = relativePath
+	}
+}
+
+// IsEmpty reports whether nothing is gone.
+func (f *RenameFinder) IsEmpty() bool { return len(f.goneByInode) == 0 }
+
+// AddNew records that an entry is at relativePath.
+func (f *RenameFinder) AddNew(relativePath string, identity fingerprint.Identity, isDirectory bool) {
+	if oldPath, isMoved := f.goneFiles[identity]; isMoved && !isDirectory {
+		// The file has moved with the outermost directory that is gone.
+		for path.Base(oldPath) == path.Base(relativePath) && f.goneDirectories[GetParent(oldPath)] && GetParent(relativePath) != "" {
+			oldPath, relativePath = GetParent(oldPath), GetParent(relativePath)
+		}
+		f.addRename(oldPath, relativePath)
+		return
+	}
+	for _, oldPath := range f.goneByInode[identity.Inode] {
+		if f.goneDirectories[oldPath] == isDirectory && isTemporaryName(oldPath, relativePath) {
+			f.addRename(oldPath, relativePath)
+		}
+	}
+}
+
+// affixesPattern matches what a temporary name has before and after the final one, joined by a slash.
+var affixesPattern = regexp.MustCompile(`^(\.?|\.?[A-Za-z]+[._-])/([._-][A-Za-z].*)?$`)
+
+func isTemporaryName(temporaryPath, finalPath string) bool {
+	prefix, suffix, isContained := strings.Cut(path.Base(temporaryPath), path.Base(finalPath))
+	return isContained && GetParent(temporaryPath) == GetParent(finalPath) && affixesPattern.MatchString(prefix+"/"+suffix)
+}
+
+func (f *RenameFinder) addRename(oldPath, newPath string) {
+	if _, isKnown := f.renames[oldPath]; !isKnown && oldPath != newPath && oldPath != "" && newPath != "" {
+		f.renames[oldPath], f.order = newPath, append(f.order, oldPath)
+	}
+}
+
+// TakeRenames returns the renames in an order in which each path is left before it is used again.
+func (f *RenameFinder) TakeRenames() (renames []Rename) {
+	var takeRename func(oldPath string)
+	takeRename = func(oldPath string) {
+		if newPath, isFound := f.renames[oldPath]; isFound {
+			delete(f.renames, oldPath)
+			takeRename(newPath)
+			renames = append(renames, Rename{oldPath, newPath})
+		}
+	}
+	for _, oldPath := range f.order {
+		takeRename(oldPath)
+	}
+	return renames
+}

@@ -1,0 +1,109 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// removalLog is what a Put knows of the sources that it removes. It is safe for concurrent use.
+type removalLog struct {
+	// sentContents has the ID of each content that this Put has sent in full, until its source is removed.
+	sentContents sync.Map
+
+	mutex sync.Mutex // guards the fields below
+	files []removedFile
+	// errs fail the Put, but leave its tree finished.
+	errs []error
+}
+
+type removedFile struct {
+	relativePath string
+	content      exnode.ContentID
+	size         int64
+	isExpiring   bool
+}
+
+func (l *removalLog) addFile(file removedFile) {
+	l.sentContents.Delete(file.content)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.files = append(l.files, file)
+}
+
+func (l *removalLog) addError(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.errs = append(l.errs, err)[:min(len(l.errs)+1, maxReportedErrors)]
+}
+
+func (l *removalLog) getError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return errors.Join(l.errs...)
+}
+
+// getTotals counts the removed files, which no later walk finds.
+func (l *removalLog) getTotals() (totals Result) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.files {
+		totals.addFile(file.size, file.isExpiring)
+	}
+	return totals
+}
+
+// chooseRereadBytes is the rereadRule of a removal: depots re-read every replica, unless this Put has just sent them all.
+func (l *removalLog) chooseRereadBytes(contents []exnode.ContentID, byteCount int64) int64 {
+	for _, content := range contents {
+		if _, isSent := l.sentContents.Load(content); !isSent {
+			return byteCount
+		}
+	}
+	return 0
+}
+
+// checkRemovedFiles fails the Put if the cluster no longer has a file whose source it has removed, at any path.
+// Such files leave the totals. The remove stage must be idle.
+func (p *pipeline) checkRemovedFiles() error {
+	isLost := map[exnode.ContentID]bool{}
+	var example string
+	for file, err := range mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles) {
+		if err != nil {
+			return err
+		}
+		isLost[file.content], example = true, p.getRemotePath(file.relativePath)
+	}
+	if len(isLost) > 0 {
+		p.removals.files = slices.DeleteFunc(p.removals.files, func(file removedFile) bool { return isLost[file.content] })
+		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; see: depotfs trash ls %q", len(isLost), example, p.root))
+	}
+	return nil
+}
+
+func (p *pipeline) findLostFiles(ctx context.Context, files []removedFile) (lost []removedFile, _ error) {
+	var paths []string
+	for _, file := range files {
+		paths = append(paths, file.relativePath)
+	}
+	remotes, err := p.statPaths(ctx, paths, false)
+	for index, remote := range remotes {
+		if remote.Content == files[index].content {
+			continue
+		}
+		if _, err := p.reader.ReadExtentPage(ctx, files[index].content, 0, 1); connect.CodeOf(err) == connect.CodeNotFound {
+			if files[index].size > 0 || remote.Type == "" { // an empty file is no only copy, so the next of its name replaces it
+				lost = append(lost, files[index])
+			}
+		} else if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
+			return nil, err
+		}
+	}
+	return lost, err
+}

@@ -1,0 +1,144 @@
+package upload
+
+import (
+	"crypto/md5"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/replicate"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// sendRequest is a file or symbolic link for the send stage.
+type sendRequest struct {
+	task
+	// parent, if set, is the declaration for which the commit waits.
+	parent *session.Declaration
+	// requiresStableSource makes the request fail if the file changes or has a writer. Otherwise it is then saved as it is.
+	requiresStableSource bool
+}
+
+// sentVersion is the version of a local entry that the send stage has saved, or tried to.
+type sentVersion struct {
+	session.Saved
+	// entry was current when the last attempt began. A file that grows may have been saved with more bytes.
+	entry  *localsource.Entry
+	source *sourceFile
+}
+
+func (p *pipeline) newSourceFile(t task) (*sourceFile, error) {
+	attributes, err := readAttributes(t.Entry)
+	return &sourceFile{path: p.getRemotePath(t.RelativePath), attributes: attributes, size: t.Size(), comparison: t.comparison, preservesOnlyCopy: true}, err
+}
+
+// findRemainder returns what must be sent of a task: what an interrupted upload has not registered, or else what follows its prefix.
+func (p *pipeline) findRemainder(t task) resumedFile {
+	if t.saved != nil {
+		return resumedFile{entry: t.Entry}
+	} else if resumed, isResumed := p.resumed[t.RelativePath]; isResumed {
+		return resumed
+	}
+	return resumedFile{entry: t.Entry, missing: []byteRange{{t.prefix.getLength(), t.Size()}}}
+}
+
+// reserveTasks adds tasks to progress, reports that, and reserves the bytes that they will send.
+func (p *pipeline) reserveTasks(tasks []task, progress Progress) error {
+	var reservedBytes int64
+	for _, t := range tasks {
+		if t.Mode().IsRegular() {
+			unsentBytes := p.findRemainder(t).getUnsentBytes()
+			progress.add(Progress{TotalFiles: 1, TotalBytes: t.Size(), Bytes: t.Size() - unsentBytes})
+			reservedBytes += p.scaleReservation(t.comparison, unsentBytes)
+		}
+	}
+	p.addProgress(progress)
+	p.warnOfTinyExtents(progress.TotalBytes - progress.Bytes)
+	return p.session.Reserve(p.ctx, reservedBytes)
+}
+
+// sendTask is the send stage. It queues the extents of an entry, and commits it in the background. It then calls onDone,
+// with the version that is saved or an error. The caller has passed the task to reserveTasks, and calls from one goroutine.
+func (p *pipeline) sendTask(request sendRequest, onDone func(sentVersion, error)) {
+	remainder := p.findRemainder(request.task)
+	if remainder.content != 0 {
+		// No other version may supply the rest, and the pending extents may overlap a prefix.
+		request.Entry, request.prefix = remainder.entry, nil
+		delete(p.resumed, request.RelativePath)
+	}
+	source, err := p.newSourceFile(request.task)
+	if err != nil {
+		onDone(sentVersion{entry: request.Entry, source: source}, err)
+		return
+	}
+	if source.parent = request.parent; source.attributes.Type == exnode.TypeFile && source.saved == nil {
+		p.setExtents(source, remainder, request.requiresStableSource)
+	}
+	p.startFile(source, func(saved session.Saved, err error) {
+		version, err := p.retrySend(request, sentVersion{Saved: saved, entry: request.Entry, source: source}, err)
+		if sent := version.source; err == nil && sent.attributes.Type == exnode.TypeFile && sent.saved == nil {
+			p.reportEntry(ActionSave, version.entry, sent.size)
+			if p.options.RemoveSource && sent.skippedBytes == 0 {
+				p.removals.sentContents.Store(version.Content, nil)
+			}
+		}
+		onDone(version, err)
+	})
+}
+
+// setExtents makes source send remainder.
+func (p *pipeline) setExtents(source *sourceFile, remainder resumedFile, requiresStableSource bool) {
+	entry := remainder.entry
+	var inlineHash *inlineMD5
+	source.data, source.skippedBytes = entry, entry.Size()-remainder.getUnsentBytes()
+	switch {
+	case !entry.HasReliableTimes():
+		source.sent = &sentExtents{}
+	case entry.Size() <= maxSmallFileSize:
+		inlineHash = &inlineMD5{data: entry, sum: md5.New()}
+		source.data = inlineHash
+	default:
+		source.hasTrailingMD5 = true
+	}
+	source.extents = withoutErrors(concatenateExtents(remainder.damaged, p.listLocalExtents(source.data, entry.Size(), remainder.missing)))
+	source.checkSource = func() (err error) {
+		if inlineHash != nil {
+			source.checksums, err = inlineHash.finishChecksums(p.ctx, entry.Size())
+		} else if source.sent != nil {
+			source.checksums, err = p.rereadAndHash(source, entry, remainder.content)
+		}
+		if err != nil {
+			return err
+		}
+		return checkEntry(entry, requiresStableSource)
+	}
+}
+
+func checkEntry(entry *localsource.Entry, requiresStableSource bool) error {
+	if requiresStableSource && entry.HasWriter() {
+		return localsource.ErrHasWriter
+	}
+	return entry.CheckUnchanged()
+}
+
+// retrySend takes the result of the first attempt at request, and makes others if they can do better.
+func (p *pipeline) retrySend(request sendRequest, version sentVersion, err error) (sentVersion, error) {
+	reusesPrefix := true
+	for range maxSnapshotAttempts {
+		if version.source.prefix != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			reusesPrefix = false
+		} else if request.requiresStableSource || !isSourceConflict(err) {
+			break
+		}
+		version, err = p.saveSnapshot(request, version, reusesPrefix)
+	}
+	return version, err
+}
+
+// isSourceConflict reports whether err is due to another process's use of the source file.
+func isSourceConflict(err error) bool {
+	return errors.Is(err, localsource.ErrChanged) || errors.Is(err, replicate.ErrDataChanged) ||
+		errors.Is(err, localsource.ErrLeased) || errors.Is(err, localsource.ErrHasWriter)
+}

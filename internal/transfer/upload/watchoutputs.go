@@ -1,0 +1,116 @@
+package upload
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+)
+
+// This file closes the finished outputs of a watch, and passes their sources to the remove stage.
+
+func (w *watch) finishSavedFile(ready localsource.Ready) {
+	w.scanner.Finish(ready, true, 0)
+	w.hasChanged = true
+	delete(w.removing, w.outputs.FindOutput(ready.RelativePath))
+	if w.options.Watch.ByAge {
+		w.outputs.RecordFinished(ready.RelativePath)
+	}
+}
+
+// retryKeptSource has a source that the remove stage has kept compared and saved again, after which it may go.
+func (w *watch) retryKeptSource(entry *localsource.Entry, err error) {
+	delay := w.chooseRetryDelay(entry, err)
+	w.addResult(func() { w.scanner.Retry(entry.RelativePath, delay) })
+}
+
+func (w *watch) finishOutputs() error {
+	if !w.hasChanged {
+		return nil
+	}
+	w.hasChanged = false
+	if err := w.closeFinishedDirectories(); err != nil || !w.options.RemoveSource {
+		return err
+	}
+	removable := slices.DeleteFunc(w.outputs.ListRemovable(), func(output string) bool {
+		return w.removing[output] || w.marked[output] || !w.confirmUnchanged(output)
+	})
+	for _, output := range removable {
+		if w.removing[output] = w.outputs.IsFinished(output); w.removing[output] { // a check may have found a late change in its series
+			// An argument stays until the end, so that a watch that is killed can be run again.
+			w.remover.addItems(slices.DeleteFunc(w.listEntriesAt(output), func(entry *localsource.Entry) bool { return entry.IsDir() || entry.IsArgument() })...)
+		}
+	}
+	return nil
+}
+
+// confirmUnchanged reports whether all that is at and below relativePath now has been saved. The scans alone may be late in a large tree.
+func (w *watch) confirmUnchanged(relativePath string) bool {
+	if !w.scanner.IsSaved(relativePath) {
+		return false
+	}
+	w.scanner.Recheck(relativePath)
+	return w.scanner.IsSaved(relativePath)
+}
+
+// listEntriesAt returns nil if any entry at or below relativePath cannot be read.
+func (w *watch) listEntriesAt(relativePath string) (entries []*localsource.Entry) {
+	for entry, err := range w.tree.EntriesAt(relativePath) {
+		if err != nil && !localsource.IsAbsent(err) {
+			return nil
+		} else if err == nil && entry.IsSavable() {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// closeFinishedDirectories compares each finished output with the catalog once more, and closes it if all of it is still there.
+func (w *watch) closeFinishedDirectories() error {
+	byAge := w.options.Watch.ByAge
+	findUnit := outputs.FindDirectoryOutput // that is closed at once
+	if byAge {
+		findUnit = func(relativePath string) string { return relativePath }
+	}
+	isWhole := map[string]bool{}
+	var entries []*localsource.Entry
+	for directory := range w.marked {
+		var found []*localsource.Entry
+		if !byAge && w.outputs.IsFinished(directory) && w.confirmUnchanged(directory) {
+			found = w.listEntriesAt(directory)
+		} else if byAge && directory != "" && w.scanner.IsSaved(directory) {
+			// Its files were finished one by one. Comparing them all after each would take quadratic time.
+			if entry, err := w.tree.Lookup(directory); err == nil {
+				found = append(found, entry)
+			}
+		}
+		if len(found) > 0 {
+			entries, isWhole[directory] = append(entries, found...), true
+		}
+	}
+	d := newDeclarations(w.marked)
+	for t, err := range w.compareEntries(slices.Values(entries), func([]exnode.ContentID, int64) int64 { return 0 }) {
+		if err != nil {
+			return err
+		}
+		if t.IsDir() || t.saved != nil {
+			w.addTask(d, t, !byAge)
+		} else {
+			isWhole[findUnit(localsource.GetParent(t.RelativePath))] = false
+			w.scanner.Retry(t.RelativePath, 0)
+		}
+	}
+	for directory := range w.marked {
+		if isWhole[findUnit(directory)] {
+			d.getDirectory(directory).Expectation = pb.Expectation_EXPECTATION_CLOSED
+		}
+	}
+	if err := w.startDeclarations(d)(w.recordDirectory); err != nil {
+		return err
+	}
+	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
+	return nil
+}
