@@ -13,7 +13,8 @@ import (
 	"github.com/suvela/depotfs/client"
 )
 
-const floodPhaseDuration = 5 * time.Second
+// Requests count if they end after floodWarmUp, and before floodPhaseDuration.
+const floodWarmUp, floodPhaseDuration = 3 * time.Second, 8 * time.Second
 
 // runFlood has users create and stat directories without a pause, with more and more requests in flight,
 // and then with few again. The first user has four times as many in flight as each of the others.
@@ -26,7 +27,7 @@ func (b *benchmark) runFlood(ctx context.Context) (err error) {
 		defer clients[index].Close()
 	}
 	fmt.Println("| In flight for each other user | Requests per second | First user | Slowest other user |\n|---|---|---|---|")
-	for phase, concurrency := range []int{1, 16, 64, 256, 768, 1} {
+	for phase, concurrency := range []int{1, 16, 64, 192, 576, 1} {
 		rates, err := measureFlood(ctx, clients, fmt.Sprint("/phase-", phase), concurrency)
 		if err != nil {
 			return err
@@ -45,6 +46,11 @@ func measureFlood(ctx context.Context, clients []*client.Client, prefix string, 
 	var senders errgroup.Group
 	var pathCount atomic.Int64
 	counts, startedAt := make([]atomic.Int64, len(clients)), time.Now()
+	countRequest := func(index int) {
+		if elapsed := time.Since(startedAt); floodWarmUp < elapsed && elapsed < floodPhaseDuration {
+			counts[index].Add(1)
+		}
+	}
 	for index, user := range clients {
 		senderCount := concurrency
 		if index == 0 {
@@ -55,9 +61,10 @@ func measureFlood(ctx context.Context, clients []*client.Client, prefix string, 
 				for err == nil && time.Since(startedAt) < floodPhaseDuration {
 					path := fmt.Sprint(prefix, "-", index, "/", pathCount.Add(1))
 					_, mkdirErr := user.MakeDirectory(ctx, path, nil)
+					countRequest(index)
 					_, statErr := user.Stat(ctx, path)
+					countRequest(index)
 					err = errors.Join(mkdirErr, statErr)
-					counts[index].Add(2)
 				}
 				return err
 			})
@@ -66,7 +73,7 @@ func measureFlood(ctx context.Context, clients []*client.Client, prefix string, 
 	err := senders.Wait()
 	rates := make([]float64, len(clients))
 	for index := range rates {
-		rates[index] = float64(counts[index].Load()) / time.Since(startedAt).Seconds()
+		rates[index] = float64(counts[index].Load()) / (floodPhaseDuration - floodWarmUp).Seconds()
 	}
 	return rates, err
 }

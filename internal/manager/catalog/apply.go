@@ -131,7 +131,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	start := time.Now()
 	s.pacer.recordRequest(command.GetCaller().GetName(), start)
 	if isBulkCommand(command, len(entry.Command)) {
-		defer func() { s.pacer.recordBulkCommand(command, time.Since(start)) }()
+		defer func() { s.pacer.recordBulkCommand(command, len(entry.Command), time.Since(start)) }()
 	}
 	result, found, err := t.getResult(command)
 	if err != nil {

@@ -15,24 +15,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/base/fairqueue"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
-)
-
-// Every read and write waits until the commands before it are applied. Large
-// commands therefore queue outside the log, where small ones can pass them.
-const (
-	minBulkCommandBytes  = 32 << 10
-	maxBulkBytesInFlight = 2 << 20
 )
 
 // Log is the replicated log that feeds a Store. [consensus.Node] implements it.
@@ -49,13 +40,14 @@ type Log interface {
 type Catalog struct {
 	store     *Store
 	log       Log
-	bulkBytes *semaphore.Weighted
-	diskGuard *diskGuard // may be nil
+	commands  *fairqueue.Queue[commandFlow]
+	reads     *fairqueue.Queue[string] // by user
+	diskGuard *diskGuard               // may be nil
 }
 
 // New returns a Catalog. The store must be the state machine of log.
 func New(store *Store, log Log) *Catalog {
-	return &Catalog{store: store, log: log, bulkBytes: semaphore.NewWeighted(maxBulkBytesInFlight)}
+	return &Catalog{store: store, log: log, commands: newCommandQueue(), reads: newReadQueue()}
 }
 
 // Propose commits a command and returns its result once this manager has
@@ -94,18 +86,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if _, err := decodeCommand(encoded); err != nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, err)
 	}
-	if isBulkCommand(command, len(encoded)) {
-		if err := wait.Sleep(ctx, c.store.pacer.reserveStart(command, time.Now())); err != nil {
-			return nil, wrapUnavailable(err)
-		}
-	}
-	if weight := min(int64(len(encoded)), maxBulkBytesInFlight); weight >= minBulkCommandBytes {
-		if err := c.bulkBytes.Acquire(ctx, weight); err != nil {
-			return nil, wrapUnavailable(err)
-		}
-		defer c.bulkBytes.Release(weight)
-	}
-	applied, err := c.log.Propose(ctx, encoded)
+	applied, err := c.proposeInTurn(ctx, command, encoded)
 	if err != nil {
 		return nil, wrapUnavailable(err)
 	}
@@ -120,10 +101,7 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 // manager acknowledged before the call. The caller must close it.
 func (c *Catalog) OpenView(ctx context.Context) (*View, error) {
 	c.store.metrics.readCount.Inc()
-	if peer := transport.GetPeer(ctx); !peer.Role.IsNode() {
-		c.store.pacer.recordRequest(peer.Name, time.Now())
-	}
-	if err := c.log.ReadBarrier(ctx); err != nil {
+	if err := c.waitForReadBarrier(ctx); err != nil {
 		return nil, wrapUnavailable(err)
 	}
 	return c.OpenStaleView(ctx)

@@ -187,8 +187,8 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 // abandonUploads drops the caller's uploads at or below a path that is removed recursively, which returns their
 // space: an interrupted one at once, and an active one if its client, which may have just been killed, stays silent.
 func (t *transaction) abandonUploads(path string) (uploadCount int, err error) {
-	for upload, err := range t.ScanUploads() {
-		if err == nil && exnode.IsWithin(upload.Root, path) && t.mayModify(upload.Owner) {
+	for upload, err := range t.scanUploadsWithin(path) {
+		if err == nil && t.mayModify(upload.Owner) {
 			uploadCount++
 			upload.RootRemoved = true
 			if upload.Interrupted {

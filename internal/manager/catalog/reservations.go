@@ -48,7 +48,7 @@ func (r *reader) readPoolWithoutTrash(space *pb.ClusterSpace) (admission.Pool, e
 			Site: site, CapacityBytes: estimate.GetCapacityBytes(), FreeBytes: max(0, estimate.GetFreeBytes()-addedBytes), SlackBytes: estimate.GetSlackBytes(),
 		})
 	}
-	for upload, err := range r.ScanUploads() {
+	for upload, err := range r.ScanActiveUploads() {
 		if err != nil {
 			return pool, err
 		}
@@ -97,7 +97,7 @@ func (t *transaction) admitUpload(upload Upload, remainingBytes int64) error {
 	}
 	var replaced Upload
 	ownerBytes := min(remainingBytes, admission.MaxRequestBytes)
-	for other, err := range t.ScanUploads() {
+	for other, err := range t.ScanActiveUploads() {
 		switch {
 		case err != nil:
 			return err

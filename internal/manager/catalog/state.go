@@ -77,7 +77,7 @@ type state struct {
 	depots        *DepotTable
 	depotUsage    []DepotUsage // at the depot's number minus one
 	ledger        ledger       // its maps are replaced, never modified
-	uploadRows    []uploadRow  // in order of ID; replaced, never modified
+	uploadRows    uploadTable
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.

@@ -1,33 +1,74 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// uploadRow is an in-memory copy of a row of the upload table. Most commands scan that table. In
-// the database, a scan would step over every upload that has closed since the last compaction.
-type uploadRow struct{ keySuffix, value []byte }
+// uploadTable is a decoded copy of the rows of the uploads. Interrupted ones can pile up for days, so
+// they are kept apart and sorted for searches by root. The slices are replaced, never modified, because views share them.
+type uploadTable struct{ active, interrupted []*Upload }
 
-func (r *reader) loadUploadRows() (err error) {
-	r.uploadRows, _, err = Collect(rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableUpload)), func(suffix, value []byte) (uploadRow, error) {
-		return uploadRow{bytes.Clone(suffix), bytes.Clone(value)}, nil
-	}), -1)
-	return err
+func compareUploadRoots(a, b *Upload) int {
+	return cmp.Or(strings.Compare(a.Root, b.Root), cmp.Compare(a.ID, b.ID))
 }
 
-// ScanUploads iterates over the active and interrupted uploads in order of ID. It does not see writes made after it starts.
+func (u *uploadTable) selectList(upload Upload) *[]*Upload {
+	if upload.Interrupted {
+		return &u.interrupted
+	}
+	return &u.active
+}
+
+func (r *reader) loadUploadRows() error {
+	r.uploadRows = uploadTable{}
+	for upload, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableUpload)), decodeUpload) {
+		if err != nil {
+			return err
+		}
+		list := r.uploadRows.selectList(upload)
+		*list = append(*list, &upload)
+	}
+	slices.SortFunc(r.uploadRows.active, compareUploadRoots)
+	slices.SortFunc(r.uploadRows.interrupted, compareUploadRoots)
+	return nil
+}
+
+// ScanUploads iterates over the active and interrupted uploads in order of ID. It does not see writes made after the call.
 func (r *reader) ScanUploads() Scan[Upload] {
+	return scanByID(r.uploadRows.active, r.uploadRows.interrupted)
+}
+
+// ScanActiveUploads is ScanUploads without the interrupted ones.
+func (r *reader) ScanActiveUploads() Scan[Upload] { return scanByID(r.uploadRows.active) }
+
+// scanUploadsWithin is ScanUploads for those whose root is at or below path.
+func (r *reader) scanUploadsWithin(path string) Scan[Upload] {
+	var selected []*Upload
+	for _, list := range [][]*Upload{r.uploadRows.active, r.uploadRows.interrupted} {
+		index, _ := slices.BinarySearchFunc(list, &Upload{Root: path}, compareUploadRoots)
+		for ; index < len(list) && strings.HasPrefix(list[index].Root, path); index++ {
+			if exnode.IsWithin(list[index].Root, path) {
+				selected = append(selected, list[index])
+			}
+		}
+	}
+	return scanByID(selected)
+}
+
+func scanByID(lists ...[]*Upload) Scan[Upload] {
+	uploads := slices.Concat(lists...)
+	slices.SortFunc(uploads, func(a, b *Upload) int { return cmp.Compare(a.ID, b.ID) })
 	return func(yield func(Upload, error) bool) {
-		for _, row := range r.uploadRows {
-			upload, err := decodeUpload(row.keySuffix, row.value)
-			if !yield(upload, rowstore.WrapError(err)) || err != nil {
+		for _, upload := range uploads {
+			if !yield(*upload, nil) {
 				return
 			}
 		}
@@ -36,20 +77,23 @@ func (r *reader) ScanUploads() Scan[Upload] {
 
 // replaceUploadRow stores record, or deletes the row if record is nil.
 func (t *transaction) replaceUploadRow(id UploadID, record *pb.UploadRecord) {
-	rowKey := encodeUploadKey(id)
-	var replacement []uploadRow
-	if record == nil {
-		t.deleteRow(rowKey)
-	} else {
-		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
-		t.writeErr = cmp.Or(t.writeErr, err)
-		t.setRow(rowKey, value)
-		replacement = []uploadRow{{rowKey[1:], value}}
-	}
-	start, found := slices.BinarySearchFunc(t.uploadRows, rowKey[1:], func(row uploadRow, suffix key) int { return bytes.Compare(row.keySuffix, suffix) })
-	end := start
+	previous, found, err := t.GetUpload(id)
+	t.writeErr = cmp.Or(t.writeErr, err)
 	if found {
-		end++
+		list := t.uploadRows.selectList(previous)
+		index, _ := slices.BinarySearchFunc(*list, &previous, compareUploadRoots)
+		*list = slices.Concat((*list)[:index], (*list)[index+1:])
 	}
-	t.uploadRows = slices.Concat(t.uploadRows[:start], replacement, t.uploadRows[end:])
+	if record == nil {
+		t.deleteRow(encodeUploadKey(id))
+		return
+	}
+	// The copy is decoded from the row, so that it equals what a restart loads.
+	value, encodeErr := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+	upload, decodeErr := decodeUpload(nil, value)
+	t.writeErr = cmp.Or(t.writeErr, encodeErr, decodeErr)
+	t.setRow(encodeUploadKey(id), value)
+	list := t.uploadRows.selectList(upload)
+	index, _ := slices.BinarySearchFunc(*list, &upload, compareUploadRoots)
+	*list = slices.Concat((*list)[:index], []*Upload{&upload}, (*list)[index:])
 }

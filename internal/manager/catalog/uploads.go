@@ -226,7 +226,7 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 	if !upload.IsResumable() {
 		return Upload{}, false, nil
 	}
-	for other, err := range t.ScanUploads() {
+	for other, err := range t.scanUploadsWithin(upload.Root) {
 		if err != nil || other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source) {
 			return other, err == nil, err
 		}
@@ -237,7 +237,7 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 // abandonEarlierStreams returns the space of the earlier attempts that upload replaces: that of an interrupted
 // one at once, and that of an active one if its client, which may have just been killed, stays silent.
 func (t *transaction) abandonEarlierStreams(upload Upload) error {
-	for other, err := range t.ScanUploads() {
+	for other, err := range t.scanUploadsWithin(upload.Root) {
 		if err == nil && other.isStream() && other.Owner == upload.Owner && other.Root == upload.Root {
 			other.IsRepeated = true
 			if other.Interrupted {
