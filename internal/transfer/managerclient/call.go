@@ -93,6 +93,7 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 	switch {
 	case err == nil:
 		current.failedAt.Store(nil)
+		current.answeredAt.Store(new(time.Now()))
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	case !isReply(err):

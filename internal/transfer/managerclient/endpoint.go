@@ -24,7 +24,8 @@ type endpoint struct {
 	transport http.RoundTripper
 
 	isAtClientSite bool
-	dialDuration   atomic.Int64 // of the last connection
+	dialDuration   atomic.Int64              // of the last connection
+	answeredAt     atomic.Pointer[time.Time] // of the last call that succeeded
 	failedAt       atomic.Pointer[time.Time]
 
 	lifetime   context.Context // of probes

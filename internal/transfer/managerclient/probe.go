@@ -101,9 +101,18 @@ func (p *probe) waitForResult(ctx context.Context, timeout time.Duration) readin
 	return p.result
 }
 
+func (e *endpoint) hasAnsweredWithin(duration time.Duration) bool {
+	answeredAt := e.answeredAt.Load()
+	return answeredAt != nil && time.Since(*answeredAt) < duration
+}
+
 // findSuccessor probes the manager with index, and returns the index of one that is clearly better.
-// It finds none if ctx ends or the first turns out ready. Load that slows all managers therefore moves no call.
+// It finds none if ctx ends or the first turns out ready or answers another call.
+// Load that slows all managers therefore moves no call.
 func (c *Client) findSuccessor(ctx context.Context, index, moveCount int) (successor int, isFound bool) {
+	if c.endpoints[index].hasAnsweredWithin(probeInterval / 2) {
+		return 0, false
+	}
 	own := c.endpoints[index].startProbe()
 	if own.waitForResult(ctx, probeTimeout/2) == ready {
 		return 0, false
@@ -128,6 +137,9 @@ func (c *Client) findSuccessor(ctx context.Context, index, moveCount int) (succe
 	}()
 	select {
 	case successor = <-successors:
+		if c.endpoints[index].hasAnsweredWithin(probeTimeout) {
+			return 0, false
+		}
 		if !own.isDone() {
 			c.endpoints[index].recordFailure()
 		}
