@@ -33,9 +33,10 @@ type Directory struct {
 	// any removal, and with a move or the removal of a tree, which a walk can miss.
 	version, lastRemoval, lastMove Revision
 	// maxPathLength is an upper bound of the length of the descendants' paths, less the directory's own.
-	maxPathLength int
-	summary       summary
-	directMarks   []UploadID // sorted; summary counts them too
+	maxPathLength   int
+	summary         summary
+	directMarks     []UploadID // sorted; summary counts them too
+	hasSpilledMarks bool       // summary.marks is incomplete; see markcounts.go
 
 	parent DirectoryID
 	name   string
@@ -50,7 +51,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 	record, err := rowstore.DecodeMessage[pb.DirectoryRecord](suffix, value)
 	directory := &Directory{
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
-		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()),
+		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
 	}
 	for _, upload := range record.GetDirectMarks() {
@@ -62,7 +63,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 	record := &pb.DirectoryRecord{
 		Version: uint64(d.version), LastRemoval: uint64(d.lastRemoval), LastMove: uint64(d.lastMove),
-		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(),
+		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(), HasSpilledMarks: d.hasSpilledMarks,
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName),
 	}
 	for _, upload := range d.directMarks {
@@ -103,6 +104,7 @@ type Tree struct {
 	// LastMove is the last revision after which a walk that began earlier may have missed an entry.
 	LastMove Revision
 
+	id        DirectoryID
 	directory *Directory
 }
 
@@ -113,7 +115,7 @@ func (r *reader) GetTree(entry Entry) (Tree, error) {
 		return Tree{}, err
 	}
 	return Tree{
-		Totals: directory.summary.sumTotals(), Version: max(directory.version, entry.Revision), directory: directory,
+		Totals: directory.summary.sumTotals(), Version: max(directory.version, entry.Revision), id: entry.Directory, directory: directory,
 		LastRemoval: max(directory.lastRemoval, entry.LinkRevision), LastMove: max(directory.lastMove, entry.LinkRevision),
 	}, nil
 }
@@ -248,11 +250,17 @@ func (t *transaction) flushDirectories() error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.changedDirectories)) {
-		if directory := t.changedDirectories[id]; directory == nil {
+		directory := t.changedDirectories[id]
+		if directory == nil {
 			t.deleteRow(encodeDirectoryKey(id))
-		} else {
-			t.setMessage(encodeDirectoryKey(id), directory.encodeRecord())
+			continue
 		}
+		if len(directory.summary.marks) > maxInlineMarkCounts && !t.predatesFormat(3) {
+			if err := t.spillMarkCounts(id); err != nil {
+				return err
+			}
+		}
+		t.setMessage(encodeDirectoryKey(id), directory.encodeRecord())
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (r *reader) CheckDirectories() error {
 			return err
 		}
 	}
-	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
+	for _, table := range []byte{tableEntry, tableDirectory, tableMark, tableMarkCount, tableTrash, tableTrashPath, tableFormat1Entry, tableFormat1LastMove} {
 		keys := rowstore.WithPrefix(newKey(table))
 		if table == tableDirectory {
 			keys = keys.StartAfter(encodeDirectoryKey(lastReservedDirectory))
@@ -55,6 +55,16 @@ func (r *reader) CheckDirectories() error {
 func (r *reader) checkDirectory(entry Entry, rowCounts map[byte]int) (*Directory, error) {
 	directory, err := r.getDirectory(entry.Directory)
 	if err != nil {
+		return nil, err
+	}
+	for _, err := range rowstore.ScanRange(&r.rows, rowstore.WithPrefix(encodeMarkCountPrefix(entry.Directory)), rowstore.DecodeKeySuffix) {
+		if err != nil {
+			return nil, err
+		}
+		rowCounts[tableMarkCount]++
+	}
+	directory = new(*directory)
+	if directory.summary, err = r.readWholeSummary(entry.Directory, directory); err != nil {
 		return nil, err
 	}
 	var expected summary

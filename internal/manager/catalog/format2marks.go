@@ -76,8 +76,12 @@ func (t *transaction) clearEarlierAttempts(completed Upload, root Entry) error {
 	if err != nil || !completed.IsResumable() {
 		return err
 	}
+	whole, err := t.readWholeSummary(root.Directory, directory)
+	if err != nil {
+		return err
+	}
 	sourceID := completed.encodeMark().GetSourceId()
-	for _, id := range slices.Sorted(maps.Keys(directory.summary.marks)) {
+	for _, id := range slices.Sorted(maps.Keys(whole.marks)) {
 		mark, err := t.getMark(id)
 		if err == nil && !mark.record.GetIsDeclared() && mark.State == pb.UploadState_UPLOAD_STATE_ENDED && mark.Owner == completed.Owner && bytes.Equal(mark.record.GetSourceId(), sourceID) {
 			err = t.clearMarksWithin(id, root.Path)

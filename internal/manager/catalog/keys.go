@@ -14,6 +14,7 @@ const (
 	tableTombstone    = 'F' // period, path of a directory that was moved or removed -> EntryRecord
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableMark         = 'M' // upload, directory -> MarkRecord
+	tableMarkCount    = 'K' // directory, upload -> number of marks in the directory's tree
 	tableMissing      = 'O' // upload, directory, declared name
 	tableEntry        = 'N' // parent directory, name, and "/" for a directory -> EntryRecord
 	tableDiscarded    = 'D' // first revision after a restore or recovery -> last revision that it kept

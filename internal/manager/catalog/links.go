@@ -1,5 +1,7 @@
 package catalog
 
+import "cmp"
+
 // These are the only functions that write entries. They keep the directories' summaries
 // up to date, check no permission, and fail only if the database does.
 
@@ -65,8 +67,12 @@ func (t *transaction) relinkEntry(entry, parent Entry, name string) (Entry, erro
 		if err != nil {
 			return Entry{}, err
 		}
-		t.getTreeChange(entry.parent).summary.add(directory.summary, -1)
-		t.getTreeChange(moved.parent).add(&treeChange{summary: directory.summary}, 1+len(name)+directory.maxPathLength)
+		whole, err := t.readWholeSummary(entry.Directory, directory)
+		if err != nil {
+			return Entry{}, err
+		}
+		t.getTreeChange(entry.parent).summary.add(whole, -1)
+		t.getTreeChange(moved.parent).add(&treeChange{summary: whole}, 1+len(name)+directory.maxPathLength)
 		directory.parent, directory.name, isEmpty = moved.parent, name, len(directory.summary.users) == 0
 		t.changedDirectories[entry.Directory] = directory
 		t.directoryLocations.Clear()
@@ -99,7 +105,8 @@ func (t *transaction) deleteEntry(entry Entry) error {
 		if err := t.clearAllDirectMarks(entry.Directory); err != nil {
 			return err
 		}
-		if err := t.passChangeToParent(entry.Directory); err != nil {
+		// The mark counts then sum to zero, so spilling them deletes any rows.
+		if err := cmp.Or(t.passChangeToParent(entry.Directory), t.spillMarkCounts(entry.Directory)); err != nil {
 			return err
 		}
 		t.changedDirectories[entry.Directory] = nil
@@ -124,7 +131,11 @@ func (t *transaction) recordRemoval(entry Entry, destination string) error {
 		if err != nil {
 			return err
 		}
-		removal.Version, removal.WasUnfinished = max(removal.Version, directory.version), len(directory.summary.marks) > 0
+		whole, err := t.readWholeSummary(entry.Directory, directory)
+		if err != nil {
+			return err
+		}
+		removal.Version, removal.WasUnfinished = max(removal.Version, directory.version), len(whole.marks) > 0
 	}
 	t.getTreeChange(entry.parent).hasRemoval = true
 	t.recordChange(Change{Kind: EntryRemoved, Path: entry.Path, Removal: removal})

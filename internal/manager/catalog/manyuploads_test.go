@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 func (s session) interruptUploads(count int) {
@@ -50,4 +52,26 @@ func BenchmarkPutBesideInterruptedUploads(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestMarksOfManyUploadsFollowTheirTree(t *testing.T) {
+	const uploadCount = 50
+	s := startSession(t)
+	s.interruptUploads(uploadCount)
+	require.NoError(t, s.abortUploads("/runs/interrupted-0"))
+	require.Len(t, s.listMarks("/"), uploadCount-1)
+
+	require.NoError(t, s.moveTree("/runs", "/archive"))
+	require.Len(t, s.listMarks("/archive"), uploadCount-1)
+	require.Len(t, s.listMarks("/"), uploadCount-1)
+	checkInvariants(t, s.GetView())
+
+	require.NoError(t, s.purgeTree("/archive"))
+	require.Empty(t, s.listMarks("/"))
+	for range 5 { // the final check of invariants finds any row that outlives its directory
+		require.NoError(t, s.propose(&pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}}))
+	}
+	hasEntries, err := s.GetView().HasPurgedEntries()
+	require.NoError(t, err)
+	require.False(t, hasEntries)
 }

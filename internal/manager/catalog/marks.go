@@ -49,7 +49,11 @@ func (r *reader) getMark(id UploadID) (Mark, error) {
 
 // ListMarks describes the uploads that have marks in a tree, in order of ID.
 func (r *reader) ListMarks(tree Tree) (marks []Mark, err error) {
-	for _, id := range slices.Sorted(maps.Keys(tree.directory.summary.marks)) {
+	whole, err := r.readWholeSummary(tree.id, tree.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(whole.marks)) {
 		mark, err := r.getMark(id)
 		if err != nil {
 			return nil, err

@@ -178,10 +178,10 @@ func (t *transaction) settleMarks() error {
 		id := queue[index]
 		record, err := t.editMark(id)
 		directory, directoryErr := t.getDirectory(id.directory)
-		if err := cmp.Or(err, directoryErr); err != nil {
+		markCount, countErr := t.countMarks(id.directory, id.upload)
+		if err := cmp.Or(err, directoryErr, countErr); err != nil {
 			return err
 		}
-		markCount := directory.summary.marks[id.upload]
 		if !record.GetIsClosed() || record.GetMissingCount() > 0 || markCount > 1+clearedBelow[id] {
 			continue
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -163,10 +164,14 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 	if err := cmp.Or(err, t.reviewMarks(root.parent)); err != nil {
 		return err
 	}
-	for upload, err := range t.ScanUploads() {
+	whole, err := t.readWholeSummary(root.Directory, directory)
+	if err != nil {
+		return err
+	}
+	for upload, err := range t.scanUploadsWithin(root.Path, slices.Collect(maps.Keys(whole.marks))...) {
 		isAffected := false
 		if err == nil && upload.isTree() {
-			isAffected = directory.summary.marks[upload.ID] > 0
+			isAffected = whole.marks[upload.ID] > 0
 			if !isAffected && exnode.IsWithin(upload.Root, root.Path) {
 				_, isAffected, err = t.GetEntry(upload.Root)
 			}

@@ -49,9 +49,16 @@ func (r *reader) ScanUploads() Scan[Upload] {
 // ScanActiveUploads is ScanUploads without the interrupted ones.
 func (r *reader) ScanActiveUploads() Scan[Upload] { return scanByID(r.uploadRows.active) }
 
-// scanUploadsWithin is ScanUploads for those whose root is at or below path.
-func (r *reader) scanUploadsWithin(path string) Scan[Upload] {
+// scanUploadsWithin is ScanUploads for those whose root is at or below path, and those with one of extraIDs.
+func (r *reader) scanUploadsWithin(path string, extraIDs ...UploadID) Scan[Upload] {
 	var selected []*Upload
+	for _, id := range extraIDs {
+		if upload, found, err := r.GetUpload(id); err != nil {
+			return func(yield func(Upload, error) bool) { yield(upload, err) }
+		} else if found && !exnode.IsWithin(upload.Root, path) {
+			selected = append(selected, &upload)
+		}
+	}
 	for _, list := range [][]*Upload{r.uploadRows.active, r.uploadRows.interrupted} {
 		index, _ := slices.BinarySearchFunc(list, &Upload{Root: path}, compareUploadRoots)
 		for ; index < len(list) && strings.HasPrefix(list[index].Root, path); index++ {

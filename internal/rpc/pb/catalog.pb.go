@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2383,18 +2384,19 @@ func (x *EntryRecord) GetModePendingFrom() uint64 {
 }
 
 type DirectoryRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ParentId      uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	LastRemoval   uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
-	LastMove      uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
-	MaxPathLength uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	DirectMarks   []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
-	FirstSortName []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ParentId        uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Name            []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	LastRemoval     uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	LastMove        uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	MaxPathLength   uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
+	Summary         *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	DirectMarks     []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
+	FirstSortName   []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
+	HasSpilledMarks bool                   `protobuf:"varint,10,opt,name=has_spilled_marks,json=hasSpilledMarks,proto3" json:"has_spilled_marks,omitempty"` // the summary's mark counts add to rows of the table of mark counts
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryRecord) Reset() {
@@ -2488,6 +2490,13 @@ func (x *DirectoryRecord) GetFirstSortName() []byte {
 		return x.FirstSortName
 	}
 	return nil
+}
+
+func (x *DirectoryRecord) GetHasSpilledMarks() bool {
+	if x != nil {
+		return x.HasSpilledMarks
+	}
+	return false
 }
 
 // Summary is a sum over the descendants of a directory.
@@ -3741,7 +3750,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12!\n" +
 	"\fdirectory_id\x18\a \x01(\x04R\vdirectoryId\x12#\n" +
 	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\x12*\n" +
-	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xbe\x02\n" +
+	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xea\x02\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -3751,7 +3760,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fmax_path_length\x18\x06 \x01(\rR\rmaxPathLength\x12-\n" +
 	"\asummary\x18\a \x01(\v2\x13.depotfs.v1.SummaryR\asummary\x12!\n" +
 	"\fdirect_marks\x18\b \x03(\x04R\vdirectMarks\x12&\n" +
-	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\"\xb9\x03\n" +
+	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\x12*\n" +
+	"\x11has_spilled_marks\x18\n" +
+	" \x01(\bR\x0fhasSpilledMarks\"\xb9\x03\n" +
 	"\aSummary\x12.\n" +
 	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
