@@ -68,7 +68,7 @@ func (d Dialer) NewMultiplexedTransport(serverRole identity.Role) *http.Transpor
 	d.isMultiplexed = true
 	transport := d.NewTransport(serverRole)
 	transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, StrictMaxConcurrentRequests: true}
 	return transport
 }
 

@@ -13,9 +13,10 @@ import (
 
 const (
 	maxHeaderBytes = 16 << 10
-	// maxStreamCount exceeds what one caller has in flight, because a multiplexed transport opens no second connection.
-	maxStreamCount  = 4096
-	shutdownTimeout = time.Second
+	// A client's requests beyond maxManagerStreamCount wait at the client. A burst of
+	// thousands of handlers would delay the goroutines of consensus, which have no priority.
+	maxManagerStreamCount = 256
+	shutdownTimeout       = time.Second
 )
 
 // Server serves HTTP/1.1 and HTTP/2 to the members of a cluster. A client
@@ -36,6 +37,10 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return s.Credentials.Certificate(), nil
 	}
+	streamCount := maxConnectionCount
+	if s.Credentials.Identity.Role == identity.RoleManager {
+		streamCount = maxManagerStreamCount
+	}
 	guard := newOverloadGuard(s.Credentials.Identity.Role, s.Limits)
 	server := &http.Server{
 		Handler:           authenticateRequests(guard.guardRequests(s.Handler), s.Revocations),
@@ -43,7 +48,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: streamCount},
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	trackConnections(server)
