@@ -122,7 +122,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	}
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	m.watcher = &reachability.Watcher{
-		Directory: m.resolver.Directory, ListDepots: m.prober.ListDepots, LocalProber: m.prober, Logger: logger,
+		Directory: m.resolver.Directory, ListDepots: m.prober.ListDepots, LocalProber: m.prober, GetGroupStatus: m.node.Status, Logger: logger,
 		ListPeers: func() (peers []reachability.Peer) {
 			for _, member := range listPeers() {
 				peers = append(peers, reachability.NewPeer(peerClient, member))
@@ -133,7 +133,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	m.surveyManagers = func(ctx context.Context) []survey.Reply {
 		return survey.QueryManagers(ctx, peerClient, m.listManagerAddresses(), surveyTimeout)
 	}
-	m.referrer = &reachability.Referrer{ListBlockedSites: m.watcher.ListBlockedSites, SurveyManagers: m.surveyManagers}
+	m.referrer = &reachability.Referrer{ListBlockedSites: m.watcher.ListBlockedSites, SurveyManagers: m.surveyManagers, GetGroupStatus: m.node.Status}
 	m.access = &accessservice.Service{
 		Catalog: m.catalog, Group: m.node, Authority: config.Authority, Revocations: revocations, Logger: logger,
 	}

@@ -1,5 +1,10 @@
 package consensus
 
+import (
+	"slices"
+	"time"
+)
+
 const (
 	// Load comes in bursts, so a small delay announces one that is delayBurstFactor times as long. The timeout follows that
 	// up to loadedTimeoutTicks, which still lets a failed leader be replaced in seconds, and from there is twice the delay.
@@ -136,4 +141,13 @@ func (l *eventLoop) formsQuorum(condition func(*peer) bool) bool {
 		}
 	}
 	return true
+}
+
+func (l *eventLoop) measureDelay() time.Duration {
+	delays := []float64{0} // to this node
+	for _, peer := range l.peers {
+		delays = append(delays, peer.detector.delayTicks)
+	}
+	slices.Sort(delays)
+	return convertTicks(int(delays[len(delays)/2]))
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -17,7 +18,9 @@ type Status struct {
 	Term, CommitIndex, AppliedIndex uint64
 	// Recovering is true until the log holds everything that this member may have acknowledged before it started.
 	Recovering bool
-	Members    []MemberStatus
+	// Delay is the recent peak of what load adds to a round trip to the median peer. It is zero on an idle host and link.
+	Delay   time.Duration
+	Members []MemberStatus
 
 	liveSiteCount int
 }
@@ -128,6 +131,7 @@ func (l *eventLoop) publishStatus() {
 		CommitIndex:  basic.GetCommit(),
 		AppliedIndex: l.applied.GetIndex(),
 		Recovering:   l.isRecovering(),
+		Delay:        l.measureDelay(),
 		Members:      l.describeMembers(),
 	}
 	status.liveSiteCount = status.CountSites(func(member MemberStatus) bool { return member.Live })

@@ -5,6 +5,8 @@
 // directory cannot show the difference: heartbeats travel from depot to manager, and a
 // lease granted to any manager marks a depot online. So the managers send probes.
 // [Monitor] moves leadership by their results, and [Watcher] corrects the directory.
+//
+// Load also loses probes. So the more delay a manager measures, the less often it probes, and the longer a fault must last.
 package reachability
 
 import (
@@ -14,6 +16,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
@@ -30,6 +34,9 @@ const (
 	// unstable network, because each transfer cancels the copies in progress.
 	// Half of a short repair window replaces it, so that it cannot stop repair for a whole window.
 	minTransferInterval = time.Minute
+	// Rounds of probes are intervalDelayFactor times the measured delay apart, and a fault must last faultDelayFactor times that delay.
+	intervalDelayFactor = 10
+	faultDelayFactor    = 100
 )
 
 // Group is the consensus group. [consensus.Node] implements it.
@@ -51,13 +58,17 @@ type Monitor struct {
 
 // Run checks whenever this manager leads, until ctx ends.
 func (m Monitor) Run(ctx context.Context) {
-	for delay := time.Duration(0); wait.Sleep(ctx, max(delay, minCheckInterval)) == nil; {
+	for delay := time.Duration(0); wait.Sleep(ctx, max(delay, m.getCheckInterval())) == nil; {
 		successor, probeCount := m.findSuccessor(ctx)
 		delay = time.Duration(probeCount) * intervalPerProbe
 		if successor != "" && m.transferLeadership(ctx, successor) {
 			delay = min(minTransferInterval, m.Group.GetPolicy().RepairWindow/2)
 		}
 	}
+}
+
+func (m Monitor) getCheckInterval() time.Duration {
+	return max(minCheckInterval, min(intervalDelayFactor*m.Group.Status().Delay, m.Group.GetPolicy().RepairWindow/16))
 }
 
 // transferLeadership reports whether this manager has stopped leading.
@@ -69,7 +80,7 @@ func (m Monitor) transferLeadership(ctx context.Context, successor string) bool 
 
 // findSuccessor returns the name of the voter that should lead instead, or "",
 // and the number of distinct depots probed. A voter must win three comparisons in a row.
-// The first, on a sample, keeps dead depots from causing probes of every depot.
+// The first, on the part of a sample that this manager misses, keeps dead depots from causing probes of every depot.
 func (m Monitor) findSuccessor(ctx context.Context) (name string, probeCount int) {
 	status := m.Group.Status()
 	candidates := listCandidates(status)
@@ -78,17 +89,37 @@ func (m Monitor) findSuccessor(ctx context.Context) (name string, probeCount int
 	}
 	sample, all := buildRequests(m.ListDepots())
 	probeCount = len(sample.GetDepotNumbers())
-	managerSiteCount := status.CountSites(func(consensus.MemberStatus) bool { return true })
-	if measureReach(ctx, m.LocalProber, sample) == (reach{siteCount: probeCount, managerSiteCount: managerSiteCount, depotCount: probeCount}) {
+	missed, hasFault := m.findLastingFault(ctx, sample)
+	if !hasFault {
 		return "", probeCount
 	}
-	for _, request := range []*pb.ProbeDepotsRequest{sample, all, all} {
-		probeCount = len(request.GetDepotNumbers())
+	for _, request := range []*pb.ProbeDepotsRequest{missed, all, all} {
+		probeCount = max(probeCount, len(request.GetDepotNumbers()))
 		if candidates = m.selectBetterCandidates(ctx, candidates, request); len(candidates) == 0 {
 			return "", probeCount
 		}
 	}
 	return candidates[0].Name, probeCount
+}
+
+// findLastingFault repeats the probes that fail until load cannot explain that, and returns them.
+// It reports whether any remain, or this manager is still not connected with all the others.
+func (m Monitor) findLastingFault(ctx context.Context, sample *pb.ProbeDepotsRequest) (*pb.ProbeDepotsRequest, bool) {
+	missed, start := proto.CloneOf(sample), time.Now()
+	for {
+		response, _ := m.LocalProber.ProbeDepots(ctx, missed) // a failure leaves no answers
+		missed.DepotNumbers = slices.DeleteFunc(missed.GetDepotNumbers(), func(number uint32) bool { return slices.Contains(response.GetConnectedDepotNumbers(), number) })
+		status := m.Group.Status()
+		if len(missed.GetDepotNumbers()) == 0 && int(response.GetManagerSiteCount()) == status.CountSites(func(consensus.MemberStatus) bool { return true }) {
+			return nil, false
+		}
+		if time.Since(start) >= min(faultDelayFactor*status.Delay, m.Group.GetPolicy().RepairWindow/8) {
+			return missed, true
+		}
+		if wait.Sleep(ctx, m.getCheckInterval()) != nil {
+			return nil, false
+		}
+	}
 }
 
 // selectBetterCandidates has this manager and the candidates probe at the same
@@ -98,8 +129,11 @@ func (m Monitor) selectBetterCandidates(ctx context.Context, candidates []candid
 	var probes sync.WaitGroup
 	var own reach
 	probes.Go(func() { own = measureReach(ctx, m.LocalProber, request) })
+	// The local probes have no such limit: they take longer under load, and would all count as failed.
+	peerCtx, cancel := context.WithTimeout(ctx, computePeerTimeout(m.Group.Status().Delay))
+	defer cancel()
 	for index, other := range candidates {
-		probes.Go(func() { candidates[index].reach = measureReach(ctx, m.GetProber(other.Member), request) })
+		probes.Go(func() { candidates[index].reach = measureReach(peerCtx, m.GetProber(other.Member), request) })
 	}
 	_ = wait.Sleep(ctx, minCheckInterval) // no probe succeeds once ctx has ended
 	probes.Wait()
@@ -108,13 +142,11 @@ func (m Monitor) selectBetterCandidates(ctx context.Context, candidates []candid
 
 // measureReach returns zero if the manager does not answer.
 func measureReach(ctx context.Context, prober Prober, request *pb.ProbeDepotsRequest) reach {
-	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
-	defer cancel()
 	response, err := prober.ProbeDepots(ctx, request)
 	if err != nil {
 		return reach{}
 	}
-	return reach{siteCount: int(response.GetSiteCount()), managerSiteCount: int(response.GetManagerSiteCount()), depotCount: int(response.GetDepotCount())}
+	return reach{siteCount: int(response.GetSiteCount()), managerSiteCount: int(response.GetManagerSiteCount()), depotCount: len(response.GetConnectedDepotNumbers())}
 }
 
 // buildRequests returns the probes of one random depot at each site, and of every depot.

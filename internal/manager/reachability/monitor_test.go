@@ -29,6 +29,7 @@ const otherManager = testSiteCount * testDepotsPerSite
 type simulation struct {
 	isBlocked    func(manager string, depot uint32, elapsed time.Duration) bool
 	repairWindow time.Duration
+	delay        time.Duration
 	startedAt    time.Time
 
 	mutex      sync.Mutex
@@ -42,7 +43,13 @@ func runSimulation(t *testing.T, isBlocked func(manager string, depot uint32, el
 }
 
 func runSimulationWithWindow(t *testing.T, repairWindow time.Duration, isBlocked func(manager string, depot uint32, elapsed time.Duration) bool) *simulation {
-	s := &simulation{isBlocked: isBlocked, repairWindow: repairWindow, leaders: []string{"a"}}
+	return runMonitors(t, &simulation{isBlocked: isBlocked, repairWindow: repairWindow})
+}
+
+func getIdleStatus() consensus.Status { return consensus.Status{} }
+
+func runMonitors(t *testing.T, s *simulation) *simulation {
+	s.leaders = []string{"a"}
 	depots := make([]catalog.Depot, testSiteCount*testDepotsPerSite)
 	for index := range depots {
 		depots[index].Number, depots[index].Site = catalog.DepotNumber(index), exnode.Site(fmt.Sprint(index/testDepotsPerSite))
@@ -75,7 +82,7 @@ func (m simulatedManager) IsLeader() bool { return m.Status().Leader == m.name }
 func (m simulatedManager) Status() consensus.Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	status := consensus.Status{Leader: m.leaders[len(m.leaders)-1]}
+	status := consensus.Status{Leader: m.leaders[len(m.leaders)-1], Delay: m.delay}
 	for _, name := range []string{"d", "a", "b", "c"} {
 		status.Members = append(status.Members, consensus.MemberStatus{Member: consensus.Member{Name: name, Site: exnode.Site(name), Voter: name != "d"}, CaughtUp: true})
 	}
@@ -100,7 +107,7 @@ func (m simulatedManager) ProbeDepots(_ context.Context, request *pb.ProbeDepots
 		m.probeCount++
 		if !m.isBlocked(m.name, depot, time.Since(m.startedAt)) {
 			sites[depot/testDepotsPerSite] = true
-			response.DepotCount++
+			response.ConnectedDepotNumbers = append(response.ConnectedDepotNumbers, depot)
 		}
 	}
 	response.SiteCount, response.ManagerSiteCount = uint32(len(sites)), 4
@@ -154,6 +161,19 @@ func TestBriefFaultsCauseNoTransfer(t *testing.T) {
 	require.Equal(t, []string{"a"}, s.leaders)
 }
 
+func TestProbesThatLoadLosesCauseNoTransferAndNoMoreProbes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	runUnderLoad := func(blockedCount uint32) *simulation {
+		return runMonitors(t, &simulation{delay: time.Second, repairWindow: catalog.DefaultSettings.RepairWindow, isBlocked: func(manager string, depot uint32, _ time.Duration) bool {
+			return manager == "a" && depot != otherManager && (depot < blockedCount || random.IntN(3) == 0)
+		}})
+	}
+	idle, loaded := runSimulation(t, func(string, uint32, time.Duration) bool { return false }), runUnderLoad(0)
+	require.Equal(t, []string{"a"}, loaded.leaders)
+	require.Less(t, loaded.probeCount, idle.probeCount)
+	require.Equal(t, []string{"a", "b"}, runUnderLoad(testDepotsPerSite).leaders, "a blocked site is found under load too")
+}
+
 func TestUnstableNetworkCausesAtMostOneTransferAMinutePerVoter(t *testing.T) {
 	s := runSimulation(t, func(manager string, _ uint32, elapsed time.Duration) bool {
 		return manager != []string{"a", "b"}[elapsed/(8*time.Second)%2]
@@ -181,7 +201,7 @@ func TestServiceCountsTheDepotsThatAnswer(t *testing.T) {
 	c.Catalog.RegisterDepots(c.Depots[2].Depot)
 	c.Depots[3].Stop() // the directory still lists it as online
 	service := Service{
-		Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Directory: c.Resolver.Directory, GetGroupStatus: func() consensus.Status { return consensus.Status{} },
+		Catalog: c.Catalog.Catalog, Depots: c.DepotClient, Directory: c.Resolver.Directory, GetGroupStatus: getIdleStatus,
 	}
 	request := &pb.ProbeDepotsRequest{DepotNumbers: []uint32{0, 1, 2, 3, 99}}
 	c.WaitUntil("depots 1 and 2 answer in time", func() bool { return measureReach(t.Context(), service, request) == reach{siteCount: 1, depotCount: 2} })

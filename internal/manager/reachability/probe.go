@@ -24,6 +24,11 @@ import (
 // probeTimeout covers a new connection across the world, with one lost packet.
 const probeTimeout = 2 * time.Second
 
+// computePeerTimeout returns the time allowed for another manager's probes, given the measured delay.
+func computePeerTimeout(delay time.Duration) time.Duration {
+	return 2*probeTimeout + intervalDelayFactor*delay
+}
+
 // Prober counts the depots that one manager reaches. [Service] and [Peer] implement it.
 type Prober interface {
 	ProbeDepots(context.Context, *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error)
@@ -56,7 +61,7 @@ func (s Service) getDepotTable() *catalog.DepotTable {
 // ListDepots returns the registered depots.
 func (s Service) ListDepots() []catalog.Depot { return s.getDepotTable().List() }
 
-// ProbeDepots lists the depots that answer within probeTimeout, and counts those whose heartbeats also arrive.
+// ProbeDepots lists the depots that answer within probeTimeout, and those whose heartbeats also arrive.
 func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest) (*pb.ProbeDepotsResponse, error) {
 	ctx, cancel := s.Directory.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -84,7 +89,7 @@ func (s Service) ProbeDepots(ctx context.Context, request *pb.ProbeDepotsRequest
 		isSilent[depot.Site] = false
 		response.AnsweredDepotNumbers = append(response.AnsweredDepotNumbers, uint32(depot.Number))
 		if s.Directory.IsHeard(depot.ID) {
-			response.DepotCount++
+			response.ConnectedDepotNumbers = append(response.ConnectedDepotNumbers, uint32(depot.Number))
 			sites[depot.Site] = true
 		}
 	}

@@ -1,9 +1,11 @@
 package reachability
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,26 +15,33 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/survey"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
-const referralInterval = time.Second
+const (
+	referralInterval = time.Second
+	// maxReferralDelay leaves a waiting client half of its default timeout.
+	maxReferralDelay = 30 * time.Second
+)
 
 // Referrer sends clients to another manager while one connects to more sites than this one.
 // This one could not confirm or verify the replicas there, and would call them unreachable.
-// The manager that misses the fewest sites never refers anybody. Both functions are required.
+// The manager that misses the fewest sites never refers anybody. All functions are required.
 type Referrer struct {
 	ListBlockedSites func() (outbound, inbound []string)
 	SurveyManagers   func(context.Context) []survey.Reply
+	GetGroupStatus   func() consensus.Status
 
 	reason atomic.Pointer[string] // nil while this manager serves
 }
 
 // Run compares this manager with the others, whenever it misses a site, until ctx ends.
 func (r *Referrer) Run(ctx context.Context) {
+	blockedSince := map[string]time.Time{}
 	for wait.Sleep(ctx, referralInterval) == nil {
-		blockedSites, _ := r.ListBlockedSites()
+		blockedSites := r.listLastingBlocks(blockedSince)
 		var reason *string
 		if len(blockedSites) > 0 && slices.ContainsFunc(r.SurveyManagers(ctx), func(reply survey.Reply) bool {
 			status := reply.Status
@@ -43,6 +52,18 @@ func (r *Referrer) Run(ctx context.Context) {
 		}
 		r.reason.Store(reason)
 	}
+}
+
+// listLastingBlocks updates blockedSince, and returns the sites that have been blocked for longer than load explains.
+func (r *Referrer) listLastingBlocks(blockedSince map[string]time.Time) (lasting []string) {
+	sites, _ := r.ListBlockedSites()
+	maps.DeleteFunc(blockedSince, func(site string, _ time.Time) bool { return !slices.Contains(sites, site) })
+	for _, site := range sites {
+		if blockedSince[site] = cmp.Or(blockedSince[site], time.Now()); time.Since(blockedSince[site]) >= min(faultDelayFactor*r.GetGroupStatus().Delay, maxReferralDelay) {
+			lasting = append(lasting, site)
+		}
+	}
+	return lasting
 }
 
 // ReferClients answers "unavailable" in place of handler, except to a client that has found no other manager.

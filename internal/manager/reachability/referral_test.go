@@ -31,6 +31,7 @@ func TestClientsAreReferredOnlyToAServingManagerThatMissesFewerSites(t *testing.
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			referrer := Referrer{
+				GetGroupStatus:   getIdleStatus,
 				ListBlockedSites: func() (outbound, inbound []string) { return []string{"x"}, nil },
 				SurveyManagers:   func(context.Context) []survey.Reply { return []survey.Reply{{Status: test.peer}} },
 			}

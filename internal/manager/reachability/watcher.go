@@ -1,6 +1,7 @@
 package reachability
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -38,8 +40,9 @@ type Watcher struct {
 	ListDepots  func() []catalog.Depot
 	LocalProber Prober
 	// ListPeers returns the other managers.
-	ListPeers func() []Peer
-	Logger    *slog.Logger
+	ListPeers      func() []Peer
+	GetGroupStatus func() consensus.Status
+	Logger         *slog.Logger
 
 	mutex sync.Mutex
 	links map[exnode.DepotID]link
@@ -58,12 +61,13 @@ type link struct {
 // Run watches until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, runRound := range []func(context.Context){w.fetchHeartbeats, w.checkPorts} {
-		loops.Go(func() {
-			for wait.Sleep(ctx, watchInterval) == nil {
-				runRound(ctx)
-			}
-		})
+	loops.Go(func() {
+		for wait.Sleep(ctx, watchInterval) == nil {
+			w.fetchHeartbeats(ctx)
+		}
+	})
+	for wait.Sleep(ctx, max(watchInterval, intervalDelayFactor*w.GetGroupStatus().Delay)) == nil {
+		w.checkPorts(ctx)
 	}
 	loops.Wait()
 }
@@ -135,8 +139,12 @@ func (w *Watcher) checkPorts(ctx context.Context) {
 	numbers := slices.Collect(maps.Keys(due))
 	answered := w.probeLocally(ctx, numbers)
 	silent := slices.DeleteFunc(numbers, func(number uint32) bool { return slices.Contains(answered, number) })
-	if len(silent) > 0 {
-		for _, response := range askPeers(ctx, w.ListPeers(), 2*probeTimeout, Peer.ProbeDepots, &pb.ProbeDepotsRequest{DepotNumbers: silent}) {
+	if peers := w.ListPeers(); len(silent) > 0 && len(peers) > 0 {
+		responses := askPeers(ctx, peers, computePeerTimeout(w.GetGroupStatus().Delay), Peer.ProbeDepots, &pb.ProbeDepotsRequest{DepotNumbers: silent})
+		if len(answered) == 0 && cmp.Or(responses...) == nil {
+			return // this manager hears nobody, which says nothing about the depots
+		}
+		for _, response := range responses {
 			answered = append(answered, response.GetAnsweredDepotNumbers()...)
 		}
 	}

@@ -27,7 +27,8 @@ func newWatcher(c *audittest.Cluster, ownDirectory *directory.Directory) *Watche
 	}
 	own := peer
 	own.Directory = ownDirectory
-	return &Watcher{Directory: ownDirectory, ListDepots: own.ListDepots, LocalProber: own, ListPeers: func() []Peer { return []Peer{peer} }, Logger: c.Logger}
+	return &Watcher{
+		GetGroupStatus: getIdleStatus, Directory: ownDirectory, ListDepots: own.ListDepots, LocalProber: own, ListPeers: func() []Peer { return []Peer{peer} }, Logger: c.Logger}
 }
 
 func TestManagerThatGetsNoHeartbeatsUsesThoseOfItsPeer(t *testing.T) {

@@ -66,13 +66,13 @@ func (x *ProbeDepotsRequest) GetDepotNumbers() []uint32 {
 }
 
 type ProbeDepotsResponse struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	DepotCount           uint32                 `protobuf:"varint,1,opt,name=depot_count,json=depotCount,proto3" json:"depot_count,omitempty"`                                        // that answered, and whose heartbeats arrive
-	SiteCount            uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`                                           // of those depots
-	AnsweredDepotNumbers []uint32               `protobuf:"varint,3,rep,packed,name=answered_depot_numbers,json=answeredDepotNumbers,proto3" json:"answered_depot_numbers,omitempty"` // with or without heartbeats
-	ManagerSiteCount     uint32                 `protobuf:"varint,4,opt,name=manager_site_count,json=managerSiteCount,proto3" json:"manager_site_count,omitempty"`                    // with a manager that this one exchanges messages with, its own included
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	ConnectedDepotNumbers []uint32               `protobuf:"varint,1,rep,packed,name=connected_depot_numbers,json=connectedDepotNumbers,proto3" json:"connected_depot_numbers,omitempty"` // that answered, and whose heartbeats arrive
+	SiteCount             uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`                                              // of those depots
+	AnsweredDepotNumbers  []uint32               `protobuf:"varint,3,rep,packed,name=answered_depot_numbers,json=answeredDepotNumbers,proto3" json:"answered_depot_numbers,omitempty"`    // with or without heartbeats
+	ManagerSiteCount      uint32                 `protobuf:"varint,4,opt,name=manager_site_count,json=managerSiteCount,proto3" json:"manager_site_count,omitempty"`                       // with a manager that this one exchanges messages with, its own included
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProbeDepotsResponse) Reset() {
@@ -105,11 +105,11 @@ func (*ProbeDepotsResponse) Descriptor() ([]byte, []int) {
 	return file_depotfs_v1_reachability_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ProbeDepotsResponse) GetDepotCount() uint32 {
+func (x *ProbeDepotsResponse) GetConnectedDepotNumbers() []uint32 {
 	if x != nil {
-		return x.DepotCount
+		return x.ConnectedDepotNumbers
 	}
-	return 0
+	return nil
 }
 
 func (x *ProbeDepotsResponse) GetSiteCount() uint32 {
@@ -288,10 +288,9 @@ const file_depotfs_v1_reachability_proto_rawDesc = "" +
 	"\x1ddepotfs/v1/reachability.proto\x12\n" +
 	"depotfs.v1\x1a\x1adepotfs/v1/directory.proto\"9\n" +
 	"\x12ProbeDepotsRequest\x12#\n" +
-	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xb9\x01\n" +
-	"\x13ProbeDepotsResponse\x12\x1f\n" +
-	"\vdepot_count\x18\x01 \x01(\rR\n" +
-	"depotCount\x12\x1d\n" +
+	"\rdepot_numbers\x18\x01 \x03(\rR\fdepotNumbers\"\xd0\x01\n" +
+	"\x13ProbeDepotsResponse\x126\n" +
+	"\x17connected_depot_numbers\x18\x01 \x03(\rR\x15connectedDepotNumbers\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x02 \x01(\rR\tsiteCount\x124\n" +
 	"\x16answered_depot_numbers\x18\x03 \x03(\rR\x14answeredDepotNumbers\x12,\n" +
