@@ -11,11 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -178,4 +181,31 @@ func TestManagerWithADamagedFileIsRebuiltFromTheOthers(t *testing.T) {
 		waitForVoters(t, c, c.Managers())
 	}
 	require.Equal(t, linkCount, strings.Count(c.MustRun("ls", "--json", "/links").Stdout, "\n"), "every copy is a rebuilt one")
+}
+
+// An earlier release stored no digest, so only the other managers can show that its rows are incomplete.
+func TestCatalogThatDiffersFromTheMajoritysIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{})
+	putMarkerFile(c, "/file")
+	manager := c.Managers()[0]
+	c.AdminAt(manager.Site).MustRun("stat", "/file")
+	c.Stop(manager)
+	db, err := pebble.Open(filepath.Join(manager.DataDirectory(), "catalog"), &pebble.Options{})
+	require.NoError(t, err)
+	stateKey, depotIndexStart, depotIndexEnd := []byte("m"), []byte("i"), []byte("j")
+	value, closer, err := db.Get(stateKey)
+	require.NoError(t, err)
+	state := &pb.StateRecord{}
+	require.NoError(t, cmp.Or(proto.Unmarshal(value, state), closer.Close()))
+	state.RowDigest = nil
+	value, err = proto.Marshal(state)
+	require.NoError(t, cmp.Or(err, db.Set(stateKey, value, pebble.Sync), db.DeleteRange(depotIndexStart, depotIndexEnd, pebble.Sync), db.Close()))
+
+	c.Start(manager)
+	harness.WaitUntil(t, "the manager is rebuilt", func() bool { return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced") })
+	require.Contains(t, c.ReadLog(manager), "the catalog differs from that of")
+	for _, other := range c.Managers()[1:] {
+		require.NotContains(t, c.ReadLog(other), "damaged")
+	}
 }
