@@ -132,10 +132,31 @@ func (s *simulation) runScenario(scenario func(*simulation)) *simulation {
 		scenario(run)
 		run.reconnectAll()
 		run.startAll()
+		run.recoverFromStandby()
 		run.requireWrites()
 		run.requireReads()
 	}, "%v", run)
 	return run
+}
+
+// recoverFromStandby acts as the operator in the one case in which the group chooses an outage: a
+// quorum has lost its disks, and with them entries that only a standby has applied.
+func (s *simulation) recoverFromStandby() {
+	if !s.mayHaveLostQuorumDisks || len(s.nodes) == simulatedSiteCount {
+		return
+	}
+	s.runTicks(electionTicks) // spreads the newest membership
+	best := slices.MaxFunc(s.nodes, func(a, b *simulatedNode) int { return ComparePositions(a.process.applied.load(), b.process.applied.load()) })
+	for index, member := range best.process.Members() {
+		if member.Voter && ComparePositions(s.nodes[index].process.log.LastPosition(), best.process.applied.load()) >= 0 {
+			return
+		}
+	}
+	s.recordEvent("the group is rebuilt from %s", best.config.Self.Name)
+	require.NoError(s.t, best.disk.state.Sync())
+	s.stopProcess(best)
+	require.NoError(s.t, ForceNewGroup(best.getConfig(), 0))
+	s.startProcess(best)
 }
 
 func (s *simulation) String() string {
