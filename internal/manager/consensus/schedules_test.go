@@ -33,6 +33,10 @@ const (
 	faultRestart   faultKind = "restarts"
 	faultOldDisk   faultKind = "restarts with an old disk"
 	faultEmptyDisk faultKind = "restarts with an empty disk"
+
+	faultRemoval     faultKind = "is removed from the group"
+	faultBulkDelay   faultKind = "receives no entries"
+	faultBulkRelease faultKind = "and all others receive entries again"
 )
 
 var faultKinds = []faultKind{faultStop, faultPause, faultIsolation, faultRestart, faultOldDisk, faultEmptyDisk}
@@ -65,6 +69,17 @@ func (s *simulation) injectFault(fault scheduledFault) {
 		s.replaceDisk(node, node.oldDisk.cloneSynced())
 	case faultEmptyDisk:
 		s.replaceDisk(node, newTestDisk())
+	case faultRemoval:
+		node.isRemoved = true
+		for _, other := range s.listRunning() {
+			other.process.loop.requestMemberChange(memberChange{member: node.config.Self, remove: true})
+		}
+	case faultBulkDelay:
+		node.isBulkDelayed = true
+	case faultBulkRelease:
+		for _, other := range s.nodes {
+			other.isBulkDelayed = false
+		}
 	}
 	s.runTicks(fault.waitTicks)
 }
@@ -163,6 +178,26 @@ func TestEveryTimingOfTwoFaults(t *testing.T) {
 	}
 	for memberCount := 3; memberCount <= 6; memberCount++ {
 		runSchedules(t, memberCount, listFaults(memberCount, waits...), listFaults(memberCount, 2*electionTicks))
+	}
+}
+
+// Up to two voters hear of a change but lack its entries. Then up to two disks are lost, and up to two nodes are isolated.
+func TestEveryLossOfDisksDuringAChangeOfVoters(t *testing.T) {
+	t.Parallel()
+	release := []scheduledFault{{0, faultBulkRelease, 4 * electionTicks}}
+	for memberCount := 4; memberCount <= 5; memberCount++ {
+		listKind := func(kind faultKind, waits ...int) []scheduledFault {
+			return slices.DeleteFunc(listFaults(memberCount, waits...), func(fault scheduledFault) bool { return fault.kind != kind })
+		}
+		delays, losses, isolations := listKind(faultBulkDelay, electionTicks), listKind(faultEmptyDisk, 0), listKind(faultIsolation, 0)
+		runSchedules(t, memberCount, delays, delays, []scheduledFault{{0, faultRemoval, 4}, {1, faultRemoval, 8}}, losses, losses, isolations, isolations, release)
+		if memberCount == simulatedSiteCount+1 {
+			var returns []scheduledFault
+			for waitTicks := range 2 * electionTicks {
+				returns = append(returns, scheduledFault{0, faultStop, waitTicks})
+			}
+			runSchedules(t, memberCount, []scheduledFault{{0, faultStop, demotionWaitTicks}}, delays[1:], returns, losses[1:], losses[1:], isolations[:1], release)
+		}
 	}
 }
 

@@ -53,6 +53,9 @@ type simulatedNode struct {
 	links         []simulatedLink
 	isPaused      bool
 	hasLostDisk   bool // until the node has recovered
+	isRemoved     bool
+	// isBulkDelayed holds back the entries sent to the node, but not the heartbeats.
+	isBulkDelayed bool
 	syncTicks     int
 
 	writes []*simulatedWrite
@@ -146,9 +149,11 @@ func (s *simulation) recoverFromStandby() {
 		return
 	}
 	s.runTicks(electionTicks) // spreads the newest membership
-	best := slices.MaxFunc(s.nodes, func(a, b *simulatedNode) int { return ComparePositions(a.process.applied.load(), b.process.applied.load()) })
-	for index, member := range best.process.Members() {
-		if member.Voter && ComparePositions(s.nodes[index].process.log.LastPosition(), best.process.applied.load()) >= 0 {
+	best := slices.MaxFunc(s.nodes, func(a, b *simulatedNode) int {
+		return ComparePositions(a.process.applied.load(), b.process.applied.load())
+	})
+	for _, member := range best.process.Members() {
+		if member.Voter && ComparePositions(s.nodes[getNodeIndex(member)].process.log.LastPosition(), best.process.applied.load()) >= 0 {
 			return
 		}
 	}
@@ -170,6 +175,8 @@ func (s *simulation) String() string {
 func (s *simulation) recordEvent(format string, arguments ...any) {
 	s.events = append(s.events, fmt.Sprintf("tick %d: ", s.tick)+fmt.Sprintf(format, arguments...))
 }
+
+func getNodeIndex(member Member) int { return int(member.Name[0] - 'a') }
 
 func (n *simulatedNode) getConfig() Config {
 	config := n.config
@@ -272,7 +279,7 @@ func (s *simulation) runUntil(description string, condition func() bool) {
 func (s *simulation) requireReads() {
 	startTick := s.tick
 	s.runUntil("every running node serves reads", func() bool {
-		return !slices.ContainsFunc(s.listRunning(), func(node *simulatedNode) bool { return node.servedReadTick <= startTick })
+		return !slices.ContainsFunc(s.listRunning(), func(node *simulatedNode) bool { return !node.isRemoved && node.servedReadTick <= startTick })
 	})
 }
 
@@ -289,7 +296,7 @@ func (s *simulation) deliverEnvelopes() {
 			link := &source.links[index]
 			for class := range link.streams {
 				for len(link.streams[class]) > 0 {
-					next, isHeld := link.streams[class][0], link.isBlocked || destination.isPaused
+					next, isHeld := link.streams[class][0], link.isBlocked || destination.isPaused || (class == 1 && destination.isBulkDelayed)
 					if age := s.tick - next.sentTick; age <= link.delayTicks*(1+class) || (isHeld && age < streamExpiryTicks) {
 						break
 					}
@@ -313,7 +320,7 @@ func (s *simulation) collectOutput(node *simulatedNode) {
 		s.t.Fatalf("%v:\n%v", err, s)
 	}
 	for id, peer := range loop.peers {
-		link := &node.links[peer.member.Name[0]-'a']
+		link := &node.links[getNodeIndex(peer.member)]
 		for class, outbox := range []*outbox{&peer.control, &peer.bulk} {
 			for len(outbox.sender.Queue) > 0 {
 				envelope := <-outbox.sender.Queue
