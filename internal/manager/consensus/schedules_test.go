@@ -186,8 +186,11 @@ func TestEveryLossOfDisksDuringAChangeOfVoters(t *testing.T) {
 	t.Parallel()
 	release := []scheduledFault{{0, faultBulkRelease, 4 * electionTicks}}
 	for memberCount := 4; memberCount <= 5; memberCount++ {
-		listKind := func(kind faultKind, waits ...int) []scheduledFault {
-			return slices.DeleteFunc(listFaults(memberCount, waits...), func(fault scheduledFault) bool { return fault.kind != kind })
+		listKind := func(kind faultKind, waitTicks int) (faults []scheduledFault) {
+			for nodeIndex := range memberCount {
+				faults = append(faults, scheduledFault{nodeIndex, kind, waitTicks})
+			}
+			return faults
 		}
 		delays, losses, isolations := listKind(faultBulkDelay, electionTicks), listKind(faultEmptyDisk, 0), listKind(faultIsolation, 0)
 		runSchedules(t, memberCount, delays, delays, []scheduledFault{{0, faultRemoval, 4}, {1, faultRemoval, 8}}, losses, losses, isolations, isolations, release)
