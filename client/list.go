@@ -145,28 +145,6 @@ func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {
 	}
 }
 
-// Usage is the size of a tree, before replication.
-type Usage struct {
-	Files       int64 `json:"files"`
-	Directories int64 `json:"directories"`
-	Bytes       int64 `json:"bytes"`
-}
-
-// Usage returns the size of the file or tree at remotePath. A symlink counts as a file.
-func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
-	entry, err := c.statThroughSymlinks(ctx, remotePath, c.Stat)
-	switch {
-	case err != nil:
-		return Usage{}, err
-	case entry.Type != exnode.TypeDirectory:
-		return Usage{Files: 1, Bytes: entry.Size}, nil
-	case entry.Unreadable:
-		return Usage{}, classifyError(listing.NewUnreadableError(entry.File))
-	default:
-		return Usage{Files: entry.Tree.Files, Directories: entry.Tree.Directories, Bytes: entry.Tree.Bytes}, nil
-	}
-}
-
 // statThroughSymlinks calls stat with the path that remotePath resolves to. A path without symlinks costs no further request.
 func (c *Client) statThroughSymlinks(ctx context.Context, remotePath string, stat func(context.Context, string) (Entry, error)) (Entry, error) {
 	entry, err := stat(ctx, remotePath)

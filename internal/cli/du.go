@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -9,21 +10,37 @@ import (
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
+type usageReport struct {
+	pathReport
+	Owner string `json:"owner"`
+	client.Usage
+}
+
 func (a *app) newUsageCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "du [REMOTE]",
+		Use:     "du [-d DEPTH] [REMOTE]",
 		Short:   "Show the size of a tree, before replication",
-		Example: "  depotfs du /runs/42",
+		Example: "  depotfs du /runs/42\n  depotfs du -d 2 /",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
-			usage, err := c.Usage(ctx, getPathOrRoot(arguments))
-			if err != nil {
-				return err
-			}
-			return a.printResult(usage, "%s in %s and %s", terminal.FormatSize(usage.Bytes),
-				terminal.FormatCount(usage.Files, "file"), terminal.FormatCount(usage.Directories, "directory"))
-		}),
 	}
+	maxDepth := command.Flags().Uint16P("max-depth", "d", 0, "list each directory up to this many levels below REMOTE")
+	command.RunE = a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
+		usages, err := c.ListUsage(ctx, getPathOrRoot(arguments), int(*maxDepth))
+		if err != nil {
+			return err
+		}
+		if total := usages[0].Usage; !command.Flags().Changed("max-depth") {
+			return a.printResult(total, "%s in %s and %s", terminal.FormatSize(total.Bytes),
+				terminal.FormatCount(total.Files, "file"), terminal.FormatCount(total.Directories, "directory"))
+		}
+		reports := make([]usageReport, len(usages))
+		for index, usage := range usages {
+			reports[index] = usageReport{newPathReport(usage.Path), usage.Owner, usage.Usage}
+		}
+		return printRows(a, reports, []any{"SIZE", "FILES", "OWNER", "PATH"}, func(report usageReport) []any {
+			return []any{terminal.FormatSize(report.Bytes), report.Files, cmp.Or(report.Owner, "-"), report.Path}
+		})
+	})
 	acceptHumanReadableFlag(command)
 	return command
 }

@@ -86,8 +86,9 @@ func (p *page) addEntry(entry catalog.Entry, includeExtents bool) (file *pb.File
 	}
 	if !isReadable { // a gateway keeps digests of the bytes there
 		file.Attributes.Metadata, file.Attributes.SourceFingerprint = nil, nil
-	} else if entry.IsDirectory() {
-		file.Tree, err = p.describeTree(entry)
+	}
+	if entry.IsDirectory() {
+		file.Tree, err = p.describeTree(entry, isReadable)
 	}
 	return file, err
 }
@@ -122,15 +123,16 @@ func (p *page) requireFile(entry catalog.Entry) (catalog.File, error) {
 	return catalog.NewFile(entry, content), err
 }
 
-func (p *page) describeTree(directory catalog.Entry) (*pb.Tree, error) {
+// describeTree gives the totals even of a directory that the caller may not list, since those of its parent include them.
+func (p *page) describeTree(directory catalog.Entry, isReadable bool) (*pb.Tree, error) {
 	tree, err := p.view.GetTree(directory)
-	if err != nil {
-		return nil, err
+	message := &pb.Tree{Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes}
+	if err != nil || !isReadable {
+		return message, err
 	}
 	marks, err := p.view.ListMarks(tree)
-	return &pb.Tree{
-		Version: uint64(tree.Version), Files: tree.Files + tree.Symlinks, Directories: tree.Directories, Bytes: tree.Bytes, Unfinished: encodeMarks(marks),
-	}, err
+	message.Version, message.Unfinished = uint64(tree.Version), encodeMarks(marks)
+	return message, err
 }
 
 func encodeMarks(marks []catalog.Mark) (messages []*pb.UnfinishedMark) {

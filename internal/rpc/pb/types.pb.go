@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -922,7 +923,7 @@ type File struct {
 	// The caller may not read this file, or may not list this directory. The
 	// file then has no extents or checksums, and a listing omits the directory's descendants.
 	Unreadable bool       `protobuf:"varint,12,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory that the caller may list
+	Tree       *Tree      `protobuf:"bytes,13,opt,name=tree,proto3" json:"tree,omitempty"`           // set for a directory; if the caller may not list it, only the totals
 	Checksums  *Checksums `protobuf:"bytes,14,opt,name=checksums,proto3" json:"checksums,omitempty"` // those that have been stored; omitted from brief listings
 	// The last revision that saved this content or directory at path, or moved it there. A change
 	// of attributes, policy or replicas does not count. It is omitted from brief listings.

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/transfer/listing"
+)
+
+const maxConcurrentListings = 16
+
+// DirectoryUsage is the size of one directory's tree.
+type DirectoryUsage struct {
+	Usage
+	Path, Owner string
+	// Unreadable means that the caller may not list the directory, so none below it is named.
+	Unreadable bool
+}
+
+func newDirectoryUsage(entry Entry) DirectoryUsage {
+	usage := Usage{Files: entry.Tree.Files, Directories: entry.Tree.Directories, Bytes: entry.Tree.Bytes}
+	if entry.Type != exnode.TypeDirectory {
+		usage = Usage{Files: 1, Bytes: entry.Size}
+	}
+	return DirectoryUsage{Usage: usage, Path: entry.Path, Owner: entry.Owner, Unreadable: entry.Unreadable}
+}
+
+// Usage is the size of a tree, before replication.
+type Usage struct {
+	Files       int64 `json:"files"`
+	Directories int64 `json:"directories"`
+	Bytes       int64 `json:"bytes"`
+}
+
+// Usage returns the size of the file or tree at remotePath. A symlink counts as a file.
+func (c *Client) Usage(ctx context.Context, remotePath string) (Usage, error) {
+	usages, err := c.ListUsage(ctx, remotePath, 0)
+	if err != nil {
+		return Usage{}, err
+	}
+	return usages[0].Usage, nil
+}
+
+// ListUsage returns the usage of remotePath and of the directories up to maxDepth levels below it, each before its subdirectories.
+func (c *Client) ListUsage(ctx context.Context, remotePath string, maxDepth int) ([]DirectoryUsage, error) {
+	root, err := c.statThroughSymlinks(ctx, remotePath, c.Stat)
+	if err == nil && root.Unreadable && root.Type == exnode.TypeDirectory {
+		err = classifyError(listing.NewUnreadableError(root.File))
+	}
+	usages := []DirectoryUsage{newDirectoryUsage(root)}
+	for level := usages; maxDepth > 0 && len(level) > 0 && err == nil; maxDepth-- {
+		level, err = c.listSubdirectoryUsage(ctx, level)
+		usages = append(usages, level...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(usages, func(a, b DirectoryUsage) int {
+		return strings.Compare(exnode.DirectoryPrefix(a.Path), exnode.DirectoryPrefix(b.Path))
+	})
+	return usages, nil
+}
+
+func (c *Client) listSubdirectoryUsage(ctx context.Context, parents []DirectoryUsage) ([]DirectoryUsage, error) {
+	children := make([][]DirectoryUsage, len(parents))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentListings)
+	for index, parent := range parents {
+		if parent.Unreadable || parent.Directories == 0 {
+			continue
+		}
+		group.Go(func() error {
+			for entry, err := range c.List(ctx, parent.Path, ListOptions{Brief: true}) {
+				if err != nil && !errors.Is(err, ErrNotFound) { // a directory may be removed meanwhile
+					return err
+				}
+				if entry.Type == exnode.TypeDirectory {
+					children[index] = append(children[index], newDirectoryUsage(entry))
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(children...), err
+}
