@@ -13,8 +13,10 @@ type Account struct {
 	// Role is "user" or "admin".
 	Role string `json:"role"`
 	// Site is where the client runs.
-	Site   exnode.Site `json:"site"`
-	Groups []string    `json:"groups"`
+	Site exnode.Site `json:"site"`
+	// Device is the login that the client uses, which can be revoked by itself.
+	Device string   `json:"device"`
+	Groups []string `json:"groups"`
 	// UsedBytes and QuotaBytes are sizes before replication. A quota of zero is unlimited.
 	UsedBytes  int64 `json:"used_bytes"`
 	QuotaBytes int64 `json:"quota_bytes"`
@@ -28,7 +30,7 @@ func (c *Client) GetAccount(ctx context.Context) (Account, error) {
 	}
 	user := response.GetPrincipal()
 	return Account{
-		Name: user.GetName(), Role: user.GetRole(), Site: c.config.Site, Groups: append([]string{}, user.GetGroups()...),
+		Name: user.GetName(), Role: user.GetRole(), Site: c.config.Site, Device: c.dialer.Credentials.Identity.GetDeviceName(), Groups: append([]string{}, user.GetGroups()...),
 		UsedBytes: response.GetUsedBytes(), QuotaBytes: user.GetQuotaBytes(),
 	}, nil
 }

@@ -34,3 +34,10 @@ func TestLoadConfig(t *testing.T) {
 		require.ErrorContains(t, err, path)
 	}
 }
+
+func TestEndlessConfigurationAndCredentialsAreRefused(t *testing.T) {
+	_, err := client.LoadConfig("/dev/zero")
+	require.ErrorContains(t, err, "/dev/zero is larger")
+	_, err = client.New(client.Config{CredentialsFile: "/dev/zero"})
+	require.ErrorContains(t, err, "/dev/zero is larger")
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,13 +19,15 @@ type loginReport struct {
 	Name         string        `json:"name"`
 	Role         identity.Role `json:"role"`
 	Site         exnode.Site   `json:"site"`
+	Device       string        `json:"device"`
 	Expires      time.Time     `json:"expires"`
 	ClientConfig string        `json:"client_config"`
 }
 
 func (a *app) newLoginCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "login [TOKEN | -]",
+	var device string
+	command := &cobra.Command{
+		Use:   "login [--device NAME] [TOKEN | -]",
 		Short: "Join a cluster as a user, or renew a login",
 		Long: `Exchange a token from "depotfs user add" for a client configuration, valid for
 one year. "-" reads the token from standard input.
@@ -37,12 +40,19 @@ Other commands also do that, once a day.`,
 			if len(arguments) == 0 {
 				return a.renewLogin(command.Context())
 			}
-			return a.enrollUser(command.Context(), arguments[0])
+			return a.enrollUser(command.Context(), arguments[0], device)
 		},
 	}
+	command.Flags().StringVar(&device, "device", "", "name by which this login can be revoked (default: the host name)")
+	return command
 }
 
-func (a *app) enrollUser(ctx context.Context, tokenText string) error {
+func (a *app) enrollUser(ctx context.Context, tokenText, device string) error {
+	if device == "" {
+		device, _ = os.Hostname() // the managers replace a name that is empty or invalid
+	} else if err := identity.ValidateName(device); err != nil {
+		return newUsageError("--device: %v", err)
+	}
 	if tokenText == "-" {
 		input, err := io.ReadAll(io.LimitReader(a.stdin, maxTokenLength))
 		if err != nil {
@@ -58,7 +68,7 @@ func (a *app) enrollUser(ctx context.Context, tokenText string) error {
 	if err != nil {
 		return err
 	}
-	membership, err := access.Enroll(ctx, access.Enrollment{Token: token, ExpectedRoles: userRoles, Timeout: time.Duration(a.timeout)})
+	membership, err := access.Enroll(ctx, access.Enrollment{Token: token, ExpectedRoles: userRoles, Name: device, Timeout: time.Duration(a.timeout)})
 	if err != nil {
 		return err
 	}
@@ -82,6 +92,6 @@ func (a *app) renewLogin(ctx context.Context) error {
 
 func (a *app) printLogin(credentials *identity.Credentials, path string) error {
 	self, expiry := credentials.Identity, credentials.Certificate().Leaf.NotAfter
-	return a.printResult(loginReport{Name: self.Name, Role: self.Role, Site: self.Site, Expires: expiry, ClientConfig: path},
-		"Logged in as %s until %s; wrote %s", self, expiry.Format(time.DateOnly), path)
+	return a.printResult(loginReport{Name: self.Name, Role: self.Role, Site: self.Site, Device: self.GetDeviceName(), Expires: expiry, ClientConfig: path},
+		"Logged in as %s until %s, on device %s; wrote %s", self, expiry.Format(time.DateOnly), self.GetDeviceName(), path)
 }

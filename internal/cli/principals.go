@@ -35,8 +35,8 @@ type nameReport struct {
 }
 
 func (a *app) newUserCommand() *cobra.Command {
-	return newParentCommand("user", "Add, list and revoke users, and set their quotas",
-		a.newUserAddCommand(), a.newQuotaCommand(), a.newPrincipalListCommand("user", userRoles), a.newRevokeCommand("user", userRoles, "The user's files stay."))
+	return newParentCommand("user", "Add, list and revoke users and their devices, and set their quotas",
+		a.newUserAddCommand(), a.newQuotaCommand(), a.newPrincipalListCommand("user", userRoles), a.newDevicesCommand(), a.newUserRevokeCommand())
 }
 
 func (a *app) newNodeCommand() *cobra.Command {

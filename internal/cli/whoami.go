@@ -27,6 +27,7 @@ func (a *app) newWhoamiCommand() *cobra.Command {
 			table := terminal.NewTable(a.stdout, "Name:", account.Name)
 			table.AddRow("Role:", account.Role)
 			table.AddRow("Site:", account.Site)
+			table.AddRow("Device:", account.Device)
 			table.AddRow("Groups:", cmp.Or(strings.Join(account.Groups, ", "), "none"))
 			table.AddRow("Used:", terminal.FormatSize(account.UsedBytes))
 			table.AddRow("Quota:", formatQuota(account.QuotaBytes))

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,12 +14,13 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/suvela/depotfs/internal/base/atomicfile"
+	"github.com/suvela/depotfs/internal/base/smallfile"
 )
 
 // Read decodes a file into value. An unknown field is an error, so that a
 // misspelled setting is not silently ignored.
 func Read(path string, value any) error {
-	data, err := os.ReadFile(path)
+	data, err := smallfile.Read(path)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/manager/consensus"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -59,10 +60,14 @@ func (s *Service) useToken(ctx context.Context, request *pb.EnrollRequest) (iden
 	// Anonymous callers share one space of request IDs, so a result is replayed only for the same token and key.
 	requestID := sha256.Sum256(slices.Concat(secretHash, request.GetCertificate().GetPublicKey(), request.GetRequestId()))
 	result, err := s.Catalog.Propose(ctx, &pb.Command{RequestId: requestID[:], Operation: &pb.Command_Enroll{
-		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName()},
+		Enroll: &pb.EnrollCommand{SecretHash: secretHash, ExpectedRoles: request.GetExpectedRoles(), Name: request.GetName(), LoginTimeSeconds: clock.Wall().Unix()},
 	}})
 	principal := result.GetEnroll()
-	return identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}, err
+	subject := identity.Identity{Role: identity.Role(principal.GetRole()), Name: principal.GetName(), Site: exnode.Site(principal.GetSite())}
+	if devices := principal.GetDevices(); len(devices) > 0 {
+		subject.Device = devices[len(devices)-1].GetName()
+	}
+	return subject, err
 }
 
 // RenewCertificate issues a new certificate for the caller's own identity.
@@ -76,13 +81,7 @@ func (s *Service) RenewCertificate(ctx context.Context, request *pb.CertificateR
 	if err != nil {
 		return nil, err
 	}
-	defer view.Close()
-	switch principal, _, err := view.GetPrincipal(subject.Name); {
-	case err != nil:
-		return nil, err
-	case principal.GetRevoked():
-		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s is revoked", subject))
-	}
+	view.Close() // opening it has refused a revoked caller
 	return s.issueCertificate(subject, decoded)
 }
 

@@ -84,14 +84,19 @@ func (s *Service) ListPrincipals(ctx context.Context, _ *pb.ListPrincipalsReques
 		if err != nil {
 			return nil, err
 		}
+		principal.Devices = catalog.ListDevices(principal)
 		response.Entries = append(response.Entries, &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes})
 	}
 	return response, nil
 }
 
-// RevokePrincipal revokes every certificate of a user or node.
+// RevokePrincipal revokes every certificate of a user, a node or one device of a user.
 func (s *Service) RevokePrincipal(ctx context.Context, request *pb.RevokePrincipalRequest) (*pb.RevokePrincipalResponse, error) {
-	view, err := s.openViewAsAdmin(ctx) // also brings the member list up to date
+	isOwnDevice := request.GetDevice() != "" && request.GetName() == transport.GetPeer(ctx).Name
+	if err := transport.CheckRole(ctx, identity.RoleAdmin); err != nil && !isOwnDevice {
+		return nil, err
+	}
+	view, err := s.Catalog.OpenView(ctx) // also brings the member list up to date
 	if err != nil {
 		return nil, err
 	}
@@ -101,10 +106,10 @@ func (s *Service) RevokePrincipal(ctx context.Context, request *pb.RevokePrincip
 		return nil, connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf(`%s is a manager of the catalog; remove it first with "depotfs manager remove"`, request.GetName()))
 	}
-	if err := s.proposeAsAdmin(ctx, &pb.Command{Operation: &pb.Command_RevokePrincipal{RevokePrincipal: request}}); err != nil {
+	if _, err := s.Catalog.Propose(ctx, &pb.Command{Operation: &pb.Command_RevokePrincipal{RevokePrincipal: request}}); err != nil {
 		return nil, err
 	}
-	s.Logger.Info("principal revoked", "name", request.GetName(), "admin", transport.GetPeer(ctx).Name)
+	s.Logger.Info("principal revoked", "name", request.GetName(), "device", request.GetDevice(), "caller", transport.GetPeer(ctx).Name)
 	s.LoadRevocations()
 	return &pb.RevokePrincipalResponse{}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -45,6 +46,9 @@ func (s *Service) GetCaller(ctx context.Context, _ *pb.GetCallerRequest) (*pb.Li
 	principal, err := view.RequirePrincipal(caller.Name, string(caller.Role))
 	if err != nil {
 		return nil, err
+	}
+	if principal != nil {
+		principal.Devices = catalog.ListDevices(principal)
 	}
 	usedBytes, err := view.GetOwnerUsage(caller.Name)
 	return &pb.ListPrincipalsResponse_Entry{Principal: principal, UsedBytes: usedBytes}, err

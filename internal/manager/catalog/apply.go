@@ -19,7 +19,7 @@ const (
 
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
-	if err := t.checkNotRevoked(command.GetCaller().GetName()); err != nil {
+	if err := t.checkNotRevoked(command.GetCaller()); err != nil {
 		return nil, err
 	}
 	switch operation := command.GetOperation().(type) {

@@ -123,7 +123,7 @@ func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 		view.Close()
 		return nil, wrapUnavailable(err)
 	}
-	if err := view.checkNotRevoked(transport.GetPeer(ctx).Name); err != nil {
+	if err := view.checkNotRevoked(GetCaller(ctx)); err != nil {
 		view.Close()
 		return nil, err
 	}
@@ -147,5 +147,5 @@ func GetCaller(ctx context.Context) *pb.Caller {
 	if peer.Role == "" {
 		return nil
 	}
-	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin}
+	return &pb.Caller{Name: peer.Name, Admin: peer.Role == identity.RoleAdmin, Device: peer.Device}
 }

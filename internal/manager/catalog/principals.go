@@ -38,18 +38,21 @@ func (r *reader) ScanPrincipals() Scan[*pb.Principal] {
 
 // checkNotRevoked orders a caller's requests with their revocation. The check of each
 // certificate is not enough, because its manager may not have applied the revocation yet.
-func (r *reader) checkNotRevoked(name string) error {
-	if name == "" { // the manager's own work
+func (r *reader) checkNotRevoked(caller *pb.Caller) error {
+	if caller.GetName() == "" { // the manager's own work
 		return nil
 	}
-	principal, _, err := r.GetPrincipal(name)
-	if principal.GetRevoked() {
-		return reject(connect.CodePermissionDenied, "%s is revoked", name)
+	switch principal, _, err := r.GetPrincipal(caller.GetName()); {
+	case principal.GetRevoked():
+		return reject(connect.CodePermissionDenied, "%s is revoked", caller.GetName())
+	case findDevice(principal, caller.GetDevice()).GetRevoked():
+		return reject(connect.CodePermissionDenied, "this device of %s is revoked", caller.GetName())
+	default:
+		return err
 	}
-	return err
 }
 
-// ScanRevokedNames iterates over the names of the revoked principals.
+// ScanRevokedNames iterates over the names of the revoked principals and devices.
 func (r *reader) ScanRevokedNames() Scan[string] {
 	return rowstore.ScanRange(&r.rows, rowstore.WithPrefix(newKey(tableRevoked)), func(suffix, _ []byte) (string, error) { return string(suffix), nil })
 }
@@ -100,6 +103,9 @@ func (t *transaction) revokePrincipal(request *pb.RevokePrincipalRequest) error 
 	principal, err := t.RequirePrincipal(request.GetName(), request.GetExpectedRoles()...)
 	if err != nil {
 		return err
+	}
+	if request.GetDevice() != "" {
+		return t.revokeDevice(principal, request.GetDevice())
 	}
 	// With checkNotRevoked, this always leaves one admin, even if two revoke each other at once.
 	if principal.GetName() == t.caller.GetName() {

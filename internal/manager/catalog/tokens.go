@@ -61,7 +61,7 @@ func (t *transaction) createToken(request *pb.CreateTokenRequest) error {
 		}
 	}
 	expiry := t.time.Add(time.Duration(request.GetValidityNanos()))
-	t.setMessage(encodeTokenKey(request.GetSecretHash()), &pb.TokenRecord{Grant: grant, ExpiryNanos: int64(expiry), Creator: t.caller.GetName()})
+	t.setMessage(encodeTokenKey(request.GetSecretHash()), &pb.TokenRecord{Grant: grant, ExpiryNanos: int64(expiry), Creator: t.caller.GetName(), CreatorDevice: t.caller.GetDevice()})
 	return nil
 }
 
@@ -76,6 +76,8 @@ func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal,
 		return nil, err
 	case creator.GetRevoked():
 		return nil, reject(connect.CodeUnauthenticated, "the token was created by %s, who is revoked", creator.GetName())
+	case findDevice(creator, token.GetCreatorDevice()).GetRevoked():
+		return nil, reject(connect.CodeUnauthenticated, "the token was created on a device of %s that is revoked", creator.GetName())
 	case grant.GetUseCount() == 0:
 		return nil, reject(connect.CodeUnauthenticated, "the token has already been used")
 	case !slices.Contains(command.GetExpectedRoles(), grant.GetRole()):
@@ -84,6 +86,9 @@ func (t *transaction) enrollPrincipal(command *pb.EnrollCommand) (*pb.Principal,
 	principal, err := t.claimName(cmp.Or(grant.GetName(), command.GetName()), grant)
 	if err != nil {
 		return nil, err
+	}
+	if !identity.Role(grant.GetRole()).IsNode() && !t.predatesFormat(3) {
+		addDevice(principal, command)
 	}
 	grant.UseCount--
 	principal.Enrolled = true

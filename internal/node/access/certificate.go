@@ -31,6 +31,7 @@ type Enrollment struct {
 	// ExpectedRoles are the roles that the token may grant.
 	ExpectedRoles []identity.Role
 	// Name and Address (host:port) describe a node. A name in the token's grant takes precedence.
+	// For a user, Name is that of the device.
 	Name, Address string
 	SourceAddress netip.Addr
 	Timeout       time.Duration

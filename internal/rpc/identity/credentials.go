@@ -4,11 +4,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/smallfile"
 )
 
 // reloadMargin is how long before its expiry a certificate is replaced by a renewed one from its file.
@@ -25,7 +25,7 @@ type Credentials struct {
 
 // LoadCredentials reads a PEM bundle from a file.
 func LoadCredentials(path string) (*Credentials, error) {
-	bundle, err := os.ReadFile(path)
+	bundle, err := smallfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
 	}

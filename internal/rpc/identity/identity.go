@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -40,7 +41,18 @@ type Identity struct {
 	Role Role
 	Name string
 	Site exnode.Site
+	// Device tells a user's logins apart. It is empty for a node, and for InitialDevice.
+	Device string
 }
+
+// InitialDevice stands for a user's certificates that name no device: those of the first admin, and of earlier releases.
+const InitialDevice = "initial"
+
+// GetDeviceName returns the name under which a user's device is listed and revoked.
+func (i Identity) GetDeviceName() string { return cmp.Or(i.Device, InitialDevice) }
+
+// QualifyDevice returns the name of the device in [Revocations]. No user or node can have such a name.
+func (i Identity) QualifyDevice() string { return i.Name + "/" + i.GetDeviceName() }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
@@ -68,7 +80,7 @@ func (i Identity) Validate() error {
 func (i Identity) String() string { return fmt.Sprintf("%s %s at %s", i.Role, i.Name, i.Site) }
 
 func (i Identity) encodeSubject() pkix.Name {
-	return pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}}
+	return pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Locality: []string{string(i.Site)}, SerialNumber: i.Device}
 }
 
 // FromCertificate returns the identity in a certificate. It does not verify the signature.
@@ -77,5 +89,5 @@ func FromCertificate(certificate *x509.Certificate) (Identity, error) {
 	if len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
 		return Identity{}, fmt.Errorf("certificate subject %q has no role or no site", subject)
 	}
-	return Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0])}, nil
+	return Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName, Site: exnode.Site(subject.Locality[0]), Device: subject.SerialNumber}, nil
 }

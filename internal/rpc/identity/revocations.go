@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// Revocations is the set of revoked node and user names. A revoked name is
+// Revocations is the set of revoked nodes, users and devices. A revoked name is
 // never issued again, so the set only grows and a stale update is harmless.
 // The zero value is empty and safe for concurrent use.
 type Revocations struct {

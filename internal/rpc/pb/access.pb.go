@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -319,7 +320,7 @@ type EnrollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"` // a token for another role is refused and stays valid
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`                                        // ignored if the grant has a name
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`                                        // of a node, unless the grant has one; for a user, that of the device
 	Certificate   *CertificateRequest    `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	RequestId     []byte                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -512,6 +513,7 @@ type Principal struct {
 	Enrolled      bool                   `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`                       // false for a user who has not logged in
 	QuotaBytes    int64                  `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // before replication; zero means unlimited
 	Groups        []string               `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`                           // sorted
+	Devices       []*Device              `protobuf:"bytes,21,rep,name=devices,proto3" json:"devices,omitempty"`                         // of a user, in order of login
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,82 @@ func (x *Principal) GetGroups() []string {
 	return nil
 }
 
+func (x *Principal) GetDevices() []*Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+// Device is one login of a user, with all the certificates that renew it.
+type Device struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // unique for the user, and never used again
+	Site             string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	LoginTimeSeconds int64                  `protobuf:"varint,3,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"` // since 1970; zero if unknown
+	Revoked          bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Device) Reset() {
+	*x = Device{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Device) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Device) ProtoMessage() {}
+
+func (x *Device) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Device.ProtoReflect.Descriptor instead.
+func (*Device) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Device) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Device) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Device) GetLoginTimeSeconds() int64 {
+	if x != nil {
+		return x.LoginTimeSeconds
+	}
+	return 0
+}
+
+func (x *Device) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type ListPrincipalsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -603,7 +681,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +693,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +706,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
 }
 
 type ListPrincipalsResponse struct {
@@ -640,7 +718,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +730,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +743,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPrincipalsResponse) GetEntries() []*ListPrincipalsResponse_Entry {
@@ -679,13 +757,14 @@ type RevokePrincipalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"` // a principal of another role is not_found
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                                    // if set, revoke only this device, which its user may do too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokePrincipalRequest) Reset() {
 	*x = RevokePrincipalRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +776,7 @@ func (x *RevokePrincipalRequest) String() string {
 func (*RevokePrincipalRequest) ProtoMessage() {}
 
 func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +789,7 @@ func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalRequest.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokePrincipalRequest) GetName() string {
@@ -727,6 +806,13 @@ func (x *RevokePrincipalRequest) GetExpectedRoles() []string {
 	return nil
 }
 
+func (x *RevokePrincipalRequest) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
 type RevokePrincipalResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -735,7 +821,7 @@ type RevokePrincipalResponse struct {
 
 func (x *RevokePrincipalResponse) Reset() {
 	*x = RevokePrincipalResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +833,7 @@ func (x *RevokePrincipalResponse) String() string {
 func (*RevokePrincipalResponse) ProtoMessage() {}
 
 func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +846,7 @@ func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalResponse.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
 }
 
 type SetQuotaRequest struct {
@@ -774,7 +860,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +872,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +885,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetQuotaRequest) GetRequestId() []byte {
@@ -831,7 +917,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +929,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +942,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
 }
 
 // ChangeUserGroupRequest adds all the users to a group, or removes them all. A group exists while it has a member.
@@ -872,7 +958,7 @@ type ChangeUserGroupRequest struct {
 
 func (x *ChangeUserGroupRequest) Reset() {
 	*x = ChangeUserGroupRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +970,7 @@ func (x *ChangeUserGroupRequest) String() string {
 func (*ChangeUserGroupRequest) ProtoMessage() {}
 
 func (x *ChangeUserGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +983,7 @@ func (x *ChangeUserGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeUserGroupRequest.ProtoReflect.Descriptor instead.
 func (*ChangeUserGroupRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeUserGroupRequest) GetRequestId() []byte {
@@ -936,7 +1022,7 @@ type ChangeUserGroupResponse struct {
 
 func (x *ChangeUserGroupResponse) Reset() {
 	*x = ChangeUserGroupResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1034,7 @@ func (x *ChangeUserGroupResponse) String() string {
 func (*ChangeUserGroupResponse) ProtoMessage() {}
 
 func (x *ChangeUserGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1047,7 @@ func (x *ChangeUserGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeUserGroupResponse.ProtoReflect.Descriptor instead.
 func (*ChangeUserGroupResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
 }
 
 type ListUserGroupsRequest struct {
@@ -972,7 +1058,7 @@ type ListUserGroupsRequest struct {
 
 func (x *ListUserGroupsRequest) Reset() {
 	*x = ListUserGroupsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1070,7 @@ func (x *ListUserGroupsRequest) String() string {
 func (*ListUserGroupsRequest) ProtoMessage() {}
 
 func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1083,7 @@ func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
 }
 
 type ListUserGroupsResponse struct {
@@ -1009,7 +1095,7 @@ type ListUserGroupsResponse struct {
 
 func (x *ListUserGroupsResponse) Reset() {
 	*x = ListUserGroupsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1107,7 @@ func (x *ListUserGroupsResponse) String() string {
 func (*ListUserGroupsResponse) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1120,7 @@ func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListUserGroupsResponse) GetGroups() []*ListUserGroupsResponse_Group {
@@ -1052,7 +1138,7 @@ type GetCallerRequest struct {
 
 func (x *GetCallerRequest) Reset() {
 	*x = GetCallerRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1150,7 @@ func (x *GetCallerRequest) String() string {
 func (*GetCallerRequest) ProtoMessage() {}
 
 func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1163,7 @@ func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCallerRequest.ProtoReflect.Descriptor instead.
 func (*GetCallerRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
 }
 
 // TokenRecord is the catalog's record of a token.
@@ -1086,13 +1172,14 @@ type TokenRecord struct {
 	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	ExpiryNanos   int64                  `protobuf:"varint,2,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"` // catalog time
 	Creator       string                 `protobuf:"bytes,3,opt,name=creator,proto3" json:"creator,omitempty"`
+	CreatorDevice string                 `protobuf:"bytes,4,opt,name=creator_device,json=creatorDevice,proto3" json:"creator_device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1191,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1204,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TokenRecord) GetGrant() *Grant {
@@ -1141,19 +1228,27 @@ func (x *TokenRecord) GetCreator() string {
 	return ""
 }
 
+func (x *TokenRecord) GetCreatorDevice() string {
+	if x != nil {
+		return x.CreatorDevice
+	}
+	return ""
+}
+
 // EnrollCommand is the catalog command that uses a token.
 type EnrollCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	ExpectedRoles []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash       []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	ExpectedRoles    []string               `protobuf:"bytes,2,rep,name=expected_roles,json=expectedRoles,proto3" json:"expected_roles,omitempty"`
+	Name             string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	LoginTimeSeconds int64                  `protobuf:"varint,4,opt,name=login_time_seconds,json=loginTimeSeconds,proto3" json:"login_time_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EnrollCommand) Reset() {
 	*x = EnrollCommand{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1260,7 @@ func (x *EnrollCommand) String() string {
 func (*EnrollCommand) ProtoMessage() {}
 
 func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1273,7 @@ func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCommand.ProtoReflect.Descriptor instead.
 func (*EnrollCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EnrollCommand) GetSecretHash() []byte {
@@ -1202,6 +1297,13 @@ func (x *EnrollCommand) GetName() string {
 	return ""
 }
 
+func (x *EnrollCommand) GetLoginTimeSeconds() int64 {
+	if x != nil {
+		return x.LoginTimeSeconds
+	}
+	return 0
+}
+
 type ListPrincipalsResponse_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Principal     *Principal             `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
@@ -1212,7 +1314,7 @@ type ListPrincipalsResponse_Entry struct {
 
 func (x *ListPrincipalsResponse_Entry) Reset() {
 	*x = ListPrincipalsResponse_Entry{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1326,7 @@ func (x *ListPrincipalsResponse_Entry) String() string {
 func (*ListPrincipalsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1339,7 @@ func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ListPrincipalsResponse_Entry) GetPrincipal() *Principal {
@@ -1264,7 +1366,7 @@ type ListUserGroupsResponse_Group struct {
 
 func (x *ListUserGroupsResponse_Group) Reset() {
 	*x = ListUserGroupsResponse_Group{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1378,7 @@ func (x *ListUserGroupsResponse_Group) String() string {
 func (*ListUserGroupsResponse_Group) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1391,7 @@ func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse_Group.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse_Group) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ListUserGroupsResponse_Group) GetName() string {
@@ -1346,7 +1448,7 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"n\n" +
 	"\x13CreateTokenResponse\x127\n" +
 	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1e\n" +
-	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\"\xb6\x01\n" +
+	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\"\xe4\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1355,17 +1457,24 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\benrolled\x18\x05 \x01(\bR\benrolled\x12\x1f\n" +
 	"\vquota_bytes\x18\x06 \x01(\x03R\n" +
 	"quotaBytes\x12\x16\n" +
-	"\x06groups\x18\x14 \x03(\tR\x06groups\"\x17\n" +
+	"\x06groups\x18\x14 \x03(\tR\x06groups\x12,\n" +
+	"\adevices\x18\x15 \x03(\v2\x12.depotfs.v1.DeviceR\adevices\"x\n" +
+	"\x06Device\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
+	"\x12login_time_seconds\x18\x03 \x01(\x03R\x10loginTimeSeconds\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\"\x17\n" +
 	"\x15ListPrincipalsRequest\"\xb9\x01\n" +
 	"\x16ListPrincipalsResponse\x12B\n" +
 	"\aentries\x18\x01 \x03(\v2(.depotfs.v1.ListPrincipalsResponse.EntryR\aentries\x1a[\n" +
 	"\x05Entry\x123\n" +
 	"\tprincipal\x18\x01 \x01(\v2\x15.depotfs.v1.PrincipalR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\"S\n" +
+	"used_bytes\x18\x02 \x01(\x03R\tusedBytes\"k\n" +
 	"\x16RevokePrincipalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\"\x19\n" +
+	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x16\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\"\x19\n" +
 	"\x17RevokePrincipalResponse\"e\n" +
 	"\x0fSetQuotaRequest\x12\x1d\n" +
 	"\n" +
@@ -1387,16 +1496,18 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\"\x12\n" +
-	"\x10GetCallerRequest\"s\n" +
+	"\x10GetCallerRequest\"\x9a\x01\n" +
 	"\vTokenRecord\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12!\n" +
 	"\fexpiry_nanos\x18\x02 \x01(\x03R\vexpiryNanos\x12\x18\n" +
-	"\acreator\x18\x03 \x01(\tR\acreator\"k\n" +
+	"\acreator\x18\x03 \x01(\tR\acreator\x12%\n" +
+	"\x0ecreator_device\x18\x04 \x01(\tR\rcreatorDevice\"\x99\x01\n" +
 	"\rEnrollCommand\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name2W\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12,\n" +
+	"\x12login_time_seconds\x18\x04 \x01(\x03R\x10loginTimeSeconds2W\n" +
 	"\x11EnrollmentService\x12B\n" +
 	"\x06Enroll\x12\x19.depotfs.v1.EnrollRequest\x1a\x1d.depotfs.v1.IssuedCertificate2\xb8\x05\n" +
 	"\rAccessService\x12Q\n" +
@@ -1421,7 +1532,7 @@ func file_depotfs_v1_access_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_access_proto_rawDescData
 }
 
-var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_depotfs_v1_access_proto_goTypes = []any{
 	(*ManagerEndpoint)(nil),              // 0: depotfs.v1.ManagerEndpoint
 	(*JoinToken)(nil),                    // 1: depotfs.v1.JoinToken
@@ -1432,21 +1543,22 @@ var file_depotfs_v1_access_proto_goTypes = []any{
 	(*CreateTokenRequest)(nil),           // 6: depotfs.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),          // 7: depotfs.v1.CreateTokenResponse
 	(*Principal)(nil),                    // 8: depotfs.v1.Principal
-	(*ListPrincipalsRequest)(nil),        // 9: depotfs.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil),       // 10: depotfs.v1.ListPrincipalsResponse
-	(*RevokePrincipalRequest)(nil),       // 11: depotfs.v1.RevokePrincipalRequest
-	(*RevokePrincipalResponse)(nil),      // 12: depotfs.v1.RevokePrincipalResponse
-	(*SetQuotaRequest)(nil),              // 13: depotfs.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),             // 14: depotfs.v1.SetQuotaResponse
-	(*ChangeUserGroupRequest)(nil),       // 15: depotfs.v1.ChangeUserGroupRequest
-	(*ChangeUserGroupResponse)(nil),      // 16: depotfs.v1.ChangeUserGroupResponse
-	(*ListUserGroupsRequest)(nil),        // 17: depotfs.v1.ListUserGroupsRequest
-	(*ListUserGroupsResponse)(nil),       // 18: depotfs.v1.ListUserGroupsResponse
-	(*GetCallerRequest)(nil),             // 19: depotfs.v1.GetCallerRequest
-	(*TokenRecord)(nil),                  // 20: depotfs.v1.TokenRecord
-	(*EnrollCommand)(nil),                // 21: depotfs.v1.EnrollCommand
-	(*ListPrincipalsResponse_Entry)(nil), // 22: depotfs.v1.ListPrincipalsResponse.Entry
-	(*ListUserGroupsResponse_Group)(nil), // 23: depotfs.v1.ListUserGroupsResponse.Group
+	(*Device)(nil),                       // 9: depotfs.v1.Device
+	(*ListPrincipalsRequest)(nil),        // 10: depotfs.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),       // 11: depotfs.v1.ListPrincipalsResponse
+	(*RevokePrincipalRequest)(nil),       // 12: depotfs.v1.RevokePrincipalRequest
+	(*RevokePrincipalResponse)(nil),      // 13: depotfs.v1.RevokePrincipalResponse
+	(*SetQuotaRequest)(nil),              // 14: depotfs.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),             // 15: depotfs.v1.SetQuotaResponse
+	(*ChangeUserGroupRequest)(nil),       // 16: depotfs.v1.ChangeUserGroupRequest
+	(*ChangeUserGroupResponse)(nil),      // 17: depotfs.v1.ChangeUserGroupResponse
+	(*ListUserGroupsRequest)(nil),        // 18: depotfs.v1.ListUserGroupsRequest
+	(*ListUserGroupsResponse)(nil),       // 19: depotfs.v1.ListUserGroupsResponse
+	(*GetCallerRequest)(nil),             // 20: depotfs.v1.GetCallerRequest
+	(*TokenRecord)(nil),                  // 21: depotfs.v1.TokenRecord
+	(*EnrollCommand)(nil),                // 22: depotfs.v1.EnrollCommand
+	(*ListPrincipalsResponse_Entry)(nil), // 23: depotfs.v1.ListPrincipalsResponse.Entry
+	(*ListUserGroupsResponse_Group)(nil), // 24: depotfs.v1.ListUserGroupsResponse.Group
 }
 var file_depotfs_v1_access_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
@@ -1454,33 +1566,34 @@ var file_depotfs_v1_access_proto_depIdxs = []int32{
 	3,  // 2: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
 	2,  // 3: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
 	0,  // 4: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
-	22, // 5: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
-	23, // 6: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
-	2,  // 7: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
-	8,  // 8: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
-	5,  // 9: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
-	3,  // 10: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
-	6,  // 11: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
-	9,  // 12: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
-	11, // 13: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
-	13, // 14: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
-	15, // 15: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
-	17, // 16: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
-	19, // 17: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
-	4,  // 18: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
-	4,  // 19: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
-	7,  // 20: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
-	10, // 21: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
-	12, // 22: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
-	14, // 23: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
-	16, // 24: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
-	18, // 25: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
-	22, // 26: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 5: depotfs.v1.Principal.devices:type_name -> depotfs.v1.Device
+	23, // 6: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
+	24, // 7: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
+	2,  // 8: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
+	8,  // 9: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
+	5,  // 10: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
+	3,  // 11: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
+	6,  // 12: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
+	10, // 13: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
+	12, // 14: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
+	14, // 15: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
+	16, // 16: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
+	18, // 17: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
+	20, // 18: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
+	4,  // 19: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
+	4,  // 20: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
+	7,  // 21: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
+	11, // 22: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
+	13, // 23: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
+	15, // 24: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
+	17, // 25: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
+	19, // 26: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
+	23, // 27: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_access_proto_init() }
@@ -1494,7 +1607,7 @@ func file_depotfs_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_access_proto_rawDesc), len(file_depotfs_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
