@@ -54,7 +54,7 @@ type RepairStatus struct {
 	RepairableSiteLosses, RequiredSiteLosses int
 	RoomShortage                             string // why the stored data lacks room for repair; empty if it has room
 	AdmissibleBytes                          int64  // the largest upload that would be admitted at the default k
-	UploadRefusal                            string // why an upload of 1 MiB would be refused; empty if it would not
+	UploadRefusal                            string // why only small uploads would be admitted, if any; otherwise empty
 	Delays                                   []RepairDelay
 }
 

@@ -225,7 +225,7 @@ func addRepairRows(addRow func(label, format string, values ...any), repair clie
 		addRow("Room:", "enough to repair the loss of any %s", terminal.FormatCount(repair.RepairableSiteLosses, "site"))
 	}
 	if repair.UploadRefusal != "" {
-		addRow("Uploads:", "refused from 1 MiB: %s", repair.UploadRefusal)
+		addRow("Uploads:", "refused: %s", repair.UploadRefusal)
 	} else {
 		addRow("Uploads:", "up to %s more would be admitted", terminal.FormatSize(repair.AdmissibleBytes))
 	}

@@ -27,6 +27,8 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a repeated put after chmod":        testRepeatedPutOpensNothing,
 		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
+		"a lost device":                     testLostDevice,
+		"sizes by directory":                testUsageByDepth,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,
 	})
@@ -140,7 +142,7 @@ func testGroups(t *testing.T, f treesFixture) {
 	before := harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json"))
 	putText(f.omar, "/project/notes", "shared").RequireExitCode(0)
 	require.Regexp(t, `omar +flash .* notes`, f.mira.MustRun("ls", "-l", "/project").Stdout)
-	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
+	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Device: before.Device, Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
 	require.Equal(t, expected, harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json")))
 
 	logPath := t.TempDir() + "/log"
@@ -234,4 +236,56 @@ func testStatOfFileBeingOverwritten(_ *testing.T, f treesFixture) {
 	for !isDone.Load() {
 		f.omar.MustRun("stat", "/rewritten")
 	}
+}
+
+func testLostDevice(t *testing.T, f treesFixture) {
+	logIn := func(token string, expectedExitCode int) harness.User {
+		user := harness.NewUser(t, t.TempDir()+"/config.json")
+		user.Run("login", "--device", "laptop", token).RequireExitCode(expectedExitCode)
+		return user
+	}
+	invite := func(admin harness.User, arguments ...string) string {
+		return admin.MustRun(append([]string{"user", "add", "--site", "site-01"}, arguments...)...).Stdout
+	}
+	lost := logIn(invite(f.admin, "noor"), 0)
+	f.admin.MustRun("group", "add", "athena", "noor")
+	f.admin.MustRun("user", "quota", "noor", "1GB")
+	putText(lost, "/noor", "private").RequireExitCode(0)
+	lost.MustRun("chmod", "600", "/noor")
+	lost.MustRun("login") // a renewed certificate belongs to the same device
+	expected := harness.DecodeLastLine[client.Account](lost.MustRun("whoami", "--json"))
+
+	f.omar.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
+	lost.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
+	f.admin.Run("user", "revoke", "noor", "--device", "").RequireExitCode(3)
+	replacement := logIn(invite(f.admin, "noor"), 0)
+	replacement.MustRun("user", "revoke", "noor", "--device", "laptop")
+	require.Contains(t, lost.Run("cat", "/noor").RequireExitCode(1).Stderr, "revoked")
+	lost.Run("login").RequireExitCode(1)
+	require.Equal(t, "private", replacement.MustRun("cat", "/noor").Stdout)
+	expected.Device = "laptop-2"
+	require.Equal(t, expected, harness.DecodeLastLine[client.Account](replacement.MustRun("whoami", "--json")))
+	require.Regexp(t, `laptop .* revoked\nlaptop-2 .* active\n$`, f.admin.MustRun("user", "devices", "noor").Stdout)
+	require.Contains(t, f.admin.MustRun("user", "devices").Stdout, "initial")
+
+	token := invite(logIn(invite(f.admin, "deputy", "--admin"), 0), "guest")
+	f.admin.MustRun("user", "revoke", "deputy", "--device", "laptop")
+	logIn(token, 1)
+}
+
+func testUsageByDepth(t *testing.T, f treesFixture) {
+	for _, remotePath := range []string{"/sizes/open", "/sizes/private"} {
+		f.mira.MustRun("put", writeSmallTree(t, 2), remotePath)
+	}
+	f.mira.MustRun("chmod", "711", "/sizes/private")
+	type row struct {
+		Path  string
+		Bytes int64
+	}
+	listSizes := func(depth string) []row {
+		return harness.DecodeLines[row](f.omar.MustRun("du", "--json", "-d", depth, "/sizes"))
+	}
+	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/private", 20}}, listSizes("1"))
+	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 20}}, listSizes("9"))
+	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
 }

@@ -120,6 +120,22 @@ func TestUnequalSitesAdmitOnlyWhatCanBeRepaired(t *testing.T) {
 	f.loseSitesAndWaitForRepair("site-01", "site-02")
 }
 
+func TestNearlyFullPoolIsReportedAndOversizedPutDoesNotWait(t *testing.T) {
+	f := startSpaceFixture(t, 400, 400, 400, 400)
+	source := filepath.Join(t.TempDir(), "file")
+	harness.WriteRandomFile(t, source, 450*spaceUnit)
+	require.NotContains(t, f.Run("put", source, "/oversized", refusalTimeoutFlag).RequireExitCode(4).Stderr, "waiting")
+	require.NotContains(t, f.Run("doctor").Stdout, "uploads are refused")
+
+	require.NoError(t, os.Truncate(source, 340*spaceUnit))
+	f.MustRun("put", source, "/large")
+	require.Contains(t, f.Run("doctor").RequireExitCode(1).Stdout, "uploads are refused")
+	harness.WaitUntil(t, "the metrics show the remaining room", func() bool {
+		metrics := f.ScrapeMetrics(f.Managers()[0])
+		return metrics["depotfs_cluster_uploads_refused"] == 1 && metrics["depotfs_cluster_admissible_bytes"] > 1<<20
+	})
+}
+
 func TestConcurrentPutsShareOneLimit(t *testing.T) {
 	f := startSpaceFixture(t, 1000, 100, 100, 100)
 	var puts []*harness.Command

@@ -24,7 +24,8 @@ var (
 	lapsedLeases           = newDescription("cluster_lapsed_leases_total", "Replicas ever lost to an expired lease.")
 	catalogHeld            = newDescription("cluster_catalog_held", "1 while a restored or recovered catalog frees no space.")
 	roomShortage           = newDescription("cluster_repair_room_shortage", "1 while the stored data could not be repaired after the loss of k - 1 sites.")
-	uploadsRefused         = newDescription("cluster_uploads_refused", "1 while an upload of 1 MiB would be refused for lack of depot space or sites.")
+	uploadsRefused         = newDescription("cluster_uploads_refused", "1 while an upload of 1 GiB, or less in a small pool, would be refused for lack of depot space or sites.")
+	admissibleBytes        = newDescription("cluster_admissible_bytes", "Size of the largest upload that would be admitted at the default k.")
 	statusAge              = newDescription("cluster_status_age_seconds", "Age of the other depotfs_cluster metrics.")
 
 	siteDepots         = newDescription("site_depots", "Depots that have joined and are not draining.", "site")
@@ -104,6 +105,7 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 		indicator := map[bool]int64{true: 1}
 		sendGauge(catalogHeld, indicator[status.GetHeld()])
 		sendGauge(roomShortage, indicator[status.GetRepair().GetRoomShortage() != ""])
+		sendGauge(admissibleBytes, status.GetRepair().GetAdmissibleBytes())
 		sendGauge(uploadsRefused, indicator[status.GetRepair().GetUploadRefusal() != ""])
 		metrics <- prometheus.MustNewConstMetric(lapsedLeases, prometheus.CounterValue, float64(status.GetLapsedLeases()))
 		metrics <- prometheus.MustNewConstMetric(statusAge, prometheus.GaugeValue, time.Since(status.startedAt).Seconds())

@@ -1,13 +1,20 @@
 package maintenanceservice
 
 import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/reconcile"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// probeUploadBytes is the size of the upload whose refusal means that the pool refuses uploads.
-const probeUploadBytes = 1 << 20
+// A pool counts as full once it refuses an upload of maxProbeBytes, or if that is less, of a quarter of what it admits when empty.
+const (
+	minProbeBytes = 1 << 20
+	maxProbeBytes = 1 << 30
+)
 
 var delayReasons = [reconcile.DelayReasonCount]struct {
 	code        pb.RepairDelay_Reason
@@ -26,9 +33,13 @@ func (s *Service) describeRepair(view *catalog.View, survey reconcile.Survey) (*
 	}
 	policy, err := view.Settings().ResolvePolicy(nil)
 	repairable, required := pool.CountRepairableLosses()
+	probeBytes := min(max(pool.WithoutData().FindLargestUpload(policy)/4, minProbeBytes), maxProbeBytes)
 	status := &pb.RepairStatus{
 		RepairableSiteLosses: uint32(repairable), RequiredSiteLosses: uint32(required), RoomShortage: describeError(pool.CheckSites()),
-		AdmissibleBytes: pool.FindLargestUpload(policy), UploadRefusal: describeError(pool.CheckUpload(policy, probeUploadBytes)),
+		AdmissibleBytes: pool.FindLargestUpload(policy),
+	}
+	if err := pool.CheckUpload(policy, probeBytes); err != nil {
+		status.UploadRefusal = fmt.Sprintf("%v; the largest upload that fits has %s", err, humanize.IBytes(uint64(status.GetAdmissibleBytes())))
 	}
 	for reason, delay := range survey.Delays {
 		if known := delayReasons[reason]; delay.ExtentCount > 0 {

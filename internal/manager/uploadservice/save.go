@@ -3,10 +3,12 @@ package uploadservice
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -74,6 +76,24 @@ func checkRequestSize(request *pb.SaveFilesRequest) error {
 	}
 	if itemCount > maxRequestItems {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("request has %d files and extents, the limit is %d", itemCount, maxRequestItems))
+	}
+	return checkDirectoryCount(request.GetFiles())
+}
+
+// maxRequestDirectories bounds the rows that one request reads and writes above its files, however deep they are.
+const maxRequestDirectories = 1 << 14
+
+func checkDirectoryCount(updates []*pb.FileUpdate) error {
+	isCounted := map[string]bool{"": true}
+	for _, update := range updates {
+		for directory := string(update.GetPath()); ; isCounted[directory] = true {
+			if directory = directory[:max(0, strings.LastIndexByte(directory, '/'))]; isCounted[directory] || len(directory) > exnode.MaxPathLength {
+				break
+			}
+		}
+		if len(isCounted) > maxRequestDirectories {
+			return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request's paths pass through more than %d directories", maxRequestDirectories))
+		}
 	}
 	return nil
 }

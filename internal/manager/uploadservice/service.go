@@ -71,7 +71,7 @@ func (s *Service) OpenUpload(ctx context.Context, request *pb.OpenUploadRequest)
 	command := &pb.OpenUploadCommand{Request: request, ManagerSites: managerSites}
 	result, err := s.catalog.Propose(ctx, &pb.Command{RequestId: request.GetRequestId(), Space: directory.space, Operation: &pb.Command_OpenUpload{OpenUpload: command}})
 	if err != nil {
-		return nil, err
+		return nil, s.classifyRefusal(err, policy, request.GetRemainingBytes())
 	}
 	response := result.GetOpenUpload()
 	response.Depots = directory.depots
@@ -83,6 +83,11 @@ func (s *Service) UpdateUpload(ctx context.Context, request *pb.UpdateUploadRequ
 	directory := s.readDirectory()
 	command := &pb.UpdateUploadCommand{Request: request}
 	if _, err := s.catalog.Propose(ctx, &pb.Command{Space: directory.space, Operation: &pb.Command_UpdateUpload{UpdateUpload: command}}); err != nil {
+		view := s.catalog.OpenLocalView()
+		defer view.Close()
+		if upload, found, _ := view.GetUpload(catalog.UploadID(request.GetToken().GetId())); found {
+			err = s.classifyRefusal(err, upload.Policy, request.GetRemainingBytes())
+		}
 		return nil, err
 	}
 	return &pb.UpdateUploadResponse{Depots: directory.depots}, nil

@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -383,7 +384,7 @@ type RepairStatus struct {
 	RequiredSiteLosses   uint32         `protobuf:"varint,2,opt,name=required_site_losses,json=requiredSiteLosses,proto3" json:"required_site_losses,omitempty"`
 	RoomShortage         string         `protobuf:"bytes,3,opt,name=room_shortage,json=roomShortage,proto3" json:"room_shortage,omitempty"`           // why the stored data lacks room for repair; empty if it has room
 	AdmissibleBytes      int64          `protobuf:"varint,4,opt,name=admissible_bytes,json=admissibleBytes,proto3" json:"admissible_bytes,omitempty"` // the largest upload that would be admitted at the default k
-	UploadRefusal        string         `protobuf:"bytes,5,opt,name=upload_refusal,json=uploadRefusal,proto3" json:"upload_refusal,omitempty"`        // why an upload of 1 MiB would be refused; empty if it would not
+	UploadRefusal        string         `protobuf:"bytes,5,opt,name=upload_refusal,json=uploadRefusal,proto3" json:"upload_refusal,omitempty"`        // why only small uploads would be admitted, if any; otherwise empty
 	Delays               []*RepairDelay `protobuf:"bytes,6,rep,name=delays,proto3" json:"delays,omitempty"`                                           // of the extents below k that are not being copied
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

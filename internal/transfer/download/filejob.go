@@ -18,6 +18,10 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
+// maxMissingBytes is how much of a file may be missing before only the last block of each further extent is
+// read. The file cannot be delivered, and that block shows whether an extent is absent or has a false length.
+const maxMissingBytes = 1 << 30
+
 // fileJob writes extents of one content to one local file.
 type fileJob struct {
 	transfer     *treeDownload
@@ -35,9 +39,10 @@ type fileJob struct {
 	references atomic.Int64
 	onFinish   func(*fileJob)
 
-	mutex   sync.Mutex
-	err     error // the first failure other than a missing extent
-	missing missingSet
+	mutex        sync.Mutex
+	err          error // the first failure other than a missing extent
+	missing      missingSet
+	missingBytes atomic.Int64 // the total length of those extents
 }
 
 // newFileJob returns a job that the transfer waits for. The caller must release the planner's reference, as startPlanner does.
@@ -159,7 +164,11 @@ func (j *fileJob) planExtents(ctx context.Context, extents iter.Seq2[exnode.Exte
 }
 
 func (j *fileJob) queueExtent(extent exnode.Extent) {
-	for offset := extent.Offset; offset < extent.End() && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
+	firstOffset := extent.Offset
+	if j.missingBytes.Load() >= maxMissingBytes {
+		firstOffset += (extent.Length - 1) / exnode.BlockSize * exnode.BlockSize
+	}
+	for offset := firstOffset; offset < extent.End() && !j.isMissing(extent); offset += fetch.MaxRequestBytes {
 		j.references.Add(1)
 		j.transfer.batcher.addPiece(&piece{
 			Range:    fetch.Range{Content: j.node.Content, Extent: extent, Offset: offset, AvoidedSites: j.avoidedSites},
@@ -179,7 +188,11 @@ func (j *fileJob) finishPiece(fetched *fetch.Range) {
 		j.releaseReference(j.partial.Write(fetched.Offset, fetched.Buffer))
 	case errors.Is(fetched.Err, fetch.ErrMissing):
 		j.mutex.Lock()
-		j.missing[newMissingExtent(j.node.Path, fetched.Extent)] = fetched.Err
+		extent := newMissingExtent(j.node.Path, fetched.Extent)
+		if j.missing[extent] == nil {
+			j.missingBytes.Add(extent.Length)
+		}
+		j.missing[extent] = fetched.Err
 		j.mutex.Unlock()
 		j.releaseReference(nil)
 	default:

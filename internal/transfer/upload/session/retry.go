@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
 const (
@@ -23,7 +24,7 @@ func (c Cluster) RetryWhileRefused(ctx context.Context, onWait func(error), atte
 		err := attempt()
 		stall.recordAttempt(2 * maxRetryInterval)
 		switch {
-		case !isRefusal(err):
+		case !isRefusal(err) || transport.IsPermanentRefusal(err):
 			return err
 		case stall.elapsed >= c.Timeout:
 			return fmt.Errorf("upload refused after waiting %v: %w", c.Timeout, err)
