@@ -27,7 +27,6 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a repeated put after chmod":        testRepeatedPutOpensNothing,
 		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
-		"a lost device":                     testLostDevice,
 		"sizes by directory":                testUsageByDepth,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,

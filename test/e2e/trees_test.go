@@ -32,14 +32,15 @@ func runTreeTests(t *testing.T, tests map[string]func(*testing.T, treesFixture))
 
 func TestTreesChangeAtomicallyAndCanBeRestored(t *testing.T) {
 	runTreeTests(t, map[string]func(*testing.T, treesFixture){
-		"a refused move changes nothing":      testRefusedMoveChangesNothing,
-		"racing moves have one winner":        testRacingMoves,
-		"a lagging follower reports its loss": testLaggingFollower,
-		"a current follower outlives a move":  testCurrentFollowerOutlivesMove,
-		"a removed tree is restored":          testRestoreRemovedTree,
-		"an overwritten file is restored":     testRestoreOverwrittenFile,
-		"a small put into a large tree":       testSmallPutComparesEveryOneOfItsFiles,
-		"a purge and a dry run":               testPurgeAndDryRun,
+		"a refused move changes nothing":       testRefusedMoveChangesNothing,
+		"racing moves have one winner":         testRacingMoves,
+		"a lagging follower reports its loss":  testLaggingFollower,
+		"a current follower outlives a move":   testCurrentFollowerOutlivesMove,
+		"a removed tree is restored":           testRestoreRemovedTree,
+		"an overwritten file is restored":      testRestoreOverwrittenFile,
+		"a small put into a large tree":        testSmallPutComparesEveryOneOfItsFiles,
+		"a user's files outlast a lost device": testLostDevice,
+		"a purge and a dry run":                testPurgeAndDryRun,
 	})
 }
 

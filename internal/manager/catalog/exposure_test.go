@@ -402,3 +402,17 @@ func TestReportsNameNothingInADirectoryThatCannotBeListed(t *testing.T) {
 	require.Equal(t, "(/unlisted/secret/file, in the trash)", describeFor("alice"))
 	require.NotContains(t, describeFor("bob"), "secret")
 }
+
+func TestMissingPathsNameNothingInADirectoryThatCannotBeListed(t *testing.T) {
+	s := startSession(t)
+	s.mustSaveFile(catalogtest.NewFile("/unlisted/secret/file", 1))
+	s.mustSetMode("/unlisted", 0o711, "")
+	opened, err := s.OpenUpload(s.ctx, &pb.OpenUploadRequest{Root: []byte("/unlisted"), Kind: pb.UploadKind_UPLOAD_KIND_TREE, SendsDeclarations: true}, math.MaxInt32)
+	require.NoError(t, err)
+	s.SaveFiles(s.ctx, opened.GetToken(), &pb.FileUpdate{Path: []byte("/unlisted/secret"), Declaration: &pb.Declaration{Names: [][]byte{[]byte("next")}}})
+	for listedPath, expectedCount := range map[string]int{"/": 0, "/unlisted/secret": 1} {
+		paths, err := s.GetView().NewAccess(&pb.Caller{Name: "bob"}).ListMissingPaths(listedPath)
+		require.NoError(t, err)
+		require.Len(t, paths, expectedCount, listedPath)
+	}
+}

@@ -219,7 +219,9 @@ func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
 			} else if directory.path == "" || !exnode.IsWithin(directory.path, path) {
 				continue
 			}
-			if entry, found, _ := a.GetEntry(directory.path); !found || !a.MayRead(entry) {
+			if isVisible, err := a.MaySeePath(joinPath(directory.path, exnode.UnfinishedMarkerName), path); err != nil {
+				return nil, err
+			} else if !isVisible {
 				continue
 			}
 			names, _, err := Collect(a.reader.scanMissingNames(markID{mark.Upload, directory.id}), maxListedMissingPaths-len(paths))
