@@ -28,6 +28,7 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
 		"sizes by directory":                testUsageByDepth,
+		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
 		"groups":                            testGroups,
 		"chmod and chown":                   testChmodAndChown,
 	})
@@ -190,7 +191,7 @@ func testRepeatedPutOpensNothing(t *testing.T, f treesFixture) {
 	f.mira.MustRun("put", source, "/repeated")
 	f.mira.MustRun("chmod", "-R", "g+rwX,o=", "/repeated")
 	harness.WriteRandomFile(t, source+"/1/1", 20)
-	f.mira.MustRun("put", source, "/repeated")
+	require.Contains(t, f.mira.MustRun("put", source, "/repeated").Stderr, "chmod")
 	require.Regexp(t, `^(drwxrwx--- .*\n-rw-rw---- .*\n){2}$`, f.mira.MustRun("ls", "-lr", "/repeated").Stdout)
 	f.omar.Run("ls", "/repeated").RequireExitCode(1)
 }
@@ -287,4 +288,15 @@ func testUsageByDepth(t *testing.T, f treesFixture) {
 	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/private", 20}}, listSizes("1"))
 	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 20}}, listSizes("9"))
 	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
+}
+
+func testPrivateTreeOntoSharedDirectory(t *testing.T, f treesFixture) {
+	putText(f.omar, "/implicit/omar", "text").RequireExitCode(0)
+	source := writeSmallTree(t, 1)
+	harness.WriteRandomFile(t, source+"/top", 10)
+	require.NoError(t, os.Chmod(source, 0o700))
+	require.Contains(t, f.mira.MustRun("put", source, "/implicit").Stderr, "chmod")
+	for remotePath, expectedExitCode := range map[string]int{"/implicit/top": 1, "/implicit/0/0": 1, "/implicit/omar": 0} {
+		f.omar.Run("cat", remotePath).RequireExitCode(expectedExitCode)
+	}
 }

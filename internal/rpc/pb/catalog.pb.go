@@ -1008,6 +1008,7 @@ type Caller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"` // as in its certificate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1055,13 @@ func (x *Caller) GetAdmin() bool {
 		return x.Admin
 	}
 	return false
+}
+
+func (x *Caller) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 // AdvanceTimeCommand raises the catalog time, and expires what has become due.
@@ -3623,10 +3631,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
-	"\x05value\"2\n" +
+	"\x05value\"J\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05admin\x18\x02 \x01(\bR\x05admin\"(\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\"(\n" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
