@@ -11,11 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/base/platform/platformtest"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -134,34 +137,75 @@ func TestFloodOfEntriesIsRefusedBeforeManagersDisksFill(t *testing.T) {
 	requireMarkerFile(t, c, "/kept")
 }
 
-func TestManagerWithAFlippedBitIsRebuiltFromTheOthers(t *testing.T) {
+func TestManagerWithADamagedFileIsRebuiltFromTheOthers(t *testing.T) {
 	t.Parallel()
 	const linkCount = 300
-	c := harness.StartCluster(t, localcluster.Options{})
-	manager := c.Managers()[0]
+	c := harness.StartCluster(t, localcluster.Options{Sites: 4, Managers: 4})
 	c.MustRun("put", createSymlinks(t, "links", linkCount), "/links")
-	c.Stop(manager)
-	c.Start(manager) // which writes the catalog to a table
-	c.Stop(manager)
-	paths, err := filepath.Glob(filepath.Join(manager.DataDirectory(), "catalog", "*.sst"))
-	require.NoError(t, err)
-	readTable := func(path string) []byte {
+	readFile := func(path string) []byte {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		return content
 	}
-	path := slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(len(readTable(a)), len(readTable(b))) })
-	content := readTable(path)
-	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	c.Start(manager)
+	flipBit := func(path string, offset int) error {
+		content := readFile(path)
+		content[offset] ^= 1
+		return os.WriteFile(path, content, 0o600)
+	}
+	for index, damage := range []struct {
+		pattern string
+		apply   func(paths []string) error
+	}{
+		{"MANIFEST-*", func(paths []string) error { return flipBit(slices.Max(paths), len(readFile(slices.Max(paths)))-1) }},
+		{"marker.manifest.*", func(paths []string) error { return os.Remove(paths[0]) }},
+		{"MANIFEST-*", func(paths []string) error { return os.Remove(slices.Max(paths)) }},
+		{"*.sst", func(paths []string) error {
+			path := slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(len(readFile(a)), len(readFile(b))) })
+			return flipBit(path, len(readFile(path))/2)
+		}},
+	} {
+		manager := c.Managers()[index]
+		c.Stop(manager)
+		c.Start(manager) // which writes the catalog to a table
+		putMarkerFile(c, fmt.Sprint("/after-the-table-", index))
+		waitForVoters(t, c, c.Managers())
+		c.Stop(manager)
+		paths, err := filepath.Glob(filepath.Join(manager.DataDirectory(), "catalog", damage.pattern))
+		require.NoError(t, err)
+		require.NoError(t, damage.apply(paths))
+		c.Start(manager)
+		harness.WaitUntil(t, "the manager is rebuilt after damage to "+damage.pattern, func() bool {
+			require.Equal(t, linkCount, strings.Count(c.AdminAt(manager.Site).MustRun("ls", "--json", "/links").Stdout, "\n"))
+			return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced")
+		})
+		waitForVoters(t, c, c.Managers())
+	}
+	require.Equal(t, linkCount, strings.Count(c.MustRun("ls", "--json", "/links").Stdout, "\n"), "every copy is a rebuilt one")
+}
 
-	harness.WaitUntil(t, "the manager is rebuilt", func() bool {
-		require.Equal(t, linkCount, strings.Count(c.AdminAt(manager.Site).MustRun("ls", "--json", "/links").Stdout, "\n"))
-		return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced")
-	})
-	waitForVoters(t, c, c.Managers())
-	c.Wipe(c.Managers()[1:]...) // only the rebuilt copy is left
-	c.Start(c.Managers()[1:]...)
-	require.Equal(t, linkCount, strings.Count(c.MustRun("ls", "--json", "/links").Stdout, "\n"))
+// An earlier release stored no digest, so only the other managers can show that its rows are incomplete.
+func TestCatalogThatDiffersFromTheMajoritysIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Options{})
+	putMarkerFile(c, "/file")
+	manager := c.Managers()[0]
+	c.AdminAt(manager.Site).MustRun("stat", "/file")
+	c.Stop(manager)
+	db, err := pebble.Open(filepath.Join(manager.DataDirectory(), "catalog"), &pebble.Options{})
+	require.NoError(t, err)
+	stateKey, depotIndexStart, depotIndexEnd := []byte("m"), []byte("i"), []byte("j")
+	value, closer, err := db.Get(stateKey)
+	require.NoError(t, err)
+	state := &pb.StateRecord{}
+	require.NoError(t, cmp.Or(proto.Unmarshal(value, state), closer.Close()))
+	state.RowDigest = nil
+	value, err = proto.Marshal(state)
+	require.NoError(t, cmp.Or(err, db.Set(stateKey, value, pebble.Sync), db.DeleteRange(depotIndexStart, depotIndexEnd, pebble.Sync), db.Close()))
+
+	c.Start(manager)
+	harness.WaitUntil(t, "the manager is rebuilt", func() bool { return strings.Contains(c.ReadLog(manager), "the damaged catalog is replaced") })
+	require.Contains(t, c.ReadLog(manager), "the catalog differs from that of")
+	for _, other := range c.Managers()[1:] {
+		require.NotContains(t, c.ReadLog(other), "damaged")
+	}
 }

@@ -1,7 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"regexp"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,14 +17,20 @@ import (
 
 func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 	runTreeTests(t, map[string]func(*testing.T, treesFixture){
-		"private entries":               testPrivateEntries,
-		"another user's changes":        testOthersCannotChangeARun,
-		"an overwrite by a stream":      testStreamKeepsMode,
-		"a restore from a private tree": testRestoreKeepsAncestorPrivate,
-		"a put to a shared directory":   testPutKeepsSharedDirectoryOpen,
-		"the first user of a parent":    testFirstUserDoesNotControlSharedParent,
-		"groups":                        testGroups,
-		"chmod and chown":               testChmodAndChown,
+		"private entries":                   testPrivateEntries,
+		"another user's changes":            testOthersCannotChangeARun,
+		"an overwrite by a stream":          testStreamKeepsMode,
+		"a restore from a private tree":     testRestoreKeepsAncestorPrivate,
+		"a put to a shared directory":       testPutKeepsSharedDirectoryOpen,
+		"the first user of a parent":        testFirstUserDoesNotControlSharedParent,
+		"a move out of a private directory": testMoveKeepsEntryPrivate,
+		"a repeated put after chmod":        testRepeatedPutOpensNothing,
+		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
+		"a stat during overwrites":          testStatOfFileBeingOverwritten,
+		"sizes by directory":                testUsageByDepth,
+		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
+		"groups":                            testGroups,
+		"chmod and chown":                   testChmodAndChown,
 	})
 }
 
@@ -131,7 +142,7 @@ func testGroups(t *testing.T, f treesFixture) {
 	before := harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json"))
 	putText(f.omar, "/project/notes", "shared").RequireExitCode(0)
 	require.Regexp(t, `omar +flash .* notes`, f.mira.MustRun("ls", "-l", "/project").Stdout)
-	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
+	expected := client.Account{Name: "omar", Role: "user", Site: "site-01", Device: before.Device, Groups: []string{"flash"}, UsedBytes: before.UsedBytes + 6, QuotaBytes: 1e9}
 	require.Equal(t, expected, harness.DecodeLastLine[client.Account](f.omar.MustRun("whoami", "--json")))
 
 	logPath := t.TempDir() + "/log"
@@ -162,4 +173,130 @@ func testChmodAndChown(t *testing.T, f treesFixture) {
 	info, err := os.Stat(output + "/0")
 	require.NoError(t, err)
 	require.EqualValues(t, 0o755, info.Mode().Perm(), "a shared remote directory is not writable by every local user")
+}
+
+func testMoveKeepsEntryPrivate(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 3)
+	f.mira.MustRun("put", source, "/staging/run")
+	f.mira.MustRun("chmod", "700", "/staging")
+	require.Empty(t, f.mira.MustRun("mv", "/staging/run", "/staging/final").Stderr)
+	require.Contains(t, f.mira.MustRun("mv", "/staging/final", "/published").Stderr, "chmod")
+	f.omar.Run("cat", "/published/0/0").RequireExitCode(1)
+	f.mira.MustRun("chmod", "a+rX", "/published")
+	requireDownloadedContents(t, f.omar, "/published", source)
+}
+
+func testRepeatedPutOpensNothing(t *testing.T, f treesFixture) {
+	source := writeSmallTree(t, 2)
+	f.mira.MustRun("put", source, "/repeated")
+	f.mira.MustRun("chmod", "-R", "g+rwX,o=", "/repeated")
+	harness.WriteRandomFile(t, source+"/1/1", 20)
+	require.Contains(t, f.mira.MustRun("put", source, "/repeated").Stderr, "chmod")
+	require.Regexp(t, `^(drwxrwx--- .*\n-rw-rw---- .*\n){2}$`, f.mira.MustRun("ls", "-lr", "/repeated").Stdout)
+	f.omar.Run("ls", "/repeated").RequireExitCode(1)
+}
+
+func testRestoreOfTreeRemovedInParts(t *testing.T, f treesFixture) {
+	putText(f.mira, "/parts/run/earlier", "of another run").RequireExitCode(0)
+	f.mira.MustRun("rm", "/parts/run/earlier", "/parts/run")
+	source := writeSmallTree(t, 3)
+	require.NoError(t, errors.Join(os.Chmod(source+"/1", 0o700), os.Mkdir(source+"/empty", 0o750)))
+	f.mira.MustRun("put", source, "/parts/run")
+	listModes := func(root string) []string {
+		return regexp.MustCompile(`(?m)^\S+|\S+$`).FindAllString(f.mira.MustRun("ls", "-lr", root).Stdout, -1)
+	}
+	expectedModes := listModes("/parts/run")
+	for _, destination := range []string{"/parts/run", "/parts/elsewhere"} {
+		f.mira.MustRun("rm", "/parts/run/0/0", "/parts/run/1/1", "/parts/run/2/2", "/parts/run/0", "/parts/run/empty")
+		f.mira.MustRun("rm", "-r", "--purge", "/parts/run") // as a gateway does with the directories that it has emptied
+		f.omar.Run("trash", "restore", "/parts/run").RequireExitCode(3)
+		require.Contains(t, f.mira.MustRun("trash", "restore", "/parts/run", destination).Stderr, "2 more items")
+		requireDownloadedContents(t, f.mira, destination, source)
+		require.Equal(t, expectedModes, listModes(destination))
+	}
+
+	f.mira.MustRun("rm", "/parts/elsewhere/0/0", "/parts/elsewhere/2/2")
+	putText(f.mira, "/parts/elsewhere/0/0", "newer").RequireExitCode(0)
+	require.Contains(t, f.mira.Run("trash", "restore", "/parts/elsewhere").RequireExitCode(1).Stderr, "only 1 of the 2")
+	require.Equal(t, "newer", f.mira.MustRun("cat", "/parts/elsewhere/0/0").Stdout)
+	f.mira.MustRun("cat", "/parts/elsewhere/2/2")
+}
+
+func testStatOfFileBeingOverwritten(_ *testing.T, f treesFixture) {
+	putText(f.mira, "/rewritten", "first").RequireExitCode(0)
+	var isDone atomic.Bool
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		defer isDone.Store(true)
+		for index := range 25 {
+			putText(f.mira, "/rewritten", fmt.Sprint(index)).RequireExitCode(0)
+		}
+	})
+	for !isDone.Load() {
+		f.omar.MustRun("stat", "/rewritten")
+	}
+}
+
+func testLostDevice(t *testing.T, f treesFixture) {
+	logIn := func(token string, expectedExitCode int) harness.User {
+		user := harness.NewUser(t, t.TempDir()+"/config.json")
+		user.Run("login", "--device", "laptop", token).RequireExitCode(expectedExitCode)
+		return user
+	}
+	invite := func(admin harness.User, arguments ...string) string {
+		return admin.MustRun(append([]string{"user", "add", "--site", "site-01"}, arguments...)...).Stdout
+	}
+	lost := logIn(invite(f.admin, "noor"), 0)
+	f.admin.MustRun("group", "add", "athena", "noor")
+	f.admin.MustRun("user", "quota", "noor", "1GB")
+	putText(lost, "/noor", "private").RequireExitCode(0)
+	lost.MustRun("chmod", "600", "/noor")
+	lost.MustRun("login") // a renewed certificate belongs to the same device
+	expected := harness.DecodeLastLine[client.Account](lost.MustRun("whoami", "--json"))
+
+	f.omar.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
+	lost.Run("user", "revoke", "noor", "--device", "laptop").RequireExitCode(1)
+	f.admin.Run("user", "revoke", "noor", "--device", "").RequireExitCode(3)
+	replacement := logIn(invite(f.admin, "noor"), 0)
+	replacement.MustRun("user", "revoke", "noor", "--device", "laptop")
+	require.Contains(t, lost.Run("cat", "/noor").RequireExitCode(1).Stderr, "revoked")
+	lost.Run("login").RequireExitCode(1)
+	require.Equal(t, "private", replacement.MustRun("cat", "/noor").Stdout)
+	expected.Device = "laptop-2"
+	require.Equal(t, expected, harness.DecodeLastLine[client.Account](replacement.MustRun("whoami", "--json")))
+	require.Regexp(t, `laptop .* revoked\nlaptop-2 .* active\n$`, f.admin.MustRun("user", "devices", "noor").Stdout)
+	require.Contains(t, f.admin.MustRun("user", "devices").Stdout, "initial")
+
+	token := invite(logIn(invite(f.admin, "deputy", "--admin"), 0), "guest")
+	f.admin.MustRun("user", "revoke", "deputy", "--device", "laptop")
+	logIn(token, 1)
+}
+
+func testUsageByDepth(t *testing.T, f treesFixture) {
+	for _, remotePath := range []string{"/sizes/open", "/sizes/private"} {
+		f.mira.MustRun("put", writeSmallTree(t, 2), remotePath)
+	}
+	f.mira.MustRun("chmod", "711", "/sizes/private")
+	type row struct {
+		Path  string
+		Bytes int64
+	}
+	listSizes := func(depth string) []row {
+		return harness.DecodeLines[row](f.omar.MustRun("du", "--json", "-d", depth, "/sizes"))
+	}
+	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/private", 20}}, listSizes("1"))
+	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 20}}, listSizes("9"))
+	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
+}
+
+func testPrivateTreeOntoSharedDirectory(t *testing.T, f treesFixture) {
+	putText(f.omar, "/implicit/omar", "text").RequireExitCode(0)
+	source := writeSmallTree(t, 1)
+	harness.WriteRandomFile(t, source+"/top", 10)
+	require.NoError(t, os.Chmod(source, 0o700))
+	require.Contains(t, f.mira.MustRun("put", source, "/implicit").Stderr, "chmod")
+	for remotePath, expectedExitCode := range map[string]int{"/implicit/top": 1, "/implicit/0/0": 1, "/implicit/omar": 0} {
+		f.omar.Run("cat", remotePath).RequireExitCode(expectedExitCode)
+	}
 }

@@ -120,6 +120,22 @@ func TestUnequalSitesAdmitOnlyWhatCanBeRepaired(t *testing.T) {
 	f.loseSitesAndWaitForRepair("site-01", "site-02")
 }
 
+func TestNearlyFullPoolIsReportedAndOversizedPutDoesNotWait(t *testing.T) {
+	f := startSpaceFixture(t, 400, 400, 400, 400)
+	source := filepath.Join(t.TempDir(), "file")
+	harness.WriteRandomFile(t, source, 450*spaceUnit)
+	require.NotContains(t, f.Run("put", source, "/oversized", refusalTimeoutFlag).RequireExitCode(4).Stderr, "waiting")
+	require.NotContains(t, f.Run("doctor").Stdout, "uploads are refused")
+
+	require.NoError(t, os.Truncate(source, 340*spaceUnit))
+	f.MustRun("put", source, "/large")
+	require.Contains(t, f.Run("doctor").RequireExitCode(1).Stdout, "uploads are refused")
+	harness.WaitUntil(t, "the metrics show the remaining room", func() bool {
+		metrics := f.ScrapeMetrics(f.Managers()[0])
+		return metrics["depotfs_cluster_uploads_refused"] == 1 && metrics["depotfs_cluster_admissible_bytes"] > 1<<20
+	})
+}
+
 func TestConcurrentPutsShareOneLimit(t *testing.T) {
 	f := startSpaceFixture(t, 1000, 100, 100, 100)
 	var puts []*harness.Command
@@ -158,17 +174,14 @@ func TestSymlinksCountAgainstTheQuota(t *testing.T) {
 
 func TestTrashGivesWayOldestFirst(t *testing.T) {
 	f := startSpaceFixture(t, 100, 100, 100, 100)
-	putInTrash := func(remotePath string, fileCount int) {
-		f.preparePut(remotePath, fileCount).Run().RequireExitCode(0)
+	for _, remotePath := range []string{"/old", "/recent"} {
+		f.preparePut(remotePath, 45).Run().RequireExitCode(0)
 		f.MustRun("rm", "-r", remotePath)
 	}
-	putInTrash("/old", 80)
-	putInTrash("/recent", 20)
-	// Until its commit, a file counts as both stored and reserved. So /run must fit twice beside /recent.
-	f.preparePut("/run", 35).Run().RequireExitCode(0)
+	f.preparePut("/run", 50).Run().RequireExitCode(0)
 	require.NotContains(t, f.MustRun("trash", "ls").Stdout, "/old")
 	require.Contains(t, f.MustRun("trash", "ls").Stdout, "/recent")
-	f.preparePut("/more", 50).Run().RequireExitCode(0)
+	f.preparePut("/more", 25).Run().RequireExitCode(0)
 
 	f.loseSitesAndWaitForRepair("site-01")
 }

@@ -19,7 +19,7 @@ const (
 
 // executeCommand runs a command. An error other than a storage failure rejects it.
 func (t *transaction) executeCommand(command *pb.Command) (*pb.CommandResult, error) {
-	if err := t.checkNotRevoked(command.GetCaller().GetName()); err != nil {
+	if err := t.checkNotRevoked(command.GetCaller()); err != nil {
 		return nil, err
 	}
 	switch operation := command.GetOperation().(type) {
@@ -131,7 +131,7 @@ func (s *Store) applyEntry(entry consensus.Entry) (*pb.CommandResult, error) {
 	start := time.Now()
 	s.pacer.recordRequest(command.GetCaller().GetName(), start)
 	if isBulkCommand(command, len(entry.Command)) {
-		defer func() { s.pacer.recordBulkCommand(command, time.Since(start)) }()
+		defer func() { s.pacer.recordBulkCommand(command, len(entry.Command), time.Since(start)) }()
 	}
 	result, found, err := t.getResult(command)
 	if err != nil {

@@ -33,9 +33,10 @@ type Directory struct {
 	// any removal, and with a move or the removal of a tree, which a walk can miss.
 	version, lastRemoval, lastMove Revision
 	// maxPathLength is an upper bound of the length of the descendants' paths, less the directory's own.
-	maxPathLength int
-	summary       summary
-	directMarks   []UploadID // sorted; summary counts them too
+	maxPathLength   int
+	summary         summary
+	directMarks     []UploadID // sorted; summary counts them too
+	hasSpilledMarks bool       // summary.marks is incomplete; see markcounts.go
 
 	parent DirectoryID
 	name   string
@@ -50,7 +51,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 	record, err := rowstore.DecodeMessage[pb.DirectoryRecord](suffix, value)
 	directory := &Directory{
 		version: Revision(record.GetVersion()), lastRemoval: Revision(record.GetLastRemoval()), lastMove: Revision(record.GetLastMove()),
-		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()),
+		maxPathLength: int(record.GetMaxPathLength()), summary: decodeSummary(record.GetSummary()), hasSpilledMarks: record.GetHasSpilledMarks(),
 		parent: DirectoryID(record.GetParentId()), name: string(record.GetName()), firstSortName: string(record.GetFirstSortName()),
 	}
 	for _, upload := range record.GetDirectMarks() {
@@ -62,7 +63,7 @@ func decodeDirectory(suffix, value []byte) (*Directory, error) {
 func (d *Directory) encodeRecord() *pb.DirectoryRecord {
 	record := &pb.DirectoryRecord{
 		Version: uint64(d.version), LastRemoval: uint64(d.lastRemoval), LastMove: uint64(d.lastMove),
-		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(),
+		MaxPathLength: uint32(d.maxPathLength), Summary: d.summary.encode(), HasSpilledMarks: d.hasSpilledMarks,
 		ParentId: uint64(d.parent), Name: []byte(d.name), FirstSortName: []byte(d.firstSortName),
 	}
 	for _, upload := range d.directMarks {
@@ -103,6 +104,7 @@ type Tree struct {
 	// LastMove is the last revision after which a walk that began earlier may have missed an entry.
 	LastMove Revision
 
+	id        DirectoryID
 	directory *Directory
 }
 
@@ -113,9 +115,15 @@ func (r *reader) GetTree(entry Entry) (Tree, error) {
 		return Tree{}, err
 	}
 	return Tree{
-		Totals: directory.summary.sumTotals(), Version: max(directory.version, entry.Revision), directory: directory,
+		Totals: directory.summary.sumTotals(), Version: max(directory.version, entry.Revision), id: entry.Directory, directory: directory,
 		LastRemoval: max(directory.lastRemoval, entry.LinkRevision), LastMove: max(directory.lastMove, entry.LinkRevision),
 	}, nil
+}
+
+// directoryLocation is a result of getDirectoryPath.
+type directoryLocation struct {
+	top  DirectoryID
+	path string
 }
 
 // getDirectoryPath returns the parentless directory above a directory, and the path from there.
@@ -123,12 +131,20 @@ func (r *reader) getDirectoryPath(id DirectoryID) (top DirectoryID, path string,
 	if id <= lastReservedDirectory {
 		return id, rootPath, nil
 	}
+	if cached, isCached := r.directoryLocations.Load(id); isCached {
+		location := cached.(directoryLocation)
+		return location.top, location.path, nil
+	}
 	directory, err := r.getDirectory(id)
+	if err == nil {
+		top, path, err = r.getDirectoryPath(directory.parent)
+	}
 	if err != nil {
 		return 0, "", err
 	}
-	top, path, err = r.getDirectoryPath(directory.parent)
-	return top, joinPath(path, directory.name), err
+	path = joinPath(path, directory.name)
+	r.directoryLocations.Store(id, directoryLocation{top, path})
+	return top, path, nil
 }
 
 // treeChange is what a command has changed directly in one directory. It is added to
@@ -171,24 +187,46 @@ func (t *transaction) readDirectory(id DirectoryID) (*Directory, error) {
 	return t.getDirectory(id)
 }
 
-// propagateChanges applies the collected changes, one level at a time. What reaches
-// the root is charged to the users, and what reaches a hidden directory counts as free.
+// propagateChanges applies the collected changes to each affected directory once, after those of its subdirectories.
 func (t *transaction) propagateChanges() error {
-	for len(t.treeChanges) > 0 {
-		changes := t.treeChanges
-		t.treeChanges = map[DirectoryID]*treeChange{}
-		for id, change := range changes { // the sums and maxima do not depend on the order
-			directory, err := t.editDirectory(id)
+	var order []DirectoryID // each after its parent
+	isOrdered := map[DirectoryID]bool{0: true}
+	for id := range t.treeChanges { // the sums and maxima do not depend on the order of siblings
+		start := len(order)
+		for !isOrdered[id] {
+			directory, err := t.getDirectory(id)
 			if err != nil {
 				return err
 			}
-			directory.applyChange(change, t.revision)
-			if id > lastReservedDirectory {
-				t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
-			} else {
-				t.chargeSummary(change.summary, id == rootDirectory)
-			}
+			order, isOrdered[id], id = append(order, id), true, directory.parent
 		}
+		slices.Reverse(order[start:])
+	}
+	for _, id := range slices.Backward(order) {
+		if err := t.passChangeToParent(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passChangeToParent applies one directory's collected change. What reaches the
+// root is charged to the users, and what reaches a hidden directory counts as free.
+func (t *transaction) passChangeToParent(id DirectoryID) error {
+	change := t.treeChanges[id]
+	if change == nil {
+		return nil
+	}
+	directory, err := t.editDirectory(id)
+	if err != nil {
+		return err
+	}
+	delete(t.treeChanges, id)
+	directory.applyChange(change, t.revision)
+	if id > lastReservedDirectory {
+		t.getTreeChange(directory.parent).add(change, 1+len(directory.name)+change.maxPathLength)
+	} else {
+		t.chargeSummary(change.summary, id == rootDirectory)
 	}
 	return nil
 }
@@ -212,11 +250,17 @@ func (t *transaction) flushDirectories() error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.changedDirectories)) {
-		if directory := t.changedDirectories[id]; directory == nil {
+		directory := t.changedDirectories[id]
+		if directory == nil {
 			t.deleteRow(encodeDirectoryKey(id))
-		} else {
-			t.setMessage(encodeDirectoryKey(id), directory.encodeRecord())
+			continue
 		}
+		if len(directory.summary.marks) > maxInlineMarkCounts && !t.predatesFormat(3) {
+			if err := t.spillMarkCounts(id); err != nil {
+				return err
+			}
+		}
+		t.setMessage(encodeDirectoryKey(id), directory.encodeRecord())
 	}
 	return nil
 }

@@ -178,10 +178,10 @@ func (t *transaction) settleMarks() error {
 		id := queue[index]
 		record, err := t.editMark(id)
 		directory, directoryErr := t.getDirectory(id.directory)
-		if err := cmp.Or(err, directoryErr); err != nil {
+		markCount, countErr := t.countMarks(id.directory, id.upload)
+		if err := cmp.Or(err, directoryErr, countErr); err != nil {
 			return err
 		}
-		markCount := directory.summary.marks[id.upload]
 		if !record.GetIsClosed() || record.GetMissingCount() > 0 || markCount > 1+clearedBelow[id] {
 			continue
 		}
@@ -219,7 +219,9 @@ func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
 			} else if directory.path == "" || !exnode.IsWithin(directory.path, path) {
 				continue
 			}
-			if entry, found, _ := a.GetEntry(directory.path); !found || !a.MayRead(entry) {
+			if isVisible, err := a.MaySeePath(joinPath(directory.path, exnode.UnfinishedMarkerName), path); err != nil {
+				return nil, err
+			} else if !isVisible {
 				continue
 			}
 			names, _, err := Collect(a.reader.scanMissingNames(markID{mark.Upload, directory.id}), maxListedMissingPaths-len(paths))

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -163,15 +164,23 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 	if err := cmp.Or(err, t.reviewMarks(root.parent)); err != nil {
 		return err
 	}
-	for upload, err := range t.ScanUploads() {
+	whole, err := t.readWholeSummary(root.Directory, directory)
+	if err != nil {
+		return err
+	}
+	for upload, err := range t.scanUploadsWithin(root.Path, slices.Collect(maps.Keys(whole.marks))...) {
+		isAffected := false
 		if err == nil && upload.isTree() {
-			isAffected := directory.summary.marks[upload.ID] > 0
+			isAffected = whole.marks[upload.ID] > 0
 			if !isAffected && exnode.IsWithin(upload.Root, root.Path) {
 				_, isAffected, err = t.GetEntry(upload.Root)
 			}
 			if isAffected {
 				err = t.abortUpload(upload)
 			}
+		}
+		if err == nil && !isAffected && exnode.IsWithin(upload.Root, root.Path) {
+			err = t.recordFormerAncestors(upload)
 		}
 		if err != nil {
 			return err
@@ -183,8 +192,8 @@ func (t *transaction) abortUploadsInto(root Entry) error {
 // abandonUploads drops the caller's uploads at or below a path that is removed recursively, which returns their
 // space: an interrupted one at once, and an active one if its client, which may have just been killed, stays silent.
 func (t *transaction) abandonUploads(path string) (uploadCount int, err error) {
-	for upload, err := range t.ScanUploads() {
-		if err == nil && exnode.IsWithin(upload.Root, path) && t.mayModify(upload.Owner) {
+	for upload, err := range t.scanUploadsWithin(path) {
+		if err == nil && t.mayModify(upload.Owner) {
 			uploadCount++
 			upload.RootRemoved = true
 			if upload.Interrupted {

@@ -49,7 +49,7 @@ type Upload struct {
 	IsRepeated        bool // like RootRemoved, after another upload has replaced its stream or completed its tree
 	WriterSite        exnode.Site
 
-	ancestors []*pb.Ancestor // those of Root that existed when the upload was first opened
+	ancestors []*pb.Ancestor // the private directories that were above Root when one was moved or removed
 }
 
 // IsResumable reports whether another client can continue the upload.
@@ -195,9 +195,6 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	if t.isFormat1Command {
 		upload.OpenedAt = 0 // as on the managers that applied the command before they were upgraded
 	}
-	if upload.ancestors, err = t.readAncestors(upload.Root); err != nil {
-		return nil, err
-	}
 	previous, resumed, err := t.findResumableUpload(upload)
 	if resumed {
 		upload.ID, upload.OpenedAt, upload.ancestors = previous.ID, previous.OpenedAt, previous.ancestors
@@ -229,7 +226,7 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 	if !upload.IsResumable() {
 		return Upload{}, false, nil
 	}
-	for other, err := range t.ScanUploads() {
+	for other, err := range t.scanUploadsWithin(upload.Root) {
 		if err != nil || other.Owner == upload.Owner && other.Root == upload.Root && bytes.Equal(other.Source, upload.Source) {
 			return other, err == nil, err
 		}
@@ -240,7 +237,7 @@ func (t *transaction) findResumableUpload(upload Upload) (Upload, bool, error) {
 // abandonEarlierStreams returns the space of the earlier attempts that upload replaces: that of an interrupted
 // one at once, and that of an active one if its client, which may have just been killed, stays silent.
 func (t *transaction) abandonEarlierStreams(upload Upload) error {
-	for other, err := range t.ScanUploads() {
+	for other, err := range t.scanUploadsWithin(upload.Root) {
 		if err == nil && other.isStream() && other.Owner == upload.Owner && other.Root == upload.Root {
 			other.IsRepeated = true
 			if other.Interrupted {

@@ -1008,6 +1008,7 @@ type Caller struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"` // as in its certificate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1055,13 @@ func (x *Caller) GetAdmin() bool {
 		return x.Admin
 	}
 	return false
+}
+
+func (x *Caller) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 // AdvanceTimeCommand raises the catalog time, and expires what has become due.
@@ -1944,6 +1952,7 @@ type StateRecord struct {
 	IsMigrating     bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
 	MigrationCursor []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
 	Ledger          *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	RowDigest       []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"` // see rowstore.Digest; absent from the catalogs of earlier releases
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2072,6 +2081,13 @@ func (x *StateRecord) GetMigrationCursor() []byte {
 func (x *StateRecord) GetLedger() *Ledger {
 	if x != nil {
 		return x.Ledger
+	}
+	return nil
+}
+
+func (x *StateRecord) GetRowDigest() []byte {
+	if x != nil {
+		return x.RowDigest
 	}
 	return nil
 }
@@ -2375,18 +2391,19 @@ func (x *EntryRecord) GetModePendingFrom() uint64 {
 }
 
 type DirectoryRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ParentId      uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	LastRemoval   uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
-	LastMove      uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
-	MaxPathLength uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	DirectMarks   []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
-	FirstSortName []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ParentId        uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Name            []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	LastRemoval     uint64                 `protobuf:"varint,4,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	LastMove        uint64                 `protobuf:"varint,5,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	MaxPathLength   uint32                 `protobuf:"varint,6,opt,name=max_path_length,json=maxPathLength,proto3" json:"max_path_length,omitempty"`
+	Summary         *Summary               `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	DirectMarks     []uint64               `protobuf:"varint,8,rep,packed,name=direct_marks,json=directMarks,proto3" json:"direct_marks,omitempty"` // upload IDs
+	FirstSortName   []byte                 `protobuf:"bytes,9,opt,name=first_sort_name,json=firstSortName,proto3" json:"first_sort_name,omitempty"`
+	HasSpilledMarks bool                   `protobuf:"varint,10,opt,name=has_spilled_marks,json=hasSpilledMarks,proto3" json:"has_spilled_marks,omitempty"` // the summary's mark counts add to rows of the table of mark counts
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryRecord) Reset() {
@@ -2480,6 +2497,13 @@ func (x *DirectoryRecord) GetFirstSortName() []byte {
 		return x.FirstSortName
 	}
 	return nil
+}
+
+func (x *DirectoryRecord) GetHasSpilledMarks() bool {
+	if x != nil {
+		return x.HasSpilledMarks
+	}
+	return false
 }
 
 // Summary is a sum over the descendants of a directory.
@@ -2651,7 +2675,7 @@ type TrashRecord struct {
 	RemovalTime     int64                  `protobuf:"varint,4,opt,name=removal_time,json=removalTime,proto3" json:"removal_time,omitempty"`
 	Overwritten     bool                   `protobuf:"varint,5,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	PrivateAncestor []byte                 `protobuf:"bytes,6,opt,name=private_ancestor,json=privateAncestor,proto3" json:"private_ancestor,omitempty"` // format 2: the outermost directory above path that others could not read, if any
-	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal
+	Ancestors       []*Ancestor            `protobuf:"bytes,7,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                    // at the time of removal, from below the root directory down
 	SavedRevision   uint64                 `protobuf:"varint,8,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`      // as in TrashItem
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2743,7 +2767,7 @@ func (x *TrashRecord) GetSavedRevision() uint64 {
 	return 0
 }
 
-// Ancestor is a directory above a path. A list of them starts below the root directory.
+// Ancestor is a directory above a path.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -2970,7 +2994,7 @@ type UploadRecord struct {
 	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
-	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // those of root that existed when the upload was first opened
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3607,10 +3631,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\rabort_uploads\x18# \x01(\v2 .depotfs.v1.AbortUploadsResponseH\x00R\fabortUploads\x12G\n" +
 	"\rchange_policy\x18+ \x01(\v2 .depotfs.v1.ChangePolicyResponseH\x00R\fchangePolicy\x12/\n" +
 	"\x06enroll\x18> \x01(\v2\x15.depotfs.v1.PrincipalH\x00R\x06enrollB\a\n" +
-	"\x05value\"2\n" +
+	"\x05value\"J\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05admin\x18\x02 \x01(\bR\x05admin\"(\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x16\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\"(\n" +
 	"\x12AdvanceTimeCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\"H\n" +
 	"\x15RegisterDepotsCommand\x12/\n" +
@@ -3685,7 +3710,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\x90\x04\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xc3\x04\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -3703,7 +3728,10 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0ecommand_format\x18\v \x01(\rR\rcommandFormat\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
-	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\"Z\n" +
+	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x12\"\n" +
+	"\n" +
+	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01B\r\n" +
+	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
 	"\x05trash\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05trash\"d\n" +
@@ -3730,7 +3758,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12!\n" +
 	"\fdirectory_id\x18\a \x01(\x04R\vdirectoryId\x12#\n" +
 	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\x12*\n" +
-	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xbe\x02\n" +
+	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xea\x02\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -3740,7 +3768,9 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x0fmax_path_length\x18\x06 \x01(\rR\rmaxPathLength\x12-\n" +
 	"\asummary\x18\a \x01(\v2\x13.depotfs.v1.SummaryR\asummary\x12!\n" +
 	"\fdirect_marks\x18\b \x03(\x04R\vdirectMarks\x12&\n" +
-	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\"\xb9\x03\n" +
+	"\x0ffirst_sort_name\x18\t \x01(\fR\rfirstSortName\x12*\n" +
+	"\x11has_spilled_marks\x18\n" +
+	" \x01(\bR\x0fhasSpilledMarks\"\xb9\x03\n" +
 	"\aSummary\x12.\n" +
 	"\x05users\x18\x01 \x03(\v2\x18.depotfs.v1.Summary.UserR\x05users\x12(\n" +
 	"\x05space\x18\x02 \x01(\v2\x12.depotfs.v1.DemandR\x05space\x12/\n" +
@@ -4084,6 +4114,7 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_ChangePolicy)(nil),
 		(*CommandResult_Enroll)(nil),
 	}
+	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
 	file_depotfs_v1_catalog_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -16,11 +16,13 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
 const (
-	formatVersion = 1
+	// Version 1 had no joint memberships. Its logs open unchanged.
+	formatVersion = 2
 	memTableBytes = 16 << 20
 
 	entryKeyPrefix       = 'e'
@@ -58,7 +60,7 @@ func Open(directory string, appliedIndex uint64, options Options) (*Log, error) 
 	if options.OnCorruption != nil {
 		listener.DataCorruption = func(info pebble.DataCorruptionInfo) { options.OnCorruption(info.Details) }
 	}
-	db, err := pebble.Open(directory, &pebble.Options{
+	db, err := failstop.OpenDatabase(directory, &pebble.Options{
 		FS:                 options.FileSystem,
 		Logger:             options.Logger,
 		ReadOnly:           options.ReadOnly,
@@ -84,8 +86,8 @@ func (l *Log) load(appliedIndex uint64, isReadOnly bool) error {
 	if err := l.readRecord(formatVersionKey, version); err != nil {
 		return err
 	}
-	if version.GetValue() != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version.GetValue(), formatVersion)
+	if version.GetValue() > formatVersion {
+		return fmt.Errorf("format version is %d, expected at most %d", version.GetValue(), formatVersion)
 	}
 	checkpoint, pending := &pb.RaftCheckpoint{}, &pb.RaftCheckpoint{}
 	if err := errors.Join(
@@ -103,8 +105,14 @@ func (l *Log) load(appliedIndex uint64, isReadOnly bool) error {
 	if err != nil {
 		return err
 	}
-	if err := visitEntries(iterator, l.index.addEntry); err != nil || isReadOnly {
-		return err
+	if err := visitEntries(iterator, l.index.addEntry); err != nil {
+		return fmt.Errorf("%w: %w", failstop.ErrDamaged, err)
+	}
+	if commitIndex := l.hardState.GetCommit(); commitIndex > l.index.getLastIndex() {
+		return fmt.Errorf("%w: the log ends at index %d, before the commit index %d", failstop.ErrDamaged, l.index.getLastIndex(), commitIndex)
+	}
+	if isReadOnly {
+		return nil
 	}
 	if err := writeRecord(l.db, []byte(formatVersionKey), version); err != nil {
 		return err
