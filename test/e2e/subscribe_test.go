@@ -99,6 +99,7 @@ func TestSubscribe(t *testing.T) {
 			"dead upload": testSubscriptionOutlastsDeadUpload,
 			"omissions":   testSubscriptionReportsOmissions,
 			"exec":        testProgramRunsAtLeastOnce,
+			"follower":    testFollowerRepeatsRename,
 			"refusals":    testSubscriptionRefusals,
 			"guide":       testSubscriptionRecipe,
 		} {
@@ -294,4 +295,16 @@ func testSubscriptionsOutlastKills(t *testing.T, cluster *harness.Cluster) {
 		requireOnlyWholeOutputs(s)
 		require.NotContains(t, s.readLog("stderr"), "removed")
 	}
+}
+
+func testFollowerRepeatsRename(t *testing.T, user harness.User) {
+	source, output := writeSmallTree(t, 1), t.TempDir()
+	user.MustRun("put", source, "/renamed/plt0.temp")
+	follower := user.Command("get", "--follow", "--linger", "1h", "/renamed", output).Start()
+	waitForFile(t, output+"/plt0.temp/0/0")
+	user.MustRun("mv", "/renamed/plt0.temp", "/renamed/plt0")
+	waitForFile(t, output+"/plt0/0/0")
+	require.NoDirExists(t, output+"/plt0.temp")
+	require.NoError(t, follower.Process.Kill())
+	follower.Wait()
 }

@@ -191,7 +191,11 @@ func selectVerifiedReplicas(extent Extent, confirmed *confirmation) []Replica {
 
 // publishContent makes content the saved file at the result of prepareCommit. unchanged is as in setRetention.
 func (t *transaction) publishContent(content *Content, commit *pb.FileCommit, destination target, unchanged Content) error {
-	entry, err := t.putEntry(destination, Entry{Attributes: chooseAttributes(commit, destination.existing), Content: content.ID, Size: content.Size})
+	entry := Entry{Attributes: chooseAttributes(commit, destination.existing), Content: content.ID, Size: content.Size}
+	if unchanged.ID != 0 && destination.existing != nil {
+		entry.LinkRevision = destination.existing.LinkRevision // subscribers have these bytes already
+	}
+	entry, err := t.putEntry(destination, entry)
 	if err != nil {
 		return err
 	}

@@ -23,13 +23,13 @@ func (t *transaction) removeRow(entry Entry) {
 
 // createEntry adds a new entry to a directory, and returns it as a lookup would. The caller must link a file's content.
 func (t *transaction) createEntry(parent Entry, name string, entry Entry) Entry {
-	entry.name, entry.Revision, entry.LinkRevision = name, t.revision, t.revision
+	entry.name, entry.Revision, entry.LinkRevision = name, t.revision, cmp.Or(entry.LinkRevision, t.revision)
 	if entry.IsDirectory() {
 		entry.Directory = t.createDirectoryRecord(parent.Directory, name)
 	}
 	entry = entry.placeBelow(parent)
 	t.insertRow(entry)
-	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory()})
+	t.recordChange(Change{Kind: EntryWritten, Path: entry.Path, HasNewData: !entry.IsDirectory() && entry.LinkRevision == t.revision})
 	return entry
 }
 

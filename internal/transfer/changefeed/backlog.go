@@ -169,9 +169,13 @@ func (f *Feed) scheduleRechecks(tree string) {
 }
 
 // limitWait shortens a poll so that it ends when an item is due, or soon after a delivery may have failed.
+// The poll after a scan does not wait, because the feed is not current before its end.
 func (f *Feed) limitWait(limit time.Duration) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if len(f.spans) > 0 {
+		return 0
+	}
 	for _, item := range f.backlog {
 		if item.isRunning {
 			limit = min(limit, minRetryDelay)

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -77,15 +79,19 @@ func TestUnreadableRunIsReportedOnceAndDeliveredWhenItOpens(t *testing.T) {
 	})
 }
 
-func TestMovesAndNewModesRepeatNoDelivery(t *testing.T) {
+func TestMovesModesAndNewReplicasRepeatNoDelivery(t *testing.T) {
 	f := newFixture(t)
 	f.saveOutput("/run/plt10.temp", 2, func() {})
 	f.pollOnce()
 	require.NoError(t, f.moveTree("/run/plt10.temp", "/run/plt10"))
 	f.pollOnce()
 	require.NoError(t, f.setMode("/run", 0o775, true))
+	repeated := catalogtest.NewFile("/run/plt10/0000", 1)
+	repeated.Commit.IsSameContent = true
+	require.NotZero(t, f.SaveFiles(f.writer, f.token, repeated)[0].GetVersion())
 	f.pollOnce()
 	require.Len(t, f.copies, 2)
+	require.Len(t, f.delivered, 2)
 	require.Equal(t, 1, f.delivered[f.copies["/run/plt10/0001"]])
 	require.Empty(t, f.losses)
 }
@@ -97,6 +103,17 @@ func TestNamesThatWereRemovedWhilePrivateStayPrivate(t *testing.T) {
 	f.saveOutput("/run/output", 2, func() { require.NoError(t, f.removeTree("/run/output/0000")) })
 	f.pollOnce()
 	require.Equal(t, []string{"/run/output"}, f.losses)
+}
+
+func FuzzStoredPath(f *testing.F) {
+	f.Add("/a b/%41/\xff?#")
+	f.Fuzz(func(t *testing.T, text string) {
+		var decoded Path
+		encoded, err := json.Marshal(Path(text))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(encoded, &decoded))
+		require.Equal(t, Path(text), decoded)
+	})
 }
 
 // BenchmarkNewOutput measures what an output of 20 files costs a follower and its manager together.

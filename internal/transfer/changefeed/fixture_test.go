@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ type fixture struct {
 	token  *pb.UploadToken
 	files  *fileservicetest.Client
 	feed   *Feed
+	mutex  sync.Mutex // held in files.OnMessage
 
 	copies       map[string]exnode.ContentID
 	delivered    map[exnode.ContentID]int // how often
@@ -48,6 +50,8 @@ func newFixture(t testing.TB) *fixture {
 	f.AddSites(3)
 	f.token, f.files = f.MustOpenUpload(f.writer, nil), fileservicetest.NewClient(f.Catalog, "bob")
 	f.files.OnMessage = func(message proto.Message) error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		f.messageBytes += proto.Size(message)
 		return nil
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -31,7 +33,7 @@ type model struct {
 	replaced    map[exnode.ContentID]bool
 	// relisted has the directories that were closed while a scan was inside them. Their listing starts again.
 	relisted []string
-	cursor   string // after the last page that the feed has received, or is about to
+	cursors  map[string]string // by listed tree; after the last page that the feed has received, or is about to
 }
 
 func (m *model) choosePath() string {
@@ -68,7 +70,7 @@ func (m *model) changeTree() {
 	case kind >= 8 && m.hasModes:
 		mode := []uint32{0o755, 0o755, 0o711, 0o700}[m.random.IntN(4)]
 		m.t.Logf("chmod %o %q: %v", mode, target, m.setMode(target, mode, false))
-		if mode != 0o755 && exnode.IsWithin(m.cursor, target) {
+		if mode != 0o755 && slices.ContainsFunc(slices.Collect(maps.Values(m.cursors)), func(cursor string) bool { return exnode.IsWithin(cursor, target) }) {
 			m.relisted = append(m.relisted, target)
 		}
 	default:
@@ -98,10 +100,13 @@ func (m *model) runSequence() {
 	m.files.OnMessage = func(message proto.Message) error {
 		if request, isListing := message.(*pb.ListRequest); isListing {
 			request.Limit = 2
+			time.Sleep(time.Duration(crc32.ChecksumIEEE(request.GetPath()) >> 8)) // orders concurrent requests
 		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
 		err := m.injectFailure()
 		if page, isPage := message.(*pb.ListResponse); isPage && err == nil {
-			m.cursor = string(page.GetNextStartAfter())
+			m.cursors[string(page.GetRoot().GetPath())] = string(page.GetNextStartAfter())
 		}
 		for m.random.IntN(4) == 0 {
 			m.changeTree()
@@ -171,7 +176,7 @@ func TestEveryFileIsDeliveredOnceOrReportedAsLost(t *testing.T) {
 				m := &model{
 					fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)),
 					hasMoves: seed&1 != 0, hasRemovals: seed&2 != 0, hasModes: seed&4 != 0, losesLog: seed&8 != 0,
-					formerPaths: map[exnode.ContentID][]string{}, replaced: map[exnode.ContentID]bool{},
+					formerPaths: map[exnode.ContentID][]string{}, replaced: map[exnode.ContentID]bool{}, cursors: map[string]string{},
 				}
 				m.runSequence()
 				m.checkResult()

@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 // previewEntry reports a selected file or symlink that the destination lacks. It reads local files, but no depot.
@@ -21,7 +20,10 @@ func (t *treeDownload) previewEntry(ctx context.Context, node exnode.ExNode) {
 		}
 		return
 	}
-	isIdentical, err := destination.IsIdentical(ctx, localPath, node)
+	isIdentical, err := false, error(nil)
+	if t.tree != nil {
+		isIdentical, err = t.tree.IsIdentical(ctx, t.getLocalName(node.Path), node)
+	}
 	switch {
 	case err != nil:
 		t.recordError(node.Path, fmt.Errorf("%q: %w", node.Path, err))

@@ -128,3 +128,13 @@ func TestFollowFetchesTheRestOfASavedFileBesideItsPrefetches(t *testing.T) {
 		f.requireLocalFiles(map[string][]byte{"a": data})
 	})
 }
+
+func TestFollowOfAFinishedTreeEndsAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFile("/run/a", []byte("a"), 64)
+		startedAt := time.Now()
+		_, err := f.getRun(Options{Follow: true})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), 100*time.Millisecond, "a poll has waited, on the fake clock")
+	})
+}

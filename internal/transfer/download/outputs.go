@@ -231,7 +231,7 @@ func (f *outputFollower) deliverDirectory(ctx context.Context, delivery changefe
 
 // stageDirectory starts the download of what the local copy of an output lacks. It fails if the output is no longer that of delivery.
 func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownload, delivery changefeed.Delivery, writerSites []exnode.Site) (destination.Manifest, error) {
-	manifest, hasCopy := destination.Manifest{}, f.tree.HasEntry(f.getLocalName(delivery.Path))
+	manifest := destination.Manifest{}
 	for node, err := range f.catalog.listTree(ctx, delivery.ResolvedPath, listing.Options{}, true) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
@@ -244,7 +244,7 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 		case node.Type != exnode.TypeFile:
 			manifest[name] = true
 			staging.addEntry(ctx, node)
-		case hasCopy && f.hasIdenticalCopy(ctx, node):
+		case f.hasIdenticalCopy(ctx, node):
 			manifest[name] = false
 		default:
 			manifest[name] = true
@@ -264,9 +264,8 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 
 // hasIdenticalCopy is false after an error, which the download of the file then meets again.
 func (f *outputFollower) hasIdenticalCopy(ctx context.Context, node exnode.ExNode) bool {
-	name := f.getLocalName(node.Path)
-	isIdentical, _ := destination.IsIdentical(ctx, f.directory+"/"+name, node)
-	return isIdentical && f.tree.HasEntry(name)
+	isIdentical, _ := f.tree.IsIdentical(ctx, f.getLocalName(node.Path), node)
+	return isIdentical
 }
 
 // MoveCopy follows only a move that keeps the bounds of outputs, so that a part of one never gets its name.

@@ -46,7 +46,7 @@ type treeDownload struct {
 
 	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
 	directory string
-	// tree is nil in a dry run.
+	// tree stays nil in a dry run whose destination does not exist.
 	tree *destination.Tree
 	// rootName is the name of remoteRoot in tree.
 	rootName string
@@ -162,10 +162,10 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	if first.Path == t.remoteRoot && first.Type == exnode.TypeDirectory {
 		options.RootMode = first.Mode
 	}
-	if t.options.SkipSync {
+	if t.options.SkipSync || t.options.OnDryRun != nil {
 		options.Syncer = destination.DeferredSyncer{}
 	}
-	if t.options.OnDryRun == nil {
+	if _, statErr := os.Stat(directory); t.options.OnDryRun == nil || statErr == nil {
 		if t.tree, err = destination.OpenTree(directory, options); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -59,22 +60,31 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 	if _, err := t.claimName(name); err != nil {
 		return false, err
 	}
+	return t.compareFile(ctx, name, node, onMatch, func(final entry, file *os.File) error {
+		// The bytes that matched may be only in the page cache.
+		return cmp.Or(t.updateAttributes(final, final.getPath(), node.Attributes), t.options.Syncer.Sync(file))
+	})
+}
+
+// IsIdentical reports whether name is a regular file with node's content. It changes nothing.
+func (t *Tree) IsIdentical(ctx context.Context, name string, node exnode.ExNode) (bool, error) {
+	return t.compareFile(ctx, name, node, func(int64) {}, func(entry, *os.File) error { return nil })
+}
+
+func (t *Tree) compareFile(ctx context.Context, name string, node exnode.ExNode, onMatch func(int64), onIdentical func(entry, *os.File) error) (bool, error) {
+	if stat, err := t.statEntry(name); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != node.Size {
+		return false, nil
+	}
 	err := t.withEntry(name, func(final entry) error {
-		if stat, err := final.stat(); err != nil || !hasType(stat, unix.S_IFREG) || stat.Size != node.Size {
-			return errDifferent
-		}
 		file, err := final.open(os.O_RDONLY, 0)
 		if err != nil {
 			return errDifferent
 		}
 		defer file.Close()
-		if err := compareExtents(ctx, node, func(extent exnode.Extent) bool { return t.containsExtent(file, extent) }, onMatch); err != nil {
+		if err := t.compareExtents(ctx, file, node, onMatch); err != nil {
 			return err
 		}
-		if err := t.updateAttributes(final, final.getPath(), node.Attributes); err != nil {
-			return err
-		}
-		return t.options.Syncer.Sync(file) // the bytes that matched may be only in the page cache
+		return onIdentical(final, file)
 	})
 	if errors.Is(err, errDifferent) {
 		return false, nil
@@ -82,24 +92,7 @@ func (t *Tree) KeepIfIdentical(ctx context.Context, name string, node exnode.ExN
 	return err == nil, err
 }
 
-// IsIdentical reports whether localPath is a regular file with node's content. It changes nothing.
-func IsIdentical(ctx context.Context, localPath string, node exnode.ExNode) (bool, error) {
-	if info, err := os.Lstat(localPath); err != nil || !info.Mode().IsRegular() || info.Size() != node.Size {
-		return false, nil
-	}
-	file, err := os.Open(localPath)
-	if err != nil {
-		return false, nil
-	}
-	defer file.Close()
-	err = compareExtents(ctx, node, func(extent exnode.Extent) bool { return containsExtent(file, extent) }, func(int64) {})
-	if errors.Is(err, errDifferent) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func compareExtents(ctx context.Context, node exnode.ExNode, isPresent func(exnode.Extent) bool, onMatch func(length int64)) error {
+func (t *Tree) compareExtents(ctx context.Context, file io.ReaderAt, node exnode.ExNode, onMatch func(length int64)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for extent, err := range node.CheckedExtents() {
@@ -111,7 +104,7 @@ func compareExtents(ctx context.Context, node exnode.ExNode, isPresent func(exno
 			break
 		}
 		group.Go(func() error {
-			if !isPresent(extent) {
+			if !t.containsExtent(file, extent) {
 				return errDifferent
 			}
 			onMatch(extent.Length)
@@ -121,13 +114,9 @@ func compareExtents(ctx context.Context, node exnode.ExNode, isPresent func(exno
 	return group.Wait()
 }
 
+// containsExtent reports whether file has the extent's bytes at its offset. An unreadable range does not.
 func (t *Tree) containsExtent(file io.ReaderAt, extent exnode.Extent) bool {
 	defer t.acquireThread()()
-	return containsExtent(file, extent)
-}
-
-// containsExtent reports whether file has the extent's bytes at its offset. An unreadable range does not.
-func containsExtent(file io.ReaderAt, extent exnode.Extent) bool {
 	var hashes exnode.BlockHashes
 	buffer := make([]byte, min(extent.Length, hashBufferSize))
 	for offset := extent.Offset; offset < extent.End(); offset += hashBufferSize {

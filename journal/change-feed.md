@@ -1,0 +1,63 @@
+# The change feed, and subscriptions
+
+## The problem
+
+The follower of 19b02c2 kept a map of every file that it had seen, so that it could list its whole tree again whenever it was in doubt. It was in doubt
+often: an upload keeps a new directory private until its mode arrives, and each such change of mode asked for a listing. During a listing, it took every
+removal for a loss. None of that can run for months, or be stored and resumed.
+
+Single runs on one shared machine: three sites on tmpfs, a run of 81,000 small files, and then five outputs of two 40 MB files each.
+
+| | 19b02c2 | Now |
+|---|---|---|
+| Bytes that the follower reads for one output, beyond its data (`rchar`, which includes TLS framing) | 7.9 MB | 0.14 MB |
+| Its CPU time for that output | 492 ms | 274 ms |
+| Four delivered outputs are removed during the first listing | Exit 6 | Exit 0 |
+
+## What a follower remembers
+
+| Option | State | Verdict |
+|---|---|---|
+| A database of delivered files | One row for each file, for ever | Not built. It answers "was this delivered?", but a restart would still list everything |
+| A durable log of changes on the managers | A row for each change, until some retention ends | Not built. An outage of any length needs a second mechanism anyway |
+| **A revision, a backlog and cursors** | What is unfinished, unreadable or in flight | Chosen. The catalog already has a version for each tree, so a listing can skip what has not changed |
+
+Two rules make that enough. Each entry has a *link revision*, at which its content got its path. A listing admits only entries whose link revision is at
+most the follower's, and leaves the others to the next poll. Each page of a listing records its range of names and its revision, so a removal is a loss only if
+it overlaps a page that was read after it.
+
+`BenchmarkNewOutput`, follower and manager in one process, three runs of 1,000 outputs of 20 empty files:
+
+| Files in the run | Message bytes for one output | Time in polls, µs |
+|---|---|---|
+| 0 | 1,256 | 341, 319, 299 |
+| 1,000,000 | 1,276 | 247, 331, 206 |
+
+A subscription that had delivered a million empty files, half of them in one directory, was killed and restarted three times in each of two states. It delivered a new
+file after 0.49, 0.52 and 0.48 s, and after 0.90, 0.82 and 0.82 s if the managers had restarted too and so had lost their logs. Its position had 712 bytes.
+
+## What the model found
+
+`TestEveryFileIsDeliveredOnceOrReportedAsLost` saves, moves, removes and closes entries between any two messages, fails calls and deliveries, discards the
+manager's log, and restarts the feed from its stored position. Each of these was a wrong guess of the first version:
+
+| Guess | Counterexample | Correction |
+|---|---|---|
+| A directory that is closed during a listing may fail that listing | Its repetition delivered the whole tree twice | The page repeats that directory as unreadable. Only its own part can be delivered twice |
+| The ranges of pages need not be stored | A restart between a listing and the next poll hid a loss | They are in the position |
+| A removal in an unreadable directory needs no report | The directory was opened later, and the follower succeeded without the file | It is reported once, without a name |
+| A retry may start at any time | It raced with the listing of a directory that had just been opened, and delivered a file twice | An entry belongs to the innermost listing above it |
+
+The test that kills sites found another. A repeated `put` sends a file again if it has lost a replica, and subscribers announced every such output again.
+Identical content now keeps its link revision.
+
+## Directory outputs
+
+| Question | Options | Chosen |
+|---|---|---|
+| When to download | Once the output is finished, which adds the download to the upload. While it is uploaded, into a mirror that must track every removal | While it is uploaded, but only as a cache: the finished output is listed, and what is staged is hashed |
+| An output changes | Exchange whole directories, which deletes what the user added. Hide it during the update, perhaps for days | Stage the changed files, and move them in together. For that moment, and after a crash in it, the directory has some of each version |
+| The disk fills | Keep every partial file | Discard them once, and then deliver one output at a time. Otherwise several halves can fill a disk on which `--exec` deletes each whole output |
+
+These were decided by argument, not measured. So was the choice to request the first pages of up to 16 listings together, which keeps an upload of many small
+directories from costing its follower a round trip for each.
