@@ -100,6 +100,7 @@ func TestSubscribe(t *testing.T) {
 			"omissions":   testSubscriptionReportsOmissions,
 			"exec":        testProgramRunsAtLeastOnce,
 			"follower":    testFollowerRepeatsRename,
+			"watched run": testSubscriptionToWatchedRun,
 			"refusals":    testSubscriptionRefusals,
 			"guide":       testSubscriptionRecipe,
 		} {
@@ -307,4 +308,27 @@ func testFollowerRepeatsRename(t *testing.T, user harness.User) {
 	require.NoDirExists(t, output+"/plt0.temp")
 	require.NoError(t, follower.Process.Kill())
 	follower.Wait()
+}
+
+// The writer fills each output under a temporary name for longer than --min-age, as AMReX does.
+func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
+	s, source, followed := startSubscriber(t, user, "/watched", "--include", "plt*"), t.TempDir(), t.TempDir()
+	untilFile := t.TempDir() + "/done"
+	watch := user.Command("put", "--watch", "--min-age", "100ms", "--until-file", untilFile, source, "/watched").Start()
+	follower := user.Command("get", "--follow", "/watched", followed).Start()
+	var outputs []string
+	for _, output := range []string{"plt10", "plt20"} {
+		harness.WriteRandomFile(t, source+"/"+output+".temp/Level_0/data", 1<<20)
+		harness.WaitUntil(t, output+" is prefetched", func() bool { return s.countMatches(".depotfs-*/Level_0/data") == 1 })
+		harness.WriteRandomFile(t, source+"/"+output+".temp/Header", 100)
+		require.NoError(t, os.Rename(source+"/"+output+".temp", source+"/"+output))
+		outputs = append(outputs, output)
+		s.requireDelivered(outputs...)
+		require.NoError(t, sampledata.CompareContents(source+"/"+output, s.localDirectory+"/"+output))
+	}
+	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
+	watch.Wait().RequireExitCode(0)
+	follower.Wait().RequireExitCode(0)
+	require.NoError(t, sampledata.CompareContents(source, followed))
+	require.Empty(t, s.readLog("stderr"))
 }

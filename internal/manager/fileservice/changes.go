@@ -25,11 +25,15 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 		return nil, err
 	}
 	view.Close()
-	if after != 0 {
-		after = s.waitForChange(ctx, root, after, min(time.Duration(request.GetWaitNanos()), maxChangeWait))
-	}
-
-	if view, err = s.Catalog.OpenStaleView(ctx); err != nil {
+	view, err = s.waitForView(ctx, request.GetWaitNanos(), func(view *catalog.View) bool {
+		changes, isKnown := view.ListChanges(after)
+		if after == 0 || !isKnown || slices.ContainsFunc(changes, func(change catalog.Change) bool { return affectsTree(change, root) }) {
+			return true
+		}
+		after = view.Revision()
+		return false
+	})
+	if err != nil {
 		return nil, err
 	}
 	page := s.newPage(ctx, view)
@@ -46,30 +50,23 @@ func (s *Service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 	return response, nil
 }
 
-// waitForChange waits for a change in a tree after a revision, or for the caller's
-// revocation. It returns a revision, no earlier than after, up to which there was none.
-func (s *Service) waitForChange(ctx context.Context, root string, after catalog.Revision, timeout time.Duration) catalog.Revision {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for {
+// waitForView returns this manager's first view for which isReady holds, or else the one
+// at the end of the wait. It fails once the caller is revoked. The caller must close the view.
+func (s *Service) waitForView(ctx context.Context, waitNanos int64, isReady func(*catalog.View) bool) (*catalog.View, error) {
+	for expired := time.After(min(time.Duration(waitNanos), maxChangeWait)); ; {
 		view, err := s.Catalog.OpenStaleView(ctx)
-		if err != nil {
-			return after
+		if err != nil || isReady(view) || waitNanos <= 0 {
+			return view, err
 		}
-		changes, known := view.ListChanges(after)
-		revision, superseded := view.Revision(), view.Superseded()
 		view.Close()
-		if !known || slices.ContainsFunc(changes, func(change catalog.Change) bool { return affectsTree(change, root) }) {
-			return after
-		}
-		after = revision
 		select {
-		case <-superseded:
+		case <-view.Superseded():
+			continue
+		case <-expired:
 		case <-ctx.Done():
-			return after
 		case <-s.Stopping:
-			return after
 		}
+		waitNanos = 0
 	}
 }
 

@@ -116,7 +116,7 @@ func startListing(page *page, request *pb.ListRequest) (*listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	page.isBrief, page.omitsReplicas = request.GetBrief(), request.GetOmitReplicas()
+	page.isBrief = request.GetBrief()
 	l := &listing{request: request, root: root, after: max(string(request.GetStartAfter()), root.SortKey())}
 	lastMove := root.Revision
 	if root.IsDirectory() {

@@ -24,8 +24,7 @@ type page struct {
 	view     *catalog.View
 	access   *catalog.Access
 	resolver *renewal.Resolver
-	// isBrief and omitsReplicas are as in pb.ListRequest.
-	isBrief, omitsReplicas bool
+	isBrief  bool // as in pb.ListRequest
 	// A listing sets these, because it reads the files in the order in which they were saved.
 	contents     *catalog.ContentReader
 	extentReader *catalog.ExtentReader
@@ -57,7 +56,7 @@ func (s *Service) newPage(ctx context.Context, view *catalog.View) *page {
 
 // startNext returns an empty page on the same view.
 func (p *page) startNext() *page {
-	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief, omitsReplicas: p.omitsReplicas}
+	return &page{view: p.view, access: p.access, resolver: p.resolver, isBrief: p.isBrief}
 }
 
 func (p *page) isFull() bool {
@@ -209,9 +208,6 @@ func (p *page) encodeExtents() []*pb.Depot {
 }
 
 func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {
-	if p.omitsReplicas {
-		return nil
-	}
 	if p.resolved != nil {
 		return p.resolved[extentIndex].Replicas
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/readlease"
@@ -23,8 +22,10 @@ func (s *Service) Revalidate(ctx context.Context, request *pb.RevalidateRequest)
 	if err := s.submitLeaseRequest(ctx, request); err != nil {
 		return nil, err
 	}
-	s.waitForRecall(ctx, request.GetHolderId(), min(time.Duration(request.GetWaitNanos()), maxChangeWait))
-	view, err := s.Catalog.OpenStaleView(ctx)
+	view, err := s.waitForView(ctx, request.GetWaitNanos(), func(view *catalog.View) bool {
+		recall := s.Catalog.GetOldestRecall(ctx, request.GetHolderId())
+		return recall != 0 && recall <= view.Revision()
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -52,26 +53,6 @@ func (s *Service) submitLeaseRequest(ctx context.Context, request *pb.Revalidate
 		view.Close()
 	}
 	return err
-}
-
-// waitForRecall returns once a change that waits for the holder is in this manager's view.
-func (s *Service) waitForRecall(ctx context.Context, holderID []byte, timeout time.Duration) {
-	for expired := time.After(timeout); timeout > 0; {
-		view := s.Catalog.OpenLocalView()
-		revision, superseded := view.Revision(), view.Superseded()
-		view.Close()
-		if recall := s.Catalog.GetOldestRecall(ctx, holderID); recall != 0 && recall <= revision {
-			return
-		}
-		select {
-		case <-superseded:
-			continue
-		case <-expired:
-		case <-ctx.Done():
-		case <-s.Stopping:
-		}
-		return
-	}
 }
 
 // listOutdatedScopes returns what changes make a cache of root drop, and stops once that exceeds maxOutdatedScopes.

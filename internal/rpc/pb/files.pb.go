@@ -275,7 +275,6 @@ type ListRequest struct {
 	ContinuesRevision uint64   `protobuf:"varint,11,opt,name=continues_revision,json=continuesRevision,proto3" json:"continues_revision,omitempty"`
 	ExtentsSizeLimit  int64    `protobuf:"varint,12,opt,name=extents_size_limit,json=extentsSizeLimit,proto3" json:"extents_size_limit,omitempty"` // if set, include_extents applies only to files of at most this size
 	PatternRoots      []string `protobuf:"bytes,13,rep,name=pattern_roots,json=patternRoots,proto3" json:"pattern_roots,omitempty"`                // the spellings of the root, besides path, that a pattern may start with
-	OmitReplicas      bool     `protobuf:"varint,14,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`               // extents then have only their range and digest
 	AllowsMoves       bool     `protobuf:"varint,15,opt,name=allows_moves,json=allowsMoves,proto3" json:"allows_moves,omitempty"`                  // continues_revision then causes no failure
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -400,13 +399,6 @@ func (x *ListRequest) GetPatternRoots() []string {
 		return x.PatternRoots
 	}
 	return nil
-}
-
-func (x *ListRequest) GetOmitReplicas() bool {
-	if x != nil {
-		return x.OmitReplicas
-	}
-	return false
 }
 
 func (x *ListRequest) GetAllowsMoves() bool {
@@ -2595,7 +2587,7 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +
 	"\x11StatBatchResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\x80\x04\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xe1\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12'\n" +
@@ -2611,9 +2603,8 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	" \x01(\x04R\fchangedAfter\x12-\n" +
 	"\x12continues_revision\x18\v \x01(\x04R\x11continuesRevision\x12,\n" +
 	"\x12extents_size_limit\x18\f \x01(\x03R\x10extentsSizeLimit\x12#\n" +
-	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12#\n" +
-	"\romit_replicas\x18\x0e \x01(\bR\fomitReplicas\x12!\n" +
-	"\fallows_moves\x18\x0f \x01(\bR\vallowsMoves\"\xf7\x01\n" +
+	"\rpattern_roots\x18\r \x03(\tR\fpatternRoots\x12!\n" +
+	"\fallows_moves\x18\x0f \x01(\bR\vallowsMovesJ\x04\b\x0e\x10\x0f\"\xf7\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x04root\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04root\x12&\n" +
 	"\x05files\x18\x02 \x03(\v2\x10.depotfs.v1.FileR\x05files\x12)\n" +

@@ -49,8 +49,6 @@ type Options struct {
 	PatternRoots []string
 	// ExtentsSizeLimit, if set, restricts IncludeExtents to files of at most this size.
 	ExtentsSizeLimit int64
-	// OmitReplicas leaves the extents of IncludeExtents only their ranges and digests, which halves a listing of small files.
-	OmitReplicas bool
 	// ResolveSymlinks lists what the symlinks in the path lead to, under the path that was requested. If they lead to
 	// nothing, a last component that is a symlink is listed itself.
 	ResolveSymlinks bool
@@ -86,7 +84,7 @@ func (r Reader) List(ctx context.Context, path string, options Options) iter.Seq
 		request := &pb.ListRequest{
 			Path: []byte(path), Recursive: options.Recursive, IncludeExtents: options.IncludeExtents, Brief: options.Brief,
 			StartAfter: []byte(options.StartAfter), Limit: uint32(options.PageSize), SkipLeaseWait: r.SkipLeaseWait || options.SkipLeaseWait,
-			Include: options.Include, Exclude: options.Exclude, OmitReplicas: options.OmitReplicas,
+			Include: options.Include, Exclude: options.Exclude,
 		}
 		request.PatternRoots, request.ExtentsSizeLimit = options.PatternRoots, options.ExtentsSizeLimit
 		isFirst := true

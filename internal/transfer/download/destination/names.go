@@ -91,7 +91,7 @@ func (t *Tree) claimNameIn(parent *directory, name string) error {
 	}
 	parent.contentsMutex.Lock()
 	defer parent.contentsMutex.Unlock()
-	parent.nameCount = len(contents.names.folded) + len(contents.names.variants)
+	parent.nameCount.Store(int64(len(contents.names.folded) + len(contents.names.variants)))
 	similarNames := contents.names.listSimilar(path.Base(name))
 	if slices.Contains(similarNames, path.Base(name)) {
 		return nil

@@ -80,8 +80,8 @@ type directory struct {
 	usedAt     time.Time
 	// getContents requires the directory to exist, and reads it only once.
 	getContents   func() (directoryContents, error)
-	contentsMutex sync.Mutex // guards that result and nameCount
-	nameCount     int
+	contentsMutex sync.Mutex // guards that result
+	nameCount     atomic.Int64
 }
 
 func (d *directory) getWorkingMode() fs.FileMode {
@@ -250,7 +250,7 @@ func (t *Tree) finishDirectories(isSelected func(name string, state *directory) 
 func (t *Tree) FinishIdle() error {
 	const minIdleTime, idleTimePerName = time.Minute, 100 * time.Millisecond
 	return t.finishDirectories(func(_ string, state *directory) bool {
-		return !state.usedAt.IsZero() && time.Since(state.usedAt) > minIdleTime+time.Duration(state.nameCount)*idleTimePerName
+		return !state.usedAt.IsZero() && time.Since(state.usedAt) > minIdleTime+time.Duration(state.nameCount.Load())*idleTimePerName
 	})
 }
 
