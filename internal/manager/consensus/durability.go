@@ -18,7 +18,7 @@ import (
 func (l *eventLoop) measureDurableIndexes() []uint64 {
 	voterSets := append(listVoterSets(l.newestMembership), listVoterSets(l.leader.lastMembership)...)
 	indexes := l.measureSyncedIndexes(func(member Member) bool {
-		return !slices.ContainsFunc(voterSets, func(voters voterSet) bool { return !slices.Contains(voters, member.Name) })
+		return !l.leader.requestedChanges[member.Name].remove && !slices.ContainsFunc(voterSets, func(voters voterSet) bool { return !slices.Contains(voters, member.Name) })
 	})
 	siteCount := l.config.GetPolicy().SiteCount
 	if len(indexes) < siteCount {
@@ -31,11 +31,10 @@ func (l *eventLoop) measureDurableIndexes() []uint64 {
 	return indexes
 }
 
-// isDispensable reports whether k voters other than the named one have synced every entry that may have been acknowledged.
-func (l *eventLoop) isDispensable(name string) bool {
+// isDispensable reports whether siteCount voters other than the named one have synced every entry that may have been acknowledged.
+func (l *eventLoop) isDispensable(name string, siteCount int) bool {
 	others := l.measureSyncedIndexes(func(member Member) bool { return member.Voter && member.Name != name })
-	siteCount := l.config.GetPolicy().SiteCount
-	return len(others) >= siteCount && others[siteCount-1] >= max(l.leader.inheritedIndex, l.leader.acknowledgedIndex)
+	return siteCount > 0 && len(others) >= siteCount && others[siteCount-1] >= max(l.leader.inheritedIndex, l.leader.acknowledgedIndex)
 }
 
 // measureSyncedIndexes applies computeDurableIndexes to the members that satisfy condition.

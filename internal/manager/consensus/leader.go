@@ -78,44 +78,41 @@ func (l *eventLoop) maintainMembership() {
 
 // selectChange returns a requested change, a new address, or the next step of the plan, if that is safe now.
 func (l *eventLoop) selectChange(members []MemberStatus) (memberChange, bool) {
-	if change, isRequested := l.takeRequestedChange(); isRequested {
+	siteCount := l.config.GetPolicy().SiteCount
+	if change, isRequested := l.findRequestedChange(members); isRequested {
 		if !change.remove || !change.member.Voter {
 			return change, true
 		}
+		// A voter is demoted first. An operator may remove it even if fewer than k others work.
 		demoted := members[findMember(l.node.Members(), change.member.Name)].Member
-		if demoted.Voter = false; !l.prepareDemotion(members, demoted.Name) {
-			return change, false
-		}
-		l.leader.requestedChanges[demoted.Name] = change // the removal follows
-		return memberChange{member: demoted}, true
+		demoted.Voter = false
+		workingSiteCount := Status{Members: members}.CountSites(func(other MemberStatus) bool { return other.Voter && !other.hasFailed && other.Name != demoted.Name })
+		return memberChange{member: demoted}, l.prepareDemotion(demoted.Name, min(siteCount, workingSiteCount))
 	}
 	if change, isNeeded := l.findAddressChange(); isNeeded {
 		return change, true
 	}
-	siteCount := l.config.GetPolicy().SiteCount
 	change, isNeeded := planVoterChange(members, max(siteCount, 3), cmp.Or(l.config.voterCount, max(siteCount, DefaultVoterCount)))
-	return change, isNeeded && (change.member.Voter || (l.isDispensable(change.member.Name) && l.prepareDemotion(members, change.member.Name)))
+	name := change.member.Name
+	return change, isNeeded && (change.member.Voter || (checkRemoval(members, name) == nil && l.prepareDemotion(name, siteCount)))
 }
 
 // prepareDemotion reports whether this leader can demote the named voter. If that is itself, the next leader must.
-func (l *eventLoop) prepareDemotion(members []MemberStatus, name string) bool {
-	if checkRemoval(members, name) != nil {
-		return false
-	}
+func (l *eventLoop) prepareDemotion(name string, siteCount int) bool {
 	if name == l.config.Self.Name {
 		l.transferLeadership()
+		return false
 	}
-	return name != l.config.Self.Name
+	return l.isDispensable(name, siteCount)
 }
 
-// takeRequestedChange dequeues requests until one alters the membership. A requester repeats its request until it takes effect.
-func (l *eventLoop) takeRequestedChange() (memberChange, bool) {
+// findRequestedChange drops the requests that have taken effect or would end the quorum, and returns the first of the others.
+func (l *eventLoop) findRequestedChange(members []MemberStatus) (memberChange, bool) {
 	for _, name := range slices.Sorted(maps.Keys(l.leader.requestedChanges)) {
-		change, isNeeded := resolveRequest(l.leader.requestedChanges[name], l.node.Members())
-		delete(l.leader.requestedChanges, name)
-		if isNeeded {
+		if change, isNeeded := resolveRequest(l.leader.requestedChanges[name], l.node.Members()); isNeeded && (!change.remove || checkRemoval(members, name) == nil) {
 			return change, true
 		}
+		delete(l.leader.requestedChanges, name)
 	}
 	return memberChange{}, false
 }

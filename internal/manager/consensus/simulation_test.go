@@ -143,17 +143,21 @@ func (s *simulation) runScenario(scenario func(*simulation)) *simulation {
 }
 
 // recoverFromStandby acts as the operator in the one case in which the group chooses an outage: a
-// quorum has lost its disks, and with them entries that only a standby has applied.
+// quorum has lost its disks, and with them committed entries that only a standby has.
 func (s *simulation) recoverFromStandby() {
 	if !s.mayHaveLostQuorumDisks || len(s.nodes) == simulatedSiteCount {
 		return
 	}
 	s.runTicks(electionTicks) // spreads the newest membership
-	best := slices.MaxFunc(s.nodes, func(a, b *simulatedNode) int {
-		return ComparePositions(a.process.applied.load(), b.process.applied.load())
-	})
+	getCommitted := func(node *simulatedNode) *pb.RaftPosition {
+		if isJoint(node.process.loop.newestMembership) { // it may count toward quorums before it has applied its promotion
+			return node.process.log.LastPosition()
+		}
+		return node.process.applied.load()
+	}
+	best := slices.MaxFunc(s.nodes, func(a, b *simulatedNode) int { return ComparePositions(getCommitted(a), getCommitted(b)) })
 	for _, member := range best.process.Members() {
-		if member.Voter && ComparePositions(s.nodes[getNodeIndex(member)].process.log.LastPosition(), best.process.applied.load()) >= 0 {
+		if member.Voter && ComparePositions(s.nodes[getNodeIndex(member)].process.log.LastPosition(), getCommitted(best)) >= 0 {
 			return
 		}
 	}
