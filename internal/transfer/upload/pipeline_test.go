@@ -68,7 +68,7 @@ func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {
 	source := &sourceFile{sent: &sentExtents{}}
 	extent := &replicate.Extent{Offset: 0, Length: 64, Digest: exnode.Digest{1}}
 	reference := weak.Make(extent)
-	source.newBatch([]*replicate.Extent{extent}, func(int64) {}).OnRegistered(64)
+	source.newBatch([]*replicate.Extent{extent}, func(int64) {}).OnRegistered()
 	source.newBatch([]*replicate.Extent{{Offset: 64, Length: 1, Digest: exnode.Digest{2}}}, nil)
 	runtime.GC()
 	require.Nil(t, reference.Value())
