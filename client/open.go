@@ -12,7 +12,7 @@ import (
 
 // File reads one content of a remote file. It returns only verified bytes: an
 // extent with no readable replica is a [MissingExtentsError], and once the
-// file has been replaced or removed and its space freed, reads fail with
+// file has been replaced or removed and its space freed, uncached reads fail with
 // [ErrConflict] instead of returning the new content.
 //
 // Read, Seek and WriteTo share one offset, and must not be called
@@ -48,7 +48,7 @@ func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 	if err := listing.CheckContent(entry.File); err != nil {
 		return nil, classifyError(err)
 	}
-	reader, err := c.downloads.NewReader(ctx, listing.Entry(entry))
+	reader, err := c.downloads.NewReader(listing.Entry(entry))
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -84,8 +84,8 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	return f.cursor.Seek(offset, whence)
 }
 
-// ReadAt implements [io.ReaderAt]. It fetches only the 64 KiB blocks that
-// overlap the range, and reads ahead once consecutive calls are sequential.
+// ReadAt implements [io.ReaderAt]. One call fetches only the 64 KiB blocks that overlap its range. Once calls in
+// a region of the file, or in the files of a directory, have waited as long as fetching that region would take, it is read ahead.
 func (f *File) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.checkOpen("read"); err != nil {
 		return 0, err
@@ -112,12 +112,11 @@ func (f *File) WriteTo(output io.Writer) (int64, error) {
 	return written, err
 }
 
-// Close stops read-ahead and releases its memory.
+// Close implements [io.Closer]. What was read stays in the client's cache.
 func (f *File) Close() error {
 	if f.isClosed.Swap(true) {
 		return newPathError("close", f.entry.Path, fs.ErrClosed)
 	}
-	f.reader.Close()
 	return nil
 }
 

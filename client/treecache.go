@@ -8,14 +8,12 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/budget"
-	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/namecache"
-	"github.com/suvela/depotfs/internal/transfer/prefetch"
 )
 
 const (
 	maxCachedEntries = 1 << 18
-	maxPrefetchBytes = 256 << 20
+	maxSmallFileSize = 1 << 20
 	// cachedEntryBytes is about the memory of one entry, with the garbage collector's share.
 	cachedEntryBytes = 1 << 10
 )
@@ -33,9 +31,9 @@ type TreeCacheOptions struct {
 // loads whole subtrees once it sees them being walked. Names, attributes and contents are as current as its
 // options say; the Policy, Version and Tree of an entry may be older. It is safe for concurrent use.
 type TreeCache struct {
-	root       string
-	cache      *namecache.Cache
-	smallFiles *prefetch.Prefetcher
+	root   string
+	cache  *namecache.Cache
+	client *Client
 }
 
 // OpenTreeCache returns an empty cache of the tree at root. Close it before the client.
@@ -52,9 +50,7 @@ func (c *Client) OpenTreeCache(ctx context.Context, root string, options TreeCac
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return &TreeCache{root: root, cache: cache, smallFiles: prefetch.New(prefetch.Config{
-		List: listing.Reader{Files: c.files, SkipLeaseWait: true}.List, ReadFiles: c.downloads.ReadSmallFiles, MaxBytes: min(maxPrefetchBytes, allowance),
-	})}, nil
+	return &TreeCache{root: root, cache: cache, client: c}, nil
 }
 
 // Stat is [Client.Stat] for a path at or below the cache's root.
@@ -89,17 +85,22 @@ func (t *TreeCache) HoldDirectory(entry Entry) time.Duration {
 	return t.cache.HoldDirectory(entry.Path)
 }
 
-// TakeSmallFile tells the cache that the file of an entry is about to be read. Once several small files have been, it reads
-// their neighbours ahead. It returns the verified content if it has it, and otherwise nil: the caller then opens the entry.
+// TakeSmallFile returns the verified content of a small file that the client has cached or is reading ahead.
+// Otherwise it returns nil: the caller then opens the entry, which also reports any failure.
 func (t *TreeCache) TakeSmallFile(ctx context.Context, entry Entry) []byte {
-	return t.smallFiles.TakeFile(ctx, entry.File)
+	file, err := t.client.OpenEntry(ctx, entry)
+	if err != nil || entry.Size > maxSmallFileSize || !file.reader.IsCached() {
+		return nil
+	}
+	content := make([]byte, entry.Size)
+	if _, err := file.ReadAt(content, 0); err != nil {
+		return nil
+	}
+	return content
 }
 
 // Close gives up the cache's leases and frees its memory.
-func (t *TreeCache) Close() {
-	t.cache.Close()
-	t.smallFiles.Close()
-}
+func (t *TreeCache) Close() { t.cache.Close() }
 
 func (t *TreeCache) cleanPath(remotePath string) (string, error) {
 	cleaned, err := cleanPath(remotePath)

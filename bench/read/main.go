@@ -1,7 +1,7 @@
 // Command read measures the ways of reading a saved tree other than get: the
 // latency of concurrent range reads, healthy and with a site paused, the
 // rate of a sequential read through the mount, or the time that
-// h5py and zarr take from Python. It checks every byte.
+// analysis libraries take from Python. It checks every byte.
 package main
 
 import (
@@ -38,8 +38,8 @@ type benchmark struct {
 func main() {
 	b := benchmark{size: 1 << 30}
 	flag.BoolVar(&b.measuresMount, "mount", false, "compare a sequential read through the mount with get")
-	flag.StringVar(&b.pythonBinary, "python", "", "time h5py and zarr with this `interpreter`, which has the package; run it in the checkout's root")
-	flag.StringVar(&b.minioBinary, "minio", "minio", "the MinIO server for -python")
+	flag.StringVar(&b.pythonBinary, "python", "", "time analysis libraries with this `interpreter`, which has the package; run it in the checkout's root")
+	flag.StringVar(&b.minioBinary, "minio", "", "with -python, compare with this MinIO `server` too")
 	flag.StringVar(&b.readerBinary, "binary", "", "depotfs binary for mount and get, instead of this checkout's")
 	flag.BoolVar(&b.usesSiteAddresses, "wan", false, "use the site addresses of bench/wan, which must run this command")
 	flag.Var(&b.size, "size", "total size of the tree")

@@ -209,3 +209,16 @@ def test_missing_aws_profile_has_no_effect(run_url: str, monkeypatch: pytest.Mon
 def test_misspelled_option_is_refused() -> None:
     with pytest.raises(TypeError, match="confg"):
         DepotFileSystem(confg="other.json")
+
+
+def test_changes_are_seen_at_once_while_listings_are_cached(run_url: str) -> None:
+    filesystem, path = fsspec.filesystem("depotfs"), run_url.removeprefix("depotfs://")
+    expected = {f"{path}/c/{index}": b"first" for index in range(40)}
+    filesystem.pipe(expected)
+    for index in range(10):
+        replaced, created = f"{path}/c/{index}", f"{path}/c/new-{index}"
+        assert filesystem.cat([*expected, created], on_error="omit") == expected
+        for changed in (replaced, created):
+            run_depotfs("put", "-", changed, input=b"second")
+            assert filesystem.cat_file(changed) == b"second"
+            expected[changed] = b"second"

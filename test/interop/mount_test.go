@@ -73,7 +73,7 @@ func TestMountServesSlicesToH5pyAndAstropy(t *testing.T) {
 	mount.stop()
 }
 
-func TestMountFillsThePageCacheWithExactBytes(t *testing.T) {
+func TestMountReadsALargeFileExactly(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()
 	expected := harness.WriteRandomFile(t, source+"/large", 128<<20+1)

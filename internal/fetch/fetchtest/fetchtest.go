@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/sampledata"
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/link"
 )
@@ -159,9 +160,8 @@ func (n *Network) addTraffic(depot exnode.Depot, requestCount, byteCount int) Be
 
 func (n *Network) waitForDepot(ctx context.Context, depot exnode.Depot, delay time.Duration) error {
 	for ; ; delay = 20 * time.Millisecond {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		// Under synctest, concurrent waits for timers that have already expired crash the race detector.
+		if delay > 0 && wait.Sleep(ctx, delay) != nil || ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if behavior := n.addTraffic(depot, 0, 0); behavior.IsUnreachable {

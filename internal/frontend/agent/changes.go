@@ -19,6 +19,7 @@ func (c *call) writeFile() error {
 	if err != nil {
 		return err
 	}
+	c.names.dropTree(destination)
 	input, options := c.body, client.PutStreamOptions{}
 	options.SizeHint, _ = strconv.ParseInt(c.query.Get("size"), 10, 64) // zero if it is unknown
 	if mode != "wb" {

@@ -23,6 +23,8 @@ type entryReply struct {
 	ModTime      float64     `json:"mtime"`
 	LinkTarget   []byte      `json:"destination,omitempty"`
 	Handle       string      `json:"handle,omitempty"`
+	// ResolvedPath is set by openFile. A read passes it back, so that the files beside it can be read ahead.
+	ResolvedPath []byte `json:"resolved_path,omitempty"`
 }
 
 func (c *call) describeEntry(entry client.Entry) entryReply {

@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"path"
 	"strconv"
 	"syscall"
 
@@ -44,16 +46,36 @@ func (c *call) openFile() error {
 	if err != nil {
 		return err
 	}
-	entry, err := c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
-		return c.Client.StatRange(ctx, remotePath, offset, length)
-	})
+	entry, err := c.findFile(offset, length)
 	if err != nil {
 		return err
 	}
 	if err := c.checkReadable(entry); err != nil {
 		return err
 	}
-	return c.sendJSON(c.describeEntry(entry))
+	reply := c.describeEntry(entry)
+	reply.ResolvedPath = []byte(entry.Path)
+	return c.sendJSON(reply)
+}
+
+// findFile asks a name cache, which can answer for a regular file, or for a name that a directory lacks.
+func (c *call) findFile(offset, length int64) (client.Entry, error) {
+	if exnode.ValidatePath(c.path) == nil && path.Base(c.path) != exnode.UnfinishedMarkerName {
+		if cache := c.names.recordLookup(c.path); cache != nil {
+			entry, err := cache.Stat(c.ctx, c.path)
+			if entry.Type == exnode.TypeFile || errors.Is(err, client.ErrUnavailable) {
+				return entry, err
+			}
+			if errors.Is(err, client.ErrNotFound) {
+				if parent, _ := cache.Stat(c.ctx, path.Dir(c.path)); parent.Type == exnode.TypeDirectory {
+					return entry, err
+				}
+			}
+		}
+	}
+	return c.findEntry(c.path, true, func(ctx context.Context, remotePath string) (client.Entry, error) {
+		return c.Client.StatRange(ctx, remotePath, offset, length)
+	})
 }
 
 // checkReadable opens the entry, which also leaves its extents in the read cache.

@@ -32,6 +32,8 @@ type Server struct {
 	Client *client.Client
 	// ClusterID distinguishes the file handles of this cluster from those of others, whose content IDs may be equal.
 	ClusterID uint64
+
+	names nameCaches
 }
 
 // call is one request.
@@ -54,6 +56,8 @@ var operations = map[string]func(*call) error{
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.names = nameCaches{client: s.Client, trees: map[string]*lookupTree{}}
+	defer s.names.dropTree("/")
 	server := &http.Server{Handler: http.HandlerFunc(s.serveRequest), ConnState: newIdleHook(cancel)}
 	return transport.ServeUntilDone(ctx, server, shutdownTimeout, func() error { return server.Serve(listener) })
 }

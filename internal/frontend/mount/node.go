@@ -34,7 +34,6 @@ type node struct {
 	fs.Inode
 	fileSystem *fileSystem
 	entry      atomic.Pointer[client.Entry]
-	fillPlan   fillPlan // shared by the open files, as the page cache is
 	firstOpen  sync.Once
 }
 
@@ -51,7 +50,7 @@ var _ interface {
 } = (*node)(nil)
 
 func newNode(fileSystem *fileSystem, entry client.Entry) *node {
-	n := &node{fileSystem: fileSystem, fillPlan: fillPlan{fileSize: entry.Size}}
+	n := &node{fileSystem: fileSystem}
 	n.entry.Store(&entry)
 	return n
 }

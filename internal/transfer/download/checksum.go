@@ -176,11 +176,10 @@ func (r *checksumRun) storeChecksums(ctx context.Context) error {
 
 // computeChecksums computes both digests, since reading the file costs more than either.
 func (e *Engine) computeChecksums(ctx context.Context, entry listing.Entry) (exnode.Checksums, error) {
-	reader, err := e.NewReader(ctx, entry)
+	reader, err := e.NewReader(entry)
 	if err != nil {
 		return exnode.Checksums{}, err
 	}
-	defer reader.Close()
 	sums := parallelHashes{md5.New(), sha256.New()}
 	if _, err := reader.WriteRange(ctx, sums, 0, entry.Size); err != nil {
 		return exnode.Checksums{}, err

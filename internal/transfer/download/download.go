@@ -43,6 +43,7 @@ type Engine struct {
 	buffers *budget.Memory
 	// readerFetches bounds the fetches of all Readers together, each of which needs a connection.
 	readerFetches *semaphore.Weighted
+	reads         *readCache
 }
 
 // NewEngine returns an Engine, which the caller must close.
@@ -56,11 +57,13 @@ func NewEngine(config Config) *Engine {
 		fetchConfig.Catalog = engine.catalog
 	}
 	engine.fetcher = fetch.New(fetchConfig)
+	engine.reads = newReadCache(engine)
 	return engine
 }
 
 // Close waits briefly for reports of bad replicas to reach a manager.
 func (e *Engine) Close() {
+	e.reads.close()
 	e.cache.Close()
 	e.catalog.reporter.Wait()
 }

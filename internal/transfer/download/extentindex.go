@@ -16,14 +16,14 @@ import (
 const (
 	extentPageSize = 1024
 	// maxExtentPages covers the extents of every segment in flight.
-	maxExtentPages = maxWindowSegments
+	maxExtentPages = 64
 )
 
 // extentIndex finds the extents of one content, keeping a bounded number of
 // pages, so that a range read costs the same in a file of any size.
 type extentIndex struct {
 	catalog fetch.Catalog
-	file    exnode.File
+	content exnode.ContentID
 	// loading admits one request at a time, so that readers of one page share it.
 	loading *semaphore.Weighted
 
@@ -31,8 +31,10 @@ type extentIndex struct {
 	pages [][]exnode.Extent // oldest first
 }
 
-func newExtentIndex(catalog fetch.Catalog, entry listing.Entry) *extentIndex {
-	return &extentIndex{catalog: catalog, file: entry.File, loading: semaphore.NewWeighted(1), pages: [][]exnode.Extent{entry.FirstExtents, entry.RangeExtents}}
+func newExtentIndex(catalog fetch.Catalog, entry *listing.Entry) *extentIndex {
+	x := &extentIndex{catalog: catalog, content: entry.Content, loading: semaphore.NewWeighted(1)}
+	x.addPages(entry.FirstExtents, entry.RangeExtents)
+	return x
 }
 
 // findExtent returns the extent that contains offset.
@@ -47,18 +49,30 @@ func (x *extentIndex) findExtent(ctx context.Context, offset int64) (exnode.Exte
 	if extent, ok := x.findCached(offset); ok {
 		return extent, nil
 	}
-	page, err := x.catalog.ReadExtents(ctx, x.file.Content, offset, extentPageSize)
+	page, err := x.catalog.ReadExtents(ctx, x.content, offset, extentPageSize)
 	if err != nil {
-		return exnode.Extent{}, fmt.Errorf("%q: %w", x.file.Path, err)
+		return exnode.Extent{}, err
 	}
 	extent, ok := exnode.FindExtent(page, offset)
 	if !ok {
-		return exnode.Extent{}, fmt.Errorf("%q: the catalog lists no extent at offset %d", x.file.Path, offset)
+		return exnode.Extent{}, fmt.Errorf("the catalog lists no extent at offset %d", offset)
 	}
+	x.addPages(page)
+	return extent, nil
+}
+
+// addPages takes runs of consecutive extents. Each replaces the pages that it covers, whose replicas may have moved.
+func (x *extentIndex) addPages(pages ...[]exnode.Extent) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.pages = append(slices.Delete(x.pages, 0, max(0, len(x.pages)+1-maxExtentPages)), page)
-	return extent, nil
+	for _, page := range pages {
+		if len(page) > 0 {
+			x.pages = slices.DeleteFunc(x.pages, func(old []exnode.Extent) bool {
+				return page[0].Offset <= old[0].Offset && old[len(old)-1].Offset <= page[len(page)-1].Offset
+			})
+			x.pages = append(slices.Delete(x.pages, 0, max(0, len(x.pages)+1-maxExtentPages)), page)
+		}
+	}
 }
 
 func (x *extentIndex) findCached(offset int64) (exnode.Extent, bool) {

@@ -211,7 +211,7 @@ func (f *fixture) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRe
 	defer f.mutex.Unlock()
 	response := &pb.ListResponse{Root: root.GetFile(), Depots: root.GetDepots()}
 	for _, remotePath := range slices.Sorted(maps.Keys(f.files)) {
-		if exnode.IsWithin(path.Dir(remotePath), string(request.GetPath())) {
+		if exnode.IsWithin(path.Dir(remotePath), string(request.GetPath())) && remotePath > string(request.GetStartAfter()) {
 			response.Files = append(response.Files, f.encodeFile(f.files[remotePath]))
 		}
 	}

@@ -1,229 +1,110 @@
 package download
 
 import (
-	"context"
-	"io/fs"
+	"cmp"
 	"slices"
-	"sync"
 	"time"
-
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/fetch"
 )
 
+// This file has the read-ahead rule, free of I/O: once reads in a region have cost as much time as fetching
+// the region would, fetch it. A region is a part of a file, or of a directory tree in listing order.
+//
+// Time is counted as credit: the bytes that the link could have carried meanwhile. A cache miss earns credit,
+// read-ahead spends it, and the first use of what was read ahead refunds it. So read-ahead that is never
+// used takes about as long as the misses did, and read-ahead that is used sustains itself (journal/read-cache.md).
 const (
-	// maxCachedReadSegments is the longest read that goes through the cache. A longer one is parallel by itself.
-	maxCachedReadSegments = 4
-	// maxCachedSegments holds a full read-ahead window, and some blocks for small random reads.
-	maxCachedSegments = maxWindowSegments + 16
-	// maxDemandedBytes is what a Reader keeps of the segments that were not read ahead.
-	maxDemandedBytes = 3 * fetch.MaxRequestBytes
-	// idleTimeout is how long an unused Reader keeps its segments while memory is scarce.
-	idleTimeout = time.Second
-	// maxPartlyReadBytes keeps a reader that skips some bytes of every segment from using up the budget.
-	maxPartlyReadBytes = 10 * fetch.MaxRequestBytes
-	// minRunBytes is how much must be read in sequence, after a first read, before read-ahead starts.
-	minRunBytes = 2 * exnode.BlockSize
+	maxCredit = 128 << 20
+	// A refund is growthFactor times the price while the reader is faster than the read-ahead.
+	growthFactor = 2
+	// maxMissTime keeps an outage or a queue from counting as latency.
+	maxMissTime = 500 * time.Millisecond
+
+	// initialRate is assumed, in bytes per second, until about rateHorizonBytes have been fetched.
+	initialRate      = 25e6
+	rateHorizonBytes = 16 << 20
+	// A fetch of less than minRateSampleBytes measures latency, not rate.
+	minRateSampleBytes = 512 << 10
+
+	// maxAccounts is the number of regions of one file whose credit is remembered.
+	maxAccounts = 16
+	// toleratedWasteBytes of a tree's files may be read ahead in vain before its misses earn half as much.
+	toleratedWasteBytes = 32 << 20
 )
 
-// segmentCache serves ReadAt from recently used segments, and reads ahead of sequential runs.
-type segmentCache struct {
-	ctx    context.Context // of the fetches, which outlive the read that starts them
-	reader *Reader
+// linkRate is a moving average of the bytes per second that all fetches together receive.
+type linkRate float64
 
-	mutex    sync.Mutex
-	entries  []*cacheEntry // disjoint, least recently used first
-	isClosed bool
-	// idleTimer is nil before the first read. It runs while no read is in progress.
-	idleTimer       *time.Timer
-	activeReadCount int
-}
-
-type cacheEntry struct {
-	*segment
-	run           *sequentialRun
-	consumedBytes int64
-}
-
-// sequentialRun is shared by adjacent segments. It counts bytes instead of
-// comparing offsets, because the kernel issues the reads of a mount out of order.
-type sequentialRun struct {
-	start         int64 // the end of the run's first read
-	consumedBytes int64 // since then
-	// readAheadEnd is where read-ahead continues, so that a late read does not fetch
-	// again what reads further ahead have consumed. A cache miss resets it.
-	readAheadEnd int64
-}
-
-// getReadAheadDistance returns the bytes consumed before offset less the bytes
-// skipped. The window thus doubles each round trip, wastes no more than was
-// used, and stays zero for a strided reader.
-func (r *sequentialRun) getReadAheadDistance(offset int64) int64 {
-	span := offset - r.start
-	if distance := 2*min(r.consumedBytes, span) - span; distance >= minRunBytes {
-		return distance
-	}
-	return 0
-}
-
-func newSegmentCache(ctx context.Context, reader *Reader) *segmentCache {
-	return &segmentCache{ctx: ctx, reader: reader}
-}
-
-// readAt fills buffer, which must lie within the file.
-func (c *segmentCache) readAt(ctx context.Context, buffer []byte, offset int64) error {
-	end := offset + int64(len(buffer))
-	segments, err := c.acquireSegments(offset, end)
-	defer c.finishRead(segments)
-	for _, segment := range segments {
-		data, err := segment.waitForBytes(ctx, offset, end)
-		if err != nil {
-			if ctx.Err() == nil {
-				c.clear() // the failure is not cached, so the next read tries again
-			}
-			return err
-		}
-		buffer = buffer[copy(buffer, data):]
-	}
-	return err
-}
-
-func (c *segmentCache) finishRead(segments []*segment) {
-	releaseSegments(segments)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.activeReadCount--
-	switch {
-	case c.isClosed:
-	case c.idleTimer == nil:
-		c.idleTimer = time.AfterFunc(idleTimeout, c.releaseIfIdle)
-	default:
-		c.idleTimer.Reset(idleTimeout)
+// addSample takes a fetch of byteCount bytes, during which all fetches together received totalBytes.
+func (r *linkRate) addSample(byteCount, totalBytes int64, duration time.Duration) {
+	if byteCount >= minRateSampleBytes && duration > 0 {
+		*r += (linkRate(float64(totalBytes)/duration.Seconds()) - *r) * linkRate(byteCount) / rateHorizonBytes
 	}
 }
 
-// releaseIfIdle keeps files that are open but unused from holding the memory that others need.
-func (c *segmentCache) releaseIfIdle() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case c.activeReadCount > 0 || len(c.entries) == 0:
-	case c.reader.engine.buffers.IsScarce():
-		c.releaseEntries()
-	default:
-		c.idleTimer.Reset(idleTimeout)
-	}
+// getMissCredit returns what a read earns that waited for duration to fetch byteCount bytes.
+func (r *linkRate) getMissCredit(byteCount int64, duration time.Duration) int64 {
+	return max(byteCount, int64(float64(*r)*min(duration, maxMissTime).Seconds()))
 }
 
-// acquireSegments returns a reference to each segment that covers [offset, end). The caller must call finishRead.
-func (c *segmentCache) acquireSegments(offset, end int64) ([]*segment, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.activeReadCount++
-	if c.isClosed {
-		return nil, fs.ErrClosed
+// account is the credit that reads of a file have earned, the last of which ended at position.
+type account struct{ position, credit int64 }
+
+// ledger is the accounts of one file, least recently used first.
+type ledger []account
+
+func (l *ledger) deposit(position, credit int64) {
+	if index := slices.IndexFunc(*l, func(a account) bool { return a.position == position }); index >= 0 {
+		credit += (*l)[index].credit
+		*l = slices.Delete(*l, index, index+1)
 	}
-	run := &sequentialRun{start: end}
-	if index := slices.IndexFunc(c.entries, func(e *cacheEntry) bool { return e.offset <= offset && offset <= e.end }); index >= 0 {
-		run = c.entries[index].run
-		run.consumedBytes += end - offset
-	}
-	var segments []*segment
-	entryCount := len(c.entries)
-	for offset < end {
-		entry := c.ensureEntry(alignDown(offset), alignUp(end), run, false)
-		entry.consumedBytes += min(end, entry.end) - offset
-		entry.retain()
-		c.entries = append(slices.DeleteFunc(c.entries, func(e *cacheEntry) bool { return e == entry }), entry)
-		segments, offset = append(segments, entry.segment), entry.end
-	}
-	if len(c.entries) > entryCount {
-		run.readAheadEnd = 0
-	}
-	c.evictEntries()
-	c.readAhead(run, end, max(offset, run.readAheadEnd))
-	return segments, nil
+	*l = append((*l)[max(0, len(*l)+1-maxAccounts):], account{position, min(credit, maxCredit)})
 }
 
-// readAhead starts the whole segments that fit between next and the run's distance past readEnd.
-func (c *segmentCache) readAhead(run *sequentialRun, readEnd, next int64) {
-	segmentSize := c.reader.segmentSize
-	distance := min(run.getReadAheadDistance(readEnd), int64(c.reader.engine.flow.GetLimit())*segmentSize)
-	step := min(alignUp(distance/4), segmentSize)
-	for distance > 0 && next < c.reader.file.Size && next+step <= readEnd+distance {
-		entry := c.ensureEntry(next, next+step, run, true)
-		if entry == nil {
-			return
-		}
-		next, run.readAheadEnd = entry.end, entry.end
-	}
-}
-
-// ensureEntry returns the entry that contains the aligned offset, or starts one there.
-func (c *segmentCache) ensureEntry(offset, maxEnd int64, run *sequentialRun, isOptional bool) *cacheEntry {
-	maxEnd = min(maxEnd, c.reader.file.Size)
-	for _, entry := range c.entries {
-		if entry.offset > offset {
-			maxEnd = min(maxEnd, entry.offset)
-		} else if entry.end > offset {
-			return entry
+// withdraw empties the accounts of the widest region around a read that their credit would pay for.
+// isDescending reports that the last of their reads was further on in the file.
+func (l *ledger) withdraw(offset, end int64) (credit int64, isDescending bool) {
+	getDistance := func(a account) int64 { return max(0, offset-a.position, a.position-end) }
+	radius, total := int64(-1), int64(0)
+	for _, a := range slices.SortedFunc(slices.Values(*l), func(a, b account) int { return cmp.Compare(getDistance(a), getDistance(b)) }) {
+		if total += a.credit; total >= getDistance(a) {
+			radius, credit = getDistance(a), total
 		}
 	}
-	segment := c.reader.startSegment(c.ctx, offset, maxEnd, isOptional)
-	if segment == nil {
-		return nil
-	}
-	entry := &cacheEntry{segment: segment, run: run}
-	c.entries = append(c.entries, entry)
-	return entry
-}
-
-// evictEntries keeps the most recently used entries that are within the limits.
-// Of those that were read to their end, it keeps one per run, which links the next read to the run.
-func (c *segmentCache) evictEntries() {
-	var keptRuns []*sequentialRun
-	var demandedBytes, partlyReadBytes int64
-	isOverShare := c.reader.engine.buffers.GetAllowance(c.reader.heldBytes.Load()) == 0
-	for index, entry := range slices.Backward(c.entries) {
-		length := entry.end - entry.offset
-		isEvicted := len(c.entries)-index > maxCachedSegments
-		if entry.consumedBytes >= length {
-			isEvicted = isEvicted || slices.Contains(keptRuns, entry.run)
-			keptRuns = append(keptRuns, entry.run)
-		} else if entry.consumedBytes > 0 {
-			partlyReadBytes += length
-			isEvicted = isEvicted || partlyReadBytes > maxPartlyReadBytes
-		}
-		if !isEvicted && !entry.isOptional {
-			demandedBytes += length
-			isEvicted = demandedBytes > maxDemandedBytes || isOverShare && index < len(c.entries)-1
-		}
-		if isEvicted {
-			entry.release()
-			c.entries = slices.Delete(c.entries, index, index+1)
+	for _, a := range *l {
+		if getDistance(a) <= radius {
+			isDescending = a.position > end
 		}
 	}
+	*l = slices.DeleteFunc(*l, func(a account) bool { return getDistance(a) <= radius })
+	return min(credit, maxCredit), isDescending
 }
 
-func (c *segmentCache) clear() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.releaseEntries()
+// treeAccount is the credit that reads of the files below one directory have earned.
+type treeAccount struct {
+	credit                       int64
+	missCredit, missedFileCount  int64
+	readAheadBytes, claimedBytes int64
 }
 
-func (c *segmentCache) releaseEntries() {
-	for _, entry := range c.entries {
-		entry.release()
+func (a *treeAccount) recordMiss(credit int64, isFirstOfFile bool) {
+	a.missCredit += credit
+	if isFirstOfFile {
+		a.missedFileCount++
 	}
-	c.entries = nil
+	// Paths have no distance, so only the outcome shows that reads are too scattered for read-ahead to pay.
+	usedShare := float64(a.claimedBytes+toleratedWasteBytes) / float64(a.readAheadBytes+toleratedWasteBytes)
+	a.credit = min(a.credit+int64(usedShare*float64(credit)), maxCredit)
 }
 
-func (c *segmentCache) close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isClosed = true
-	if c.idleTimer != nil {
-		c.idleTimer.Stop()
-	}
-	c.releaseEntries()
+func (a *treeAccount) spend(price int64) {
+	a.credit, a.readAheadBytes = a.credit-price, a.readAheadBytes+price
+}
+
+func (a *treeAccount) recordClaim(price, refund int64) {
+	a.credit, a.claimedBytes = min(a.credit+refund, maxCredit), a.claimedBytes+price
+}
+
+// getMaxFileSize returns the size above which fetching a whole file takes longer than the misses in one have taken.
+func (a *treeAccount) getMaxFileSize() int64 {
+	return min(a.missCredit/max(a.missedFileCount, 1), maxCredit/4)
 }

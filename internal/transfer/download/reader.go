@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -14,109 +14,98 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
 
-// Reader reads one content of a file, whatever later happens to its path. It is safe for concurrent use.
+// Reader reads one content of a file, whatever later happens to its path, through the Engine's
+// read cache. It holds no resources, and is safe for concurrent use.
 type Reader struct {
-	engine  *Engine
-	file    exnode.File
-	extents *extentIndex
-	cache   *segmentCache
-	// segmentSize is about one request: fewer bytes when extents are tiny.
-	segmentSize int64
-	// heldBytes is what the Reader's segments have charged to Engine.buffers.
-	heldBytes atomic.Int64
+	cache *readCache
+	entry listing.Entry
 }
 
-// NewReader returns a Reader, which the caller must close. Its read-ahead runs until then, or until ctx ends.
-func (e *Engine) NewReader(ctx context.Context, entry listing.Entry) (*Reader, error) {
+// NewReader returns a Reader. The cache keeps the entry's extents for a while, for any Reader of that content.
+func (e *Engine) NewReader(entry listing.Entry) (*Reader, error) {
 	if entry.Type != exnode.TypeFile {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%q is a %s, not a file", entry.Path, entry.Type))
 	}
-	meanExtentSize := entry.Size / max(entry.ExtentCount, 1)
-	r := &Reader{
-		engine: e, file: entry.File, extents: newExtentIndex(e.catalog, entry),
-		segmentSize: min(alignUp(max(meanExtentSize, 1)*fetch.MaxRequestRanges), fetch.MaxRequestBytes),
+	r := &Reader{cache: e.reads, entry: entry}
+	if len(entry.FirstExtents)+len(entry.RangeExtents) > 0 {
+		r.getExtentIndex().addPages(entry.FirstExtents, entry.RangeExtents)
 	}
-	r.cache = newSegmentCache(ctx, r)
 	return r, nil
 }
 
-// Close stops read-ahead and releases its memory.
-func (r *Reader) Close() { r.cache.close() }
-
-// ReadAt has the contract of [io.ReaderAt]. It fetches only the blocks that
-// overlap the range, until consecutive calls show that read-ahead would pay.
-func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	length, err := r.clampRange(offset, int64(len(buffer)))
-	if err != nil {
-		return 0, err
-	}
-	if length > maxCachedReadSegments*r.segmentSize {
-		writer := sliceWriter(buffer)
-		_, err = r.copyInOrder(ctx, &writer, offset, offset+length)
-	} else if length > 0 {
-		err = r.cache.readAt(ctx, buffer[:length], offset)
-	}
-	switch {
-	case err != nil:
-		return 0, err
-	case length < int64(len(buffer)):
-		return int(length), io.EOF
-	default:
-		return int(length), nil
-	}
+func (r *Reader) getExtentIndex() *extentIndex {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	return r.cache.useFile(&r.entry).extents
 }
 
-// clampRange shortens a range to the end of the file.
-func (r *Reader) clampRange(offset, length int64) (int64, error) {
+// IsCached reports whether one segment of the cache holds, or is about to hold, the whole file.
+func (r *Reader) IsCached() bool {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	file := r.cache.files[getContentKey(&r.entry)]
+	return file != nil && len(file.segments) == 1 && file.segments[0].getLength() == file.size
+}
+
+// ReadAt has the contract of [io.ReaderAt].
+func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (length int, _ error) {
+	err := r.readRange(fetch.StartOperation(ctx), offset, int64(len(buffer)), func(data []byte) error {
+		length += copy(buffer[length:], data)
+		return nil
+	})
+	if err == nil && length < len(buffer) {
+		err = io.EOF
+	}
+	return length, err
+}
+
+// WriteRange writes length bytes from offset to output, in order, stopping at
+// the end of the file. If an extent is missing, it writes everything before
+// it, and the error also names the later extents that have no replica.
+func (r *Reader) WriteRange(ctx context.Context, output io.Writer, offset, length int64) (written int64, _ error) {
+	ctx = fetch.StartOperation(ctx)
+	err := r.readRange(ctx, offset, length, func(data []byte) error {
+		byteCount, err := output.Write(data)
+		written += int64(byteCount)
+		return err
+	})
+	if known, ok := errors.AsType[*exnode.MissingExtentsError](err); ok {
+		err = r.findLaterMissing(ctx, known, offset+min(length, r.entry.Size-offset))
+	}
+	return written, err
+}
+
+// readRange stops at the end of the file.
+func (r *Reader) readRange(ctx context.Context, offset, length int64, deliver func([]byte) error) error {
 	if offset < 0 || length < 0 {
-		return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d and length %d must not be negative", offset, length))
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("offset %d and length %d must not be negative", offset, length))
 	}
-	return max(0, min(length, r.file.Size-offset)), nil
+	read := rangeRead{ctx: ctx, cache: r.cache, entry: &r.entry, start: offset, end: offset + min(length, r.entry.Size-offset)}
+	return read.run(deliver)
 }
 
-// fetchRanges reads into buffer, which is at most segmentSize long, and returns the outcome for each extent.
-func (r *Reader) fetchRanges(ctx context.Context, buffer []byte, offset int64) ([]*fetch.Range, error) {
-	var ranges []*fetch.Range
-	for len(buffer) > 0 {
-		extent, err := r.extents.findExtent(ctx, offset)
+// findLaterMissing extends known with the extents up to end whose first block
+// cannot be read. Any other error only ends the search early.
+func (r *Reader) findLaterMissing(ctx context.Context, known *exnode.MissingExtentsError, end int64) error {
+	missing, extents := missingSet{}, r.getExtentIndex()
+	var offset int64
+	for _, extent := range known.Extents {
+		missing[extent], offset = known.Cause, extent.Offset+extent.Length
+	}
+	var mutex sync.Mutex
+	probes := startBatcher(ctx, r.cache.engine)
+	for offset < end {
+		extent, err := extents.findExtent(ctx, offset)
 		if err != nil {
-			return nil, err
+			break
 		}
-		length := min(int64(len(buffer)), extent.End()-offset)
-		ranges = append(ranges, &fetch.Range{Content: r.file.Content, Extent: extent, Offset: offset, Buffer: buffer[:length]})
-		buffer, offset = buffer[length:], offset+length
+		probes.addPiece(&piece{Range: fetch.Range{Content: r.entry.Content, Extent: extent, Offset: offset}, length: 1, onFinish: func(probe *fetch.Range) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			_ = collectMissing(missing, r.entry.Path, probe) // only missing extents are of interest
+		}})
+		offset = extent.End()
 	}
-	if err := r.engine.readerFetches.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	r.engine.fetcher.Fetch(ctx, ranges)
-	r.engine.readerFetches.Release(1)
-	for _, fetched := range ranges {
-		if fetched.WasRefreshed {
-			r.extents.invalidatePages(fetched.Offset)
-		}
-	}
-	return ranges, nil
-}
-
-// collectMissing adds the range's extent to missing if it is, and returns any other error.
-func (r *Reader) collectMissing(missing missingSet, fetched *fetch.Range) error {
-	if errors.Is(fetched.Err, fetch.ErrMissing) {
-		missing[newMissingExtent(r.file.Path, fetched.Extent)] = fetched.Err
-	} else if fetched.Err != nil {
-		return fmt.Errorf("%q: %w", r.file.Path, fetched.Err)
-	}
-	return nil
-}
-
-func alignDown(offset int64) int64 { return offset - offset%exnode.BlockSize }
-func alignUp(offset int64) int64   { return alignDown(offset + exnode.BlockSize - 1) }
-
-// sliceWriter fills a slice that is known to be long enough.
-type sliceWriter []byte
-
-func (w *sliceWriter) Write(data []byte) (int, error) {
-	length := copy(*w, data)
-	*w = (*w)[length:]
-	return length, nil
+	probes.stop()
+	return missing.toError()
 }

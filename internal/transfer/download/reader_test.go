@@ -2,6 +2,7 @@ package download
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -22,16 +23,11 @@ import (
 
 var getLargeData = sync.OnceValue(func() []byte { return fetchtest.GenerateData(1, 20<<20) })
 
-// openReader also checks that closing the reader returns its read-ahead budget.
 func (f *fixture) openReader(file *fakeFile) *Reader {
 	entry, err := f.engine.catalog.Stat(f.t.Context(), file.Path, true)
 	require.NoError(f.t, err)
-	reader, err := f.engine.NewReader(f.t.Context(), entry)
+	reader, err := f.engine.NewReader(entry)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() {
-		reader.Close()
-		require.Zero(f.t, reader.heldBytes.Load())
-	})
 	return reader
 }
 
@@ -128,46 +124,30 @@ func TestLateReadsOfARunFetchNothingTwice(t *testing.T) {
 	})
 }
 
-func TestReaderThatSkipsBytesReturnsItsBudget(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		file := f.saveFile("/a", make([]byte, maxPartlyReadBytes+2*fetch.MaxRequestBytes), 8<<20)
-		reader, buffer := f.openReader(file), make([]byte, exnode.BlockSize-1)
-		for offset := int64(0); offset < file.Size; offset += exnode.BlockSize {
-			_, err := reader.ReadAt(t.Context(), buffer, offset)
-			require.NoError(t, err)
-		}
-		require.LessOrEqual(t, reader.heldBytes.Load(), int64(maxPartlyReadBytes+maxDemandedBytes))
-	})
-}
-
 func TestManyReadersShareTheMemoryAndIdleOnesReturnIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const capacity, readerCount, readSize = 4 << 20, 20, 2 * exnode.BlockSize
 		f.engine.buffers = budget.NewMemory(capacity)
-		data := getLargeData()[:3<<20]
-		file, buffer := f.saveFile("/a", data, 1<<20), make([]byte, readSize)
-		var readers []*Reader
-		for range readerCount {
+		f.SetBehavior(fetchtest.Behavior{Latency: 20 * time.Millisecond}, f.Depots...)
+		data, buffer := getLargeData()[:3<<20], make([]byte, readSize)
+		var file *fakeFile
+		for index := range readerCount {
+			file = f.saveFile(fmt.Sprint("/", index), data, 1<<20)
 			reader := f.openReader(file)
 			for offset := int64(0); offset < 1<<20; offset += readSize {
 				_, err := reader.ReadAt(t.Context(), buffer, offset)
 				require.NoError(t, err)
 				require.True(t, bytes.HasPrefix(data[offset:], buffer))
+				require.LessOrEqual(t, f.countCachedBytes(), int64(capacity+readSize))
 			}
-			readers = append(readers, reader)
 		}
-		var heldBytes int64
-		for _, reader := range readers {
-			heldBytes += reader.heldBytes.Load()
-		}
-		require.LessOrEqual(t, heldBytes, int64(capacity+readerCount*readSize))
 		require.True(t, f.engine.buffers.IsScarce())
 
 		var output bytes.Buffer
 		_, err := f.openReader(file).WriteRange(t.Context(), &output, 0, file.Size)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, output.Bytes()))
-		time.Sleep(2 * idleTimeout)
+		time.Sleep(2 * sweepInterval)
 		require.False(t, f.engine.buffers.IsScarce())
 	})
 }

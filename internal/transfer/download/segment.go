@@ -2,23 +2,36 @@ package download
 
 import (
 	"cmp"
+	"container/list"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
-	"sync/atomic"
+	"time"
 
-	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/fetch"
 )
 
-// segment is a range of a file that is fetched into memory in the background.
+// segmentOverhead is about the memory of a segment's and its file's records, and the length of an entry in a listing.
+const segmentOverhead = 1 << 10
+
+// segment is a range of a file that is fetched as a whole, and is the unit of the read cache.
 type segment struct {
-	reader      *Reader
+	file        *cachedFile
 	offset, end int64
-	// isOptional means that no read was waiting for the segment when it started.
-	isOptional bool
-	references atomic.Int32
-	cancel     context.CancelFunc
+	// ctx has the values of the read that added the segment. Its end does not concern the fetch, which others may need.
+	ctx context.Context
+
+	// The cache's mutex guards these fields.
+	refund      func(factor, position int64) // if the segment was read ahead: repays factor times its price, to a read that ends at position
+	isIndexed   bool                         // it is in file.segments
+	isReserved  bool                         // it may not be evicted, because its first read is expected soon
+	isCharged   bool
+	readerCount int
+	lruElement  *list.Element
+	cancel      context.CancelFunc // set once the fetch has started
+	startedAt   time.Time
+	finishedAt  time.Time
 
 	done   chan struct{} // closed once the fields below are final
 	buffer []byte
@@ -26,83 +39,83 @@ type segment struct {
 	err    error // applies to the whole segment
 }
 
-// startSegment starts fetching up to segmentSize bytes, and returns the segment with
-// one reference. If isOptional, it returns nil when the Reader has its share of the memory.
-func (r *Reader) startSegment(ctx context.Context, offset, maxEnd int64, isOptional bool) *segment {
-	length := r.fitSegmentLength(min(r.segmentSize, maxEnd-offset), isOptional)
-	if length == 0 {
-		return nil
+func (s *segment) getLength() int64     { return s.end - s.offset }
+func (s *segment) getMemorySize() int64 { return getBufferCapacity(s.getLength()) + segmentOverhead }
+func (s *segment) isDone() bool         { return !s.finishedAt.IsZero() }
+
+// isLate reports whether a reader that reaches the segment now is limited by the read-ahead.
+// A wait would not show that, because of segments that arrive together only the first is waited for.
+func (s *segment) isLate() bool {
+	return !s.isDone() || time.Since(s.finishedAt) < s.finishedAt.Sub(s.startedAt)
+}
+
+// fetchSegments fills the buffers of segments, whose requests it combines.
+func (e *Engine) fetchSegments(ctx context.Context, segments []*segment) {
+	var ranges []*fetch.Range
+	for _, s := range segments {
+		s.buffer = acquireBuffer(s.getLength())
+		s.failed, s.err = s.listRanges(ctx)
+		ranges = append(ranges, s.failed...)
 	}
-	r.heldBytes.Add(getBufferCapacity(length))
-	r.engine.buffers.Charge(getBufferCapacity(length))
-	s := &segment{reader: r, offset: offset, end: offset + length, isOptional: isOptional, done: make(chan struct{})}
-	s.references.Store(1)
-	ctx, s.cancel = context.WithCancel(ctx)
-	go func() {
-		defer close(s.done)
-		s.buffer = acquireBuffer(length)
-		s.failed, s.err = r.fetchRanges(ctx, s.buffer, offset)
+	err := e.readerFetches.Acquire(ctx, 1)
+	if err == nil {
+		e.fetcher.Fetch(ctx, ranges)
+		e.readerFetches.Release(1)
+	}
+	for _, s := range segments {
+		s.err = cmp.Or(s.err, err)
+		for _, fetched := range s.failed {
+			if fetched.WasRefreshed {
+				s.file.extents.invalidatePages(fetched.Offset)
+			}
+		}
 		s.failed = slices.DeleteFunc(s.failed, func(fetched *fetch.Range) bool { return fetched.Err == nil })
-	}()
-	return s
-}
-
-// fitSegmentLength shortens a segment to the memory that the Reader may still take. A required one keeps a block at
-// least. An optional one is dropped once the Reader holds a whole segment, so that its requests stay large.
-func (r *Reader) fitSegmentLength(length int64, isOptional bool) int64 {
-	heldBytes := r.heldBytes.Load()
-	switch allowance := r.engine.buffers.GetAllowance(heldBytes); {
-	case getBufferCapacity(length) <= allowance:
-		return length
-	case isOptional && (allowance < exnode.BlockSize || heldBytes >= r.segmentSize):
-		return 0
-	default:
-		return min(length, units.RoundDownToPowerOfTwo(max(allowance, exnode.BlockSize)))
 	}
 }
 
-// waitForBytes returns the segment's part of [offset, end). A failure elsewhere
-// in the segment does not matter. With an error, it returns the verified prefix.
-func (s *segment) waitForBytes(ctx context.Context, offset, end int64) ([]byte, error) {
+// listRanges divides the buffer among the extents.
+func (s *segment) listRanges(ctx context.Context) (ranges []*fetch.Range, _ error) {
+	for offset := s.offset; offset < s.end; {
+		extent, err := s.file.extents.findExtent(ctx, offset)
+		if err != nil {
+			return nil, err
+		}
+		end := min(s.end, extent.End())
+		ranges = append(ranges, &fetch.Range{Content: s.file.content, Extent: extent, Offset: offset, Buffer: s.buffer[offset-s.offset : end-s.offset]})
+		offset = end
+	}
+	return ranges, nil
+}
+
+// waitForBytes returns the segment's part of [offset, end). A failure elsewhere in the segment
+// does not matter. With an error, which names remotePath, it returns the verified prefix.
+func (s *segment) waitForBytes(ctx context.Context, remotePath string, offset, end int64) ([]byte, error) {
 	select {
 	case <-s.done:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	if s.err != nil {
-		return nil, s.err
+		return nil, fmt.Errorf("%q: %w", remotePath, s.err)
 	}
-	offset, end = max(offset, s.offset), min(end, s.end)
+	end = min(end, s.end)
 	verifiedEnd, missing := end, missingSet{}
 	var err error
 	for _, failed := range s.failed {
 		if failed.Offset < end && offset < failed.Offset+int64(len(failed.Buffer)) {
 			verifiedEnd = min(verifiedEnd, max(offset, failed.Offset))
-			err = cmp.Or(err, s.reader.collectMissing(missing, failed))
+			err = cmp.Or(err, collectMissing(missing, remotePath, failed))
 		}
 	}
 	return s.buffer[offset-s.offset : verifiedEnd-s.offset], cmp.Or(err, missing.toError())
 }
 
-func (s *segment) retain() { s.references.Add(1) }
-
-// release drops one reference, and never blocks.
-func (s *segment) release() {
-	if s.references.Add(-1) > 0 {
-		return
+// collectMissing adds the range's extent to missing if it is, and returns any other error.
+func collectMissing(missing missingSet, remotePath string, fetched *fetch.Range) error {
+	if errors.Is(fetched.Err, fetch.ErrMissing) {
+		missing[newMissingExtent(remotePath, fetched.Extent)] = fetched.Err
+	} else if fetched.Err != nil {
+		return fmt.Errorf("%q: %w", remotePath, fetched.Err)
 	}
-	s.cancel()
-	s.reader.heldBytes.Add(-getBufferCapacity(s.end - s.offset))
-	s.reader.engine.buffers.Release(getBufferCapacity(s.end - s.offset))
-	select {
-	case <-s.done:
-		releaseBuffer(s.buffer)
-	default: // the fetch may still write to the buffer, so it is left to the garbage collector
-	}
-}
-
-func releaseSegments(segments []*segment) {
-	for _, segment := range segments {
-		segment.release()
-	}
+	return nil
 }

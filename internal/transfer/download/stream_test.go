@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 )
 
@@ -25,15 +24,11 @@ func TestOnlyALongStreamStartsWithShortSegments(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const offset = 1000
 		data := getLargeData()[:9<<20]
-		reader := f.openReader(f.saveFile("/a", data, 1<<20))
-		for length, expectedLengths := range map[int64][]int{
-			4 << 20:   {4 << 20},
-			4<<20 + 1: {256 << 10, 768<<10 - offset, 1 << 20, 1 << 20, 1 << 20, offset + 1},
-		} {
+		for length, firstLength := range map[int64]int{4<<20 - offset: 4<<20 - offset, 4 << 20: 256<<10 - offset} {
 			var output writeRecorder
-			_, err := reader.WriteRange(t.Context(), &output, offset, length)
+			_, err := f.openReader(f.saveFile("/a", data, 1<<20)).WriteRange(t.Context(), &output, offset, length)
 			require.NoError(t, err)
-			require.Equal(t, expectedLengths, output.lengths)
+			require.Equal(t, firstLength, output.lengths[0])
 			require.True(t, bytes.Equal(data[offset:][:length], output.data))
 		}
 	})
@@ -73,10 +68,4 @@ func TestWindowGrowsWhileTheOutputWaitsForDepots(t *testing.T) {
 		require.True(t, bytes.Equal(data, output.data))
 		require.LessOrEqual(t, time.Since(startTime), 3*latency, "round trips on the simulated clock")
 	})
-}
-
-func TestWindowStartsFullyOpenOnAWideAreaPath(t *testing.T) {
-	windowBytes, segmentBytes := new(streamWindow).getLimits(80 * time.Millisecond)
-	require.EqualValues(t, maxWindowBytes, windowBytes)
-	require.EqualValues(t, fetch.MaxRequestBytes, segmentBytes)
 }

@@ -1,5 +1,6 @@
 """The requests to the agent. All of them block. ``internal/frontend/agent`` describes the protocol."""
 
+import base64
 import errno
 import json
 import os
@@ -24,6 +25,10 @@ class AgentLostError(OSError):
 
 def to_absolute_path(path: str) -> str:
     return "/" + path.lstrip("/")
+
+
+def decode_name(encoded: str) -> str:
+    return base64.b64decode(encoded).decode(errors="surrogateescape")
 
 
 class Request:
@@ -99,7 +104,7 @@ class Client:
     def open_file(self, path: str, offset: int = 0, length: int = 0) -> dict[str, Any]:
         """Return the entry of the current version. The range is a hint, which saves a request to a manager."""
         entry: dict[str, Any] = self.call("open", path, range=f"{offset},{length}")
-        return entry | {"name": path, "islink": False}
+        return entry | {"name": path, "islink": False, "resolved_path": decode_name(entry["resolved_path"])}
 
     def read_blocks(self, entry: dict[str, Any], start: int, end: int, block_size: int) -> Iterator[bytes]:
         """Yield a range of the version that ``entry`` describes. A response that is cut short is continued."""
@@ -108,7 +113,9 @@ class Client:
             if failure_count == MAX_ATTEMPTS:
                 raise AgentLostError(errno.EIO, f"depotfs agent ended repeatedly at offset {start}", entry["name"])
             failure_count += 1
-            request = Request(self.agent, "read", entry["name"], handle=entry["handle"], range=f"{start},{end - start}")
+            request = Request(
+                self.agent, "read", entry["resolved_path"], handle=entry["handle"], range=f"{start},{end - start}"
+            )
             with suppress(AgentLostError), request.finish() as response:
                 while block := response.read(block_size):
                     start, failure_count = start + len(block), 0

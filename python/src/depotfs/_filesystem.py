@@ -1,7 +1,6 @@
 """The fsspec file system."""
 
 import asyncio
-import base64
 import errno
 import os
 import posixpath
@@ -19,7 +18,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.utils import stringify_path
 
 from depotfs._agent import Agent
-from depotfs._client import Client, to_absolute_path
+from depotfs._client import Client, decode_name, to_absolute_path
 from depotfs._file import FileReader, FileWriter
 from depotfs._local import download_file, upload_file
 
@@ -327,9 +326,6 @@ class DepotFileSystem(AsyncFileSystem):
 
 
 def decode_entry(root: str, reply: Entry) -> Entry:
-    def decode_name(encoded: str) -> str:
-        return base64.b64decode(encoded).decode(errors="surrogateescape")
-
     relative_path = reply.pop("relative_path", None)
     name = posixpath.join(root, decode_name(relative_path)) if relative_path else root
     if reply["type"] == "symlink":
