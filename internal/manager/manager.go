@@ -98,7 +98,7 @@ func newManager(config Config, stored *storage, registry *prometheus.Registry) *
 	logger, name := slog.Default(), config.Dialer.Credentials.Identity.Name
 	limitedDialer := config.Dialer
 	limitedDialer.Limit = transport.NewConnectionLimit(transport.GetDescriptorShare())
-	m := &manager{storage: stored, registry: registry, depots: depotclient.New(limitedDialer), renewalDepots: depotclient.New(config.Dialer)}
+	m := &manager{storage: stored, registry: registry, depots: depotclient.NewMultiplexed(limitedDialer), renewalDepots: depotclient.New(config.Dialer)}
 	listPeers := func() []consensus.Member {
 		return slices.DeleteFunc(slices.Clone(m.node.Members()), func(member consensus.Member) bool { return member.Name == name })
 	}
