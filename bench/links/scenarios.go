@@ -40,6 +40,8 @@ var scenarios = []scenario{
 	{name: "slow-disks", description: "2 Gbit/s; depots on disks of 150 MiB/s and 200 IOPS", network: "-mbit 2000", run: measureSlowDisks},
 	{name: "new-process", description: "1 Gbit/s; one file of 1 kB, and one of 100 MiB", network: "-mbit 1000", run: measureNewProcess},
 	{name: "outputs", description: "500 Mbit/s; 16 outputs of 48 MiB, one command each, two at a time, fetched at two sites", network: "-mbit 500", run: measureOutputs},
+	{name: "outputs-depots", description: "the same, with depots at the clients' sites", network: "-mbit 500", siteCount: firstReaderIndex + readerCount, run: measureOutputs},
+	{name: "lossy-depots", description: "lossy, with depots at the clients' sites", network: lossyNetwork, siteCount: firstReaderIndex + readerCount, run: measurePutAndGet},
 	{name: "real-data", description: "100 Mbit/s; copies of the directory -data, which may compress", network: "-mbit 100", run: measureRealData},
 	{name: "site-cache", description: "100 Mbit/s; eight readers of one run at a site with depots, and a later one", network: "-mbit 100", run: measureSiteCache},
 	{name: "lossy-cache", description: "the same with 0.1% loss", network: "-mbit 100 -loss 0.001", run: measureSiteCache},

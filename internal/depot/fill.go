@@ -158,6 +158,7 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 		if hasFill = true; len(item.Sources) > 0 {
 			c.ranges[index] = fetch.Range{
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
+				SharesSources: !c.request.Background,
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
 					return c.server.storeBlocks(c.transfer, len(block), func() error { return fill.WriteVerified(offset, block, hashes) })
 				},

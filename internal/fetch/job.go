@@ -12,6 +12,8 @@ const (
 	reviewInterval = 50 * time.Millisecond
 	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
+	// minSharedUnit is the smallest request of a job that shares its sources.
+	minSharedUnit = 1 << 20
 )
 
 // job is one call to Fetch: an event loop that owns its tasks and attempts.
@@ -104,7 +106,7 @@ func (j *job) startAttempts(ctx context.Context, choices []choice, now time.Time
 	for len(choices) > 0 && j.hasRoomForAttempt() {
 		choices = j.startAttempt(ctx, choices, now)
 	}
-	j.queue.setWaiting(j, len(choices) > 0)
+	j.queue.setWaiting(j, len(choices) > 0 && !j.isSharingSources())
 	if j.hasIdleStream() {
 		j.queue.wakeFirstOtherThan(j)
 	}
@@ -167,7 +169,14 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 
 func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }
 
+func (j *job) isSharingSources() bool {
+	return len(j.tasks) > 0 && j.tasks[0].SharesSources && !j.flow.HasClearPaths()
+}
+
 func (j *job) chooseUnit() int64 {
+	if j.isSharingSources() {
+		return min(max(j.flow.ChooseUnit(j.unstartedBytes.Load()), minSharedUnit), MaxRequestBytes)
+	}
 	return min(j.flow.ChooseUnit(j.unstartedBytes.Load()), MaxRequestBytes)
 }
 
@@ -182,6 +191,9 @@ func (j *job) hasRoomForAttempt() bool {
 		if !attempt.isLate {
 			count, byteCount = count+1, byteCount+attempt.expectedBytes
 		}
+	}
+	if j.isSharingSources() {
+		return count < maxAttemptsPerJob/2 || count < maxAttemptsPerJob && j.hasIdleStream()
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }

@@ -89,6 +89,13 @@ func (f *Flow) CountStreams() int {
 // GetRoundTrip returns the typical round-trip time of the paths in use. It is zero before the first probe, and on loopback.
 func (f *Flow) GetRoundTrip() time.Duration { return f.paths.getTypicalRoundTrip() }
 
+// HasClearPaths reports whether the last probes have met no queue.
+func (f *Flow) HasClearPaths() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hasClearPaths
+}
+
 // ChooseUnit returns the size of the next request, a power of two, when unstartedBytes should be spread over all streams.
 func (f *Flow) ChooseUnit(unstartedBytes int64) int64 {
 	f.mutex.Lock()

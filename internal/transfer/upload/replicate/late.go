@@ -36,7 +36,7 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 		factor = tailLateFactor
 	}
 	for _, b := range s.batches {
-		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.getLinkRate(), minAssumedGoodput) * float64(time.Second))
+		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.goodput.GetRate(), minAssumedGoodput) * float64(time.Second))
 		// Each replacement must be twice as late as the last, so slow depots are waited for in the end.
 		maxTime := wait.ComputeBackoff(factor*max(sendTime+s.answerTime, minHopTime), b.lateCount, maxLateTime)
 		maxSilence := wait.ComputeBackoff(s.health.GetStallTimeout()+2*s.answerTime, b.lateCount, maxLateTime)
