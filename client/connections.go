@@ -39,7 +39,7 @@ type depotLinks struct {
 func (c Config) newDepotLinks(credentials *identity.Credentials) depotLinks {
 	connectionCount := budget.Get().Connections - budget.Get().Connections/managerConnectionDivisor
 	dialer, affordableStreams := c.newDialer(credentials, connectionCount), max(1, connectionCount/connectionsPerStream)
-	depots := depotclient.New(dialer)
+	depots := depotclient.NewMultiplexed(dialer)
 	ctx, stopProbes := context.WithCancel(context.Background())
 	return depotLinks{depots, link.NewNetwork(ctx, link.Config{
 		Site: c.Site, MaxRate: c.MaxRate, MaxStreams: min(cmp.Or(c.MaxStreams, affordableStreams), affordableStreams),

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/suvela/depotfs/internal/depot/compression"
-	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -18,60 +17,49 @@ func advertiseCoding(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Accept-Encoding", compression.Coding)
 }
 
-// parseBodyHeaders returns the decoded size of a store request's body.
-func parseBodyHeaders(request *http.Request) (bodySize int64, isEncoded bool, err error) {
+// requestBody is the decoded body of a store or a write.
+type requestBody struct {
+	source               io.Reader
+	frames               *compression.Reader // nil for a plain body
+	size, remainingBytes int64
+}
+
+// openRequestBody returns the body of request, which is read from source. The caller must release it.
+func (s *Server) openRequestBody(request *http.Request, source io.Reader) (body *requestBody, err error) {
+	body = &requestBody{source: source, size: request.ContentLength}
 	switch coding := request.Header.Get("Content-Encoding"); coding {
 	case "", "identity":
-		if request.ContentLength < 0 {
-			return 0, false, errors.New("header Content-Length is required")
+		if body.size < 0 {
+			return nil, errors.New("header Content-Length is required")
 		}
-		return request.ContentLength, false, nil
 	case compression.Coding:
 		text := request.Header.Get(wire.DecodedLengthHeader)
-		if bodySize, err = strconv.ParseInt(text, 10, 64); err != nil || bodySize < 1 {
-			return 0, false, fmt.Errorf("header %s is %q, expected a positive integer", wire.DecodedLengthHeader, text)
+		if body.size, err = strconv.ParseInt(text, 10, 64); err != nil || body.size < 1 {
+			return nil, fmt.Errorf("header %s is %q, expected a positive integer", wire.DecodedLengthHeader, text)
 		}
-		return bodySize, true, nil
+		body.frames = s.compression.NewReader(source)
+		body.source = body.frames
 	default:
-		return 0, false, fmt.Errorf("header Content-Encoding is %q, expected %s or none", coding, compression.Coding)
+		return nil, fmt.Errorf("header Content-Encoding is %q, expected %s or none", coding, compression.Coding)
 	}
+	body.remainingBytes = body.size
+	return body, nil
 }
 
-// encodedBody decodes the body of a store request, and forwards each frame as it was received.
-type encodedBody struct {
-	hop            *storeHop
-	frames         *compression.Reader
-	remainingBytes int64 // of the declared decoded length
-}
-
-func newEncodedBody(hop *storeHop, bodySize int64) *encodedBody {
-	body := &encodedBody{hop: hop, frames: hop.server.compression.NewReader(hop.exchange), remainingBytes: bodySize}
-	body.frames.OnProgress, body.frames.OnFrame = body.recordBytes, hop.forwardFrame
-	return body
-}
-
-// recordBytes fails before a frame that exceeds the declared length is decoded or forwarded.
-func (b *encodedBody) recordBytes(byteCount int) error {
-	b.remainingBytes -= int64(byteCount)
-	if b.remainingBytes < 0 {
-		return fmt.Errorf("body decodes to more bytes than header %s declares", wire.DecodedLengthHeader)
-	}
-	return b.hop.transfer.recordReceived(byteCount)
-}
-
-// Read fills buffer, so that the disk gets large writes.
-func (b *encodedBody) Read(buffer []byte) (total int, err error) {
-	for total < len(buffer) && err == nil {
-		b.hop.transfer.setActivity(depotclient.ActivityReceiving)
-		var count int
-		count, err = b.frames.Read(buffer[total:])
-		total += count
-	}
-	b.hop.transfer.setActivity(depotclient.ActivityDisk)
-	if b.remainingBytes > 0 {
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	if b.remainingBytes -= int64(count); b.remainingBytes < 0 {
+		return 0, fmt.Errorf("body decodes to more bytes than header %s declares", wire.DecodedLengthHeader)
+	} else if b.remainingBytes > 0 {
 		err = wire.RejectEOF(err)
 	}
-	return total, err
+	return count, err
+}
+
+func (b *requestBody) release() {
+	if b.frames != nil {
+		b.frames.Release()
+	}
 }
 
 // newLoadBody returns the writer for the response to a load of items.

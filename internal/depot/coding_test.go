@@ -2,16 +2,11 @@ package depot_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"log"
-	"net"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,7 +21,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depottest"
 	"github.com/suvela/depotfs/internal/depot/wire"
 	"github.com/suvela/depotfs/internal/rpc/identity"
-	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
@@ -213,50 +207,19 @@ func TestBodyErrorBeforeTheHeadIsTheCallers(t *testing.T) {
 	requireHopErrors(t, results[0], depotclient.ErrUnknown)
 }
 
-// startPlainProxy returns an address at which depot behaves like one that does not know the coding.
-func (f *fixture) startPlainProxy(depot exnode.Depot) string {
-	credentials := identitytest.Issue(f.t, f.authority, identity.RoleDepot, "proxy", depot.Site)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: depot.Address})
-	proxy.Transport, proxy.FlushInterval, proxy.ErrorLog = f.dialer.NewTransport(identity.RoleDepot), -1, log.New(io.Discard, "", 0)
-	proxy.ModifyResponse = func(response *http.Response) error {
-		response.Header.Del("Accept-Encoding")
-		return nil
-	}
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Method == http.MethodOptions:
-			http.Error(writer, "Method Not Allowed", http.StatusMethodNotAllowed)
-		case request.ContentLength < 0:
-			http.Error(writer, "header Content-Length is required", http.StatusBadRequest)
-		default:
-			_ = http.NewResponseController(writer).EnableFullDuplex()
-			request.Header.Del("Accept-Encoding")
-			proxy.ServeHTTP(writer, request)
-		}
-	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.t, err)
-	ctx, cancel := context.WithCancel(context.Background())
-	f.t.Cleanup(cancel)
-	go func() {
-		_ = transport.Server{Credentials: credentials, Revocations: &identity.Revocations{}, Handler: handler}.Serve(ctx, listener)
-	}()
-	return listener.Addr().String()
-}
-
-func TestDepotWithoutCompressionWorksAtEveryHop(t *testing.T) {
+func TestWritesAndPullsAreCompressed(t *testing.T) {
 	t.Parallel()
-	for plainHop := range 3 {
-		f := newWideAreaFixture(t, 3)
-		f.depots[plainHop].Address = f.startPlainProxy(f.depots[plainHop].Depot)
-		for range 2 { // before and after its sender has asked it
-			extents := f.generateSparseExtents(sparseLength)
-			for hop, receivedBytes := range f.storeAndMeasure(extents) {
-				require.Equal(t, hop == plainHop, receivedBytes > sparseLength, "hop %d received %d bytes", hop, receivedBytes)
-				f.requireLoadable(hop, extents...)
-			}
-		}
-	}
+	f := newWideAreaFixture(t, 2)
+	require.Eventually(t, func() bool { // a depot whose CPU is busy asks for plain responses
+		extents := f.generateSparseExtents(sparseLength)
+		receivedBefore, sentBefore := f.depots[0].CountWireBytes()
+		written, pulled := f.startFill(t.Context(), f.buildFillRequest(extents, 0)), f.startFill(t.Context(), f.buildFillRequest(extents, 1, 0))
+		require.NoError(t, errors.Join(f.writeRange(extents[0], 0, extents[0].data), <-written, <-pulled))
+		receivedBytes, sentBytes := f.depots[0].CountWireBytes()
+		require.Less(t, receivedBytes-receivedBefore, int64(sparseLength/4))
+		f.requireLoadable(1, extents...)
+		return sentBytes-sentBefore < sparseLength/4
+	}, longTimeout, time.Millisecond)
 }
 
 func TestInvalidEncodedBodyStoresNothing(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -12,7 +11,7 @@ import (
 // A hop watches only its successor, and relays the events of all later hops.
 // If the successor fails or stalls, the hop says so and goes on with its own copy.
 
-func (h *storeHop) openNextHop(bodySize int64, hasFrames bool) {
+func (h *storeHop) openNextHop() {
 	if len(h.options.Next) == 0 {
 		return
 	}
@@ -21,40 +20,22 @@ func (h *storeHop) openNextHop(bodySize int64, hasFrames bool) {
 	h.transfer.setActivity(depotclient.ActivityForwarding)
 	var err error
 	h.next, err = h.server.peers.OpenStream(h.transfer.ctx, depotclient.StreamRequest{
-		Depot: h.options.Next[0], Options: options, BodySize: bodySize, HasFrames: hasFrames, OnEvent: h.sendEvent,
+		Depot: h.options.Next[0], Options: options, BodySize: h.body.size, OnEvent: h.sendEvent,
 	})
 	if err != nil {
 		h.sendFailure(options.Hop, err)
 	}
 }
 
-// waitToForward waits until byteCount bytes fit the outbound limit, and reports whether the next hop can take them.
-func (h *storeHop) waitToForward(byteCount int) bool {
-	if h.next == nil {
-		return false
+func (h *storeHop) forwardBytes(data []byte) {
+	if len(data) == 0 || h.next == nil {
+		return
 	}
 	h.transfer.setActivity(depotclient.ActivityForwarding)
-	if err := h.transfer.waitForBandwidth(h.transfer.shaper.outbound, byteCount); err != nil {
+	if err := h.transfer.waitForBandwidth(h.transfer.shaper.outbound, len(data)); err != nil {
 		h.abortNextHop() // the request has ended, and the next hop must not get a body with a gap
 		h.next = nil
-	}
-	return h.next != nil
-}
-
-func (h *storeHop) forwardBytes(data []byte) {
-	if len(data) == 0 || !h.waitToForward(len(data)) {
-		return
-	}
-	if _, err := h.next.Write(data); err != nil {
-		h.waitForNextHop()
-	}
-}
-
-func (h *storeHop) forwardFrame(frame compression.Frame) {
-	if !h.waitToForward(len(frame.Decoded)) {
-		return
-	}
-	if err := h.next.WriteFrame(frame); err != nil {
+	} else if _, err := h.next.Write(data); err != nil {
 		h.waitForNextHop()
 	}
 }

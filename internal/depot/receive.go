@@ -27,12 +27,14 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		return newInvalidArgumentError(err)
 	}
 	advertiseCoding(writer, request)
-	bodySize, isEncoded, err := parseBodyHeaders(request)
+	exchange := newExchange(writer, request)
+	body, err := s.openRequestBody(request, exchange)
 	if err != nil {
 		return newInvalidArgumentError(err)
 	}
+	defer body.release()
 	hop := &storeHop{
-		server: s, options: options, receivedAt: time.Now(), exchange: newExchange(writer, request),
+		server: s, options: options, receivedAt: time.Now(), exchange: exchange, body: body,
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
 	defer hop.transfer.end()
@@ -45,14 +47,8 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 	})
 	defer stop()
 
-	var body io.Reader = hop
-	if isEncoded {
-		encoded := newEncodedBody(hop, bodySize)
-		defer encoded.frames.Release()
-		body = encoded
-	}
-	hop.openNextHop(bodySize, isEncoded)
-	if err := hop.receiveItems(body); err != nil {
+	hop.openNextHop()
+	if err := hop.receiveItems(); err != nil {
 		s.config.Logger.Debug("store request ended early", "error", err)
 		hop.abortNextHop()
 		hop.sendFailure(options.Hop, err)
@@ -68,6 +64,7 @@ type storeHop struct {
 	options    wire.StoreOptions
 	receivedAt time.Time
 	exchange   exchange
+	body       *requestBody
 	transfer   *transfer
 	next       *depotclient.Stream // nil at the end of the chain, and once the next hop has failed
 	eventMutex sync.Mutex
@@ -86,12 +83,12 @@ func (h *storeHop) sendEvent(event *pb.StoreEvent) {
 // connection, waiting for a full buffer would add most of a second at each hop.
 const maxForwardDelay = 2 * time.Millisecond
 
-// Read fills buffer from a plain body and forwards it before it is stored, so that the hops work in parallel.
+// Read fills buffer from the body and forwards it before it is stored, so that the hops work in parallel.
 func (h *storeHop) Read(buffer []byte) (total int, err error) {
 	for forwarded, forwardedAt := 0, time.Now(); total < len(buffer) && err == nil; {
 		h.transfer.setActivity(depotclient.ActivityReceiving)
 		var count int
-		count, err = h.exchange.Read(buffer[total:])
+		count, err = h.body.Read(buffer[total:])
 		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
 		if total == len(buffer) || err != nil || time.Since(forwardedAt) >= maxForwardDelay {
 			h.forwardBytes(buffer[forwarded:total])
@@ -104,8 +101,8 @@ func (h *storeHop) Read(buffer []byte) (total int, err error) {
 
 // receiveItems stores the body's items. One batch is synced while the next
 // arrives. Items that arrived whole are committed even if the body then fails.
-func (h *storeHop) receiveItems(source io.Reader) error {
-	body := itemSource{chunk.NewReader(source)}
+func (h *storeHop) receiveItems() error {
+	body := itemSource{chunk.NewReader(h)}
 	defer body.Release()
 	var commit sync.WaitGroup
 	for {

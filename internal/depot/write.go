@@ -3,7 +3,6 @@ package depot
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 
@@ -16,26 +15,24 @@ import (
 
 // serveWrite takes one range of an allocation that a Fill has created. The response is the outcome, as one byte.
 func (s *Server) serveWrite(writer http.ResponseWriter, request *http.Request) error {
-	id, keyErr := parseBearerKey[exnode.WriteKey](request)
-	length, isEncoded, bodyErr := parseBodyHeaders(request)
-	offset, offsetErr := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 32)
-	if offsetErr != nil {
-		offsetErr = fmt.Errorf("parameter offset: %w", offsetErr)
-	}
-	if err := cmp.Or(keyErr, bodyErr, offsetErr, wire.ValidateLength(length)); err != nil {
+	source, err := s.openRequestBody(request, newExchange(writer, request))
+	if err != nil {
 		return newInvalidArgumentError(err)
 	}
-	var source io.Reader = newExchange(writer, request)
-	if isEncoded {
-		frames := s.compression.NewReader(source)
-		defer frames.Release()
-		source = frames
+	defer source.release()
+	id, keyErr := parseBearerKey[exnode.WriteKey](request)
+	offset, err := strconv.ParseUint(request.URL.Query().Get("offset"), 10, 32)
+	if err != nil {
+		err = fmt.Errorf("parameter offset: %w", err)
+	}
+	if err := cmp.Or(keyErr, err, wire.ValidateLength(source.size)); err != nil {
+		return newInvalidArgumentError(err)
 	}
 	body := chunk.NewReader(source)
 	defer body.Release()
 	transfer := s.traffic.beginTransfer(request.Context(), false, s.metrics.receivedBytes)
 	defer transfer.end()
-	itemErr, err := s.writeRange(s.store.FindFill(id), int64(offset), length, body, transfer)
+	itemErr, err := s.writeRange(s.store.FindFill(id), int64(offset), source.size, body, transfer)
 	if err != nil {
 		return newInvalidArgumentError(wire.RejectEOF(err))
 	}

@@ -92,21 +92,9 @@ func TestMixedWritesDecodeToTheSameBytes(t *testing.T) {
 		}
 		expected, encoded := slices.Concat(parts...), encodeParts(t, newFixedPolicy(0), transport.Path{}, parts...)
 		reader := new(Policy).NewReader(iotest.HalfReader(bytes.NewReader(encoded)))
-		var forwarded []byte
-		var reportedLength, frameLength int
-		reader.OnProgress = func(byteCount int) error {
-			require.Positive(t, byteCount)
-			reportedLength += byteCount
-			return nil
-		}
-		reader.OnFrame = func(frame Frame) {
-			forwarded, frameLength = append(forwarded, frame.Encoded...), frameLength+len(frame.Decoded)
-			require.Equal(t, frameLength, reportedLength)
-		}
 		decoded, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, decoded))
-		require.True(t, bytes.Equal(encoded, forwarded))
 		reader.Release()
 	}
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
-// progressStep is the payload bytes between two progress reports: one TLS record.
-const progressStep = 16 << 10
-
 var (
 	frameBuffers  = sync.Pool{New: func() any { return new(frameBuffer) }}
 	decompressors = sync.Pool{New: func() any { return newDecompressor() }}
@@ -24,17 +21,8 @@ type frameBuffer struct {
 	decoded [maxFrameLength]byte
 }
 
-// Frame is one frame of a body, as it was received and decoded. Neither slice may be modified.
-type Frame struct{ Encoded, Decoded []byte }
-
 // Reader decodes a body in a fixed amount of memory, whatever the body contains.
 type Reader struct {
-	// OnProgress, if set, receives counts of decoded bytes while their frame is still arriving, in
-	// proportion to the payload received. The counts of a frame add up to its decoded length.
-	OnProgress func(byteCount int) error
-	// OnFrame, if set, receives each frame before Read returns its bytes. The frame is valid only during the call.
-	OnFrame func(Frame)
-
 	policy *Policy
 	source io.Reader
 	buffer *frameBuffer
@@ -71,36 +59,11 @@ func (r *Reader) readFrame() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := r.buffer.encoded[:headerSize+header.payloadLength]
-	if err := r.readPayload(encoded[headerSize:], header.decodedLength); err != nil {
-		return nil, err
+	payload := r.buffer.encoded[headerSize:][:header.payloadLength]
+	if _, err := io.ReadFull(r.source, payload); err != nil {
+		return nil, wire.RejectEOF(err)
 	}
-	decoded, err := r.decodePayload(header, encoded[headerSize:])
-	if err == nil && r.OnFrame != nil {
-		r.OnFrame(Frame{Encoded: encoded, Decoded: decoded})
-	}
-	return decoded, err
-}
-
-func (r *Reader) readPayload(payload []byte, decodedLength int) error {
-	for receivedLength, reportedLength := 0, 0; reportedLength < decodedLength; {
-		count, err := io.ReadFull(r.source, payload[receivedLength:min(receivedLength+progressStep, len(payload))])
-		if err != nil {
-			return wire.RejectEOF(err)
-		}
-		progress := decodedLength - reportedLength
-		receivedLength += count
-		if receivedLength < len(payload) {
-			progress = count * decodedLength / len(payload)
-		}
-		reportedLength += progress
-		if r.OnProgress != nil {
-			if err := r.OnProgress(progress); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return r.decodePayload(header, payload)
 }
 
 func (r *Reader) decodePayload(header frameHeader, payload []byte) ([]byte, error) {

@@ -19,7 +19,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -74,8 +73,6 @@ type Client struct {
 
 	dialer      transport.Dialer
 	compression compression.Policy
-	// acceptsCoding maps a depot's address to whether its last response accepted compressed stores.
-	acceptsCoding sync.Map
 }
 
 // New returns a client that connects through dialer.

@@ -3,19 +3,14 @@ package depotclient
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"net/http/httputil"
 
 	"github.com/suvela/depotfs/internal/depot/compression"
 	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
-const (
-	// minNegotiatedSize is the least body size at which compression can save the round trip of asking a depot.
-	minNegotiatedSize = 512 << 10
-	// minSampleSize arrives at a forwarding depot within TCP's initial window, so waiting for it costs no round trip.
-	minSampleSize = 4 << 10
-)
+// minSampleSize arrives at a forwarding depot within TCP's initial window, so waiting for it costs no round trip.
+const minSampleSize = 4 << 10
 
 // lastChunk ends a body with the chunked transfer coding.
 const lastChunk = "0\r\n\r\n"
@@ -41,35 +36,6 @@ func (s *Stream) writeFirstBytes(data []byte) error {
 	}
 	_, err := s.Write(data)
 	return err
-}
-
-// negotiateCoding reports whether the depot accepts an encoded body. It asks only if no
-// earlier response has told, since a depot that does not would refuse the whole request.
-func (s *Stream) negotiateCoding() (isAccepted bool, err error) {
-	if isAccepted, isKnown := s.client.acceptsCoding.Load(s.conn.address); isKnown {
-		return isAccepted.(bool), nil
-	} else if s.request.BodySize < minNegotiatedSize {
-		return false, nil
-	}
-	if err := s.conn.writeHead(http.MethodOptions, wire.StorePath, s.request.Depot.ID, formatBodyHeaders(0, false)); err != nil {
-		return false, err
-	}
-	response, err := s.readHead()
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusMethodNotAllowed { // the answer of a depot without compression
-		if err := checkStatus(response); err != nil {
-			return false, err
-		}
-	}
-	if _, err := io.Copy(io.Discard, response.Body); err != nil {
-		return false, err
-	}
-	s.watchdog.recordMessage(nil)
-	go s.client.stores.waitUntilReadable(s.conn)
-	return compression.IsAccepted(response.Header), nil
 }
 
 // chunkedBody sends each Write as one HTTP chunk, and ends the body with the stream's last bytes.

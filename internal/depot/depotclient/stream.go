@@ -26,8 +26,6 @@ type StreamRequest struct {
 	Depot    exnode.Depot
 	Options  wire.StoreOptions
 	BodySize int64
-	// HasFrames means that the body arrives compressed, and is passed to WriteFrame instead of Write.
-	HasFrames bool
 	// OnEvent receives the response's events in order, on another goroutine,
 	// until Wait or Abort returns.
 	OnEvent func(*pb.StoreEvent)
@@ -48,7 +46,6 @@ type Stream struct {
 	sample    []byte    // the first bytes, while they are too few for choosing the coding
 	isStarted bool      // the head has been sent, or could not be
 	body      io.Writer // takes decoded bytes; nil if the head could not be sent
-	frames    io.Writer // takes encoded frames; nil unless the body is encoded
 
 	done chan struct{}
 	err  error // set before done is closed
@@ -70,9 +67,9 @@ func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream
 		cancel: cancel, getCause: func() error { return context.Cause(ctx) }, detach: context.AfterFunc(ctx, conn.abort),
 	}
 	stream.unsentBytes.Store(request.BodySize)
-	if !request.HasFrames && compression.MayEncode(stream.inspectPath(), request.BodySize) {
+	if compression.MayEncode(stream.inspectPath(), request.BodySize) {
 		watchdog.setSuspended(true) // the head waits for the first bytes, which decide the coding
-	} else if err := stream.startRequest(request.HasFrames); err != nil {
+	} else if err := stream.startRequest(false); err != nil {
 		return nil, cmp.Or(stream.Wait(), err)
 	}
 	return stream, nil
@@ -81,21 +78,13 @@ func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream
 func (s *Stream) inspectPath() transport.Path { return s.client.dialer.InspectPath(s.conn.Conn) }
 
 // startRequest sends the head, and starts reading the response. After an error, Wait returns the cause.
-func (s *Stream) startRequest(prefersEncoding bool) (err error) {
+func (s *Stream) startRequest(isEncoded bool) error {
 	s.isStarted = true
 	s.watchdog.setSuspended(false)
-	isEncoded := false
-	if prefersEncoding {
-		if isEncoded, err = s.negotiateCoding(); err != nil {
-			s.finishResponse(err)
-			return err
-		}
-	}
 	go func() { s.finishResponse(s.readResponse()) }()
 	s.body = transport.NewBulkWriter(s.conn.Conn)
 	if isEncoded {
-		s.frames = transport.NewBulkRequestWriter(chunkedBody{s}, s.conn.Conn)
-		s.body = s.client.compression.NewWriter(s.frames, s.inspectPath)
+		s.body = s.client.compression.NewWriter(transport.NewBulkRequestWriter(chunkedBody{s}, s.conn.Conn), s.inspectPath)
 	}
 	return s.conn.writeHead(http.MethodPost, wire.StorePath+"?"+s.request.Options.EncodeQuery(), s.request.Depot.ID, formatBodyHeaders(s.request.BodySize, isEncoded))
 }
@@ -112,30 +101,17 @@ func (c *connection) readHead() (*http.Response, error) {
 	return http.ReadResponse(c.reader, nil)
 }
 
-// readHead also records whether the depot accepts encoded bodies.
-func (s *Stream) readHead() (*http.Response, error) {
-	response, err := s.conn.readHead()
-	if err == nil {
-		s.client.acceptsCoding.Store(s.conn.address, compression.IsAccepted(response.Header))
-	}
-	return response, err
-}
-
 func (s *Stream) finishResponse(err error) {
-	defer close(s.done)
-	if err == nil {
-		return
+	if err != nil {
+		s.cancel(err)
+		s.err = s.getCause()
 	}
-	s.cancel(err)
-	s.err = s.getCause()
-	if !errors.Is(s.err, context.Canceled) && !errors.Is(s.err, errAborted) {
-		s.client.acceptsCoding.Delete(s.conn.address) // another release may now run at the address
-	}
+	close(s.done)
 }
 
 func (s *Stream) readResponse() error {
 	request := s.request
-	response, err := s.readHead() //nolint:bodyclose // Close would block to drain the body; Wait disposes of the connection.
+	response, err := s.conn.readHead() //nolint:bodyclose // Close would block to drain the body; Wait disposes of the connection.
 	if err != nil {
 		return err
 	}
@@ -165,24 +141,9 @@ func (s *Stream) Write(data []byte) (int, error) {
 	if !s.isStarted {
 		return len(data), s.writeFirstBytes(data)
 	}
-	s.recordSent(len(data))
+	s.watchdog.recordSent(len(data))
+	s.unsentBytes.Add(-int64(len(data)))
 	return s.body.Write(data)
-}
-
-// WriteFrame is like Write, for a request with HasFrames. It decompresses and compresses nothing.
-func (s *Stream) WriteFrame(frame compression.Frame) (err error) {
-	s.recordSent(len(frame.Decoded))
-	if s.frames != nil {
-		_, err = s.frames.Write(frame.Encoded)
-	} else {
-		_, err = s.body.Write(frame.Decoded)
-	}
-	return err
-}
-
-func (s *Stream) recordSent(byteCount int) {
-	s.watchdog.recordSent(byteCount)
-	s.unsentBytes.Add(-int64(byteCount))
 }
 
 // Wait blocks until the response ends or the depot stalls.

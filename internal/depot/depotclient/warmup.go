@@ -7,8 +7,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// ConnectForStores opens connectionCount connections to depot, which later stores use. It ignores failures.
+// ConnectForStores opens connectionCount connections to depot, which later stores and writes use, and one for fills. It ignores failures.
 func (c *Client) ConnectForStores(ctx context.Context, depot exnode.Depot, connectionCount int) {
+	go func() { _, _ = c.GetStatus(ctx, depot) }()
 	runConcurrently(connectionCount, func() {
 		if conn, err := c.stores.dial(ctx, depot.Address); err == nil {
 			c.stores.release(conn)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/url"
 	"strconv"
 	"strings"
@@ -89,7 +88,7 @@ func parseDepot(text string) (exnode.Depot, error) {
 	idText, address, _ := strings.Cut(text, "@")
 	id, err := exnode.ParseHex[exnode.DepotID](idText)
 	if err == nil {
-		_, _, err = net.SplitHostPort(address)
+		err = ValidateAddress(address)
 	}
 	return exnode.Depot{ID: id, Address: address}, err
 }

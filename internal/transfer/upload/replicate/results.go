@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/statistics"
@@ -120,6 +123,10 @@ func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 func (s *Scheduler) recordFailure(b *batch, h *hop, err error) {
 	b.lastErr = err
 	switch {
+	case connect.CodeOf(err) == connect.CodeUnimplemented:
+		b.lastErr = fmt.Errorf("depot %s at site %s must be upgraded before it can take replicas", h.target.Address, h.target.Site)
+		s.health.Avoid(h.target.ID, time.Minute)
+		s.health.RecordFailure(h.target.Depot, link.FailureRefused)
 	case errors.Is(err, depotclient.ErrNoSpace):
 		s.health.Avoid(h.target.ID, failureAvoidance)
 		s.suspectDepot(h.target.Depot, err)
