@@ -79,21 +79,14 @@ func (h *storeHop) sendEvent(event *pb.StoreEvent) {
 	}
 }
 
-// maxForwardDelay is how long received bytes wait for more before they are forwarded. On a slow
-// connection, waiting for a full buffer would add most of a second at each hop.
-const maxForwardDelay = 2 * time.Millisecond
-
 // Read fills buffer from the body and forwards it before it is stored, so that the hops work in parallel.
 func (h *storeHop) Read(buffer []byte) (total int, err error) {
-	for forwarded, forwardedAt := 0, time.Now(); total < len(buffer) && err == nil; {
+	for total < len(buffer) && err == nil {
 		h.transfer.setActivity(depotclient.ActivityReceiving)
 		var count int
 		count, err = h.body.Read(buffer[total:])
 		total, err = total+count, cmp.Or(err, h.transfer.recordReceived(count))
-		if total == len(buffer) || err != nil || time.Since(forwardedAt) >= maxForwardDelay {
-			h.forwardBytes(buffer[forwarded:total])
-			forwarded, forwardedAt = total, time.Now()
-		}
+		h.forwardBytes(buffer[total-count : total])
 	}
 	h.transfer.setActivity(depotclient.ActivityDisk)
 	return total, err

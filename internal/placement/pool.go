@@ -11,14 +11,15 @@ import (
 // Pool holds the candidates by site, corrected by the caller's own transfers
 // since the directory was read. It is not safe for concurrent use.
 type Pool struct {
-	random       *rand.Rand
-	sites        []*sitePool
-	sitesByName  map[exnode.Site]*sitePool
-	depots       map[exnode.DepotID]*pooledDepot
-	ownTransfers map[exnode.DepotID]int    // outlives Update
-	reports      map[exnode.DepotID]report // outlives Update
-	maxLinkRate  float64
-	longLease    time.Duration // the median MaxLease
+	random        *rand.Rand
+	sites         []*sitePool
+	sitesByName   map[exnode.Site]*sitePool
+	depots        map[exnode.DepotID]*pooledDepot
+	ownTransfers  map[exnode.DepotID]int    // outlives Update
+	reports       map[exnode.DepotID]report // outlives Update
+	transferCount int                       // the sum of ownTransfers
+	maxLinkRate   float64
+	longLease     time.Duration // the median MaxLease
 }
 
 type sitePool struct {
@@ -102,6 +103,7 @@ func (p *Pool) HasSpace(depot exnode.DepotID, length int64) bool {
 // StartTransfer charges depot with length bytes, until the next Update, and
 // with one transfer, until FinishTransfer.
 func (p *Pool) StartTransfer(depot exnode.DepotID, length int64) {
+	p.transferCount++
 	p.ownTransfers[depot]++
 	p.addUsage(depot, usage{freeBytes: -length, transfers: 1})
 }
@@ -113,6 +115,7 @@ func (p *Pool) ChargeSpace(depot exnode.DepotID, length int64) {
 
 // FinishTransfer ends a transfer, and returns to depot the unusedBytes that it did not store.
 func (p *Pool) FinishTransfer(depot exnode.DepotID, unusedBytes int64) {
+	p.transferCount--
 	p.ownTransfers[depot]--
 	if p.ownTransfers[depot] <= 0 {
 		delete(p.ownTransfers, depot)

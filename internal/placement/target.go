@@ -173,6 +173,8 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 		// A site without a rate may have one batch queued.
 		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
 		maxQueuedBytes = int64(rate * (max(maxQueueSeconds*p.getPreference(site), QueueTime.Seconds()) + request.RefusedTime.Seconds()))
+		// No other site would have a queue shorter than its share of this upload's own transfers.
+		maxQueuedBytes = max(maxQueuedBytes, int64(p.getPreference(site)*float64(request.Length)*float64(p.transferCount)/float64(len(others))))
 	}
 	depots := p.listTargets(now, site, request)
 	for _, depot := range depots {

@@ -60,6 +60,7 @@ type hop struct {
 
 	startedAt, answeredAt, progressedAt time.Time
 	receivedBytes                       int64
+	samples                             [2]progressSample // the older one first
 	// isReadable means that the depot has admitted the fill, so that its allocations can be written and pulled from.
 	isReadable bool
 	// isLate means that another hop replaces it, unless it finishes first.
@@ -75,11 +76,20 @@ type hop struct {
 	writeErr                      error
 }
 
+type progressSample struct {
+	takenAt       time.Time
+	receivedBytes int64
+}
+
 // byteRange is the offsets in [start, end) of an extent.
 type byteRange struct{ start, end int64 }
 
 // isCounted reports whether the hop is expected to yield a replica.
 func (h *hop) isCounted() bool { return !h.isLate && h.ctx.Err() == nil }
+
+func (h *hop) hasLateUpstream() bool {
+	return h.upstream != nil && (h.upstream.isLate || h.upstream.hasLateUpstream())
+}
 
 // isWaitingForStream reports whether the client itself holds the hop back.
 func (h *hop) isWaitingForStream() bool {
@@ -99,10 +109,10 @@ func (b *batch) listSites() []exnode.Site {
 	return sites
 }
 
-// findLastHop returns the newest hop that is counted, or nil.
+// findLastHop returns the newest hop that is counted and depends on no late one, or nil.
 func (b *batch) findLastHop() *hop {
 	for _, h := range slices.Backward(b.hops) {
-		if h.isCounted() {
+		if h.isCounted() && !h.hasLateUpstream() {
 			return h
 		}
 	}

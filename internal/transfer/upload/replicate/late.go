@@ -12,10 +12,8 @@ import (
 const (
 	// A hop is late if it needs this many times as long as a new one. While other batches wait, a slow hop costs nothing.
 	tailLateFactor, busyLateFactor = 2, 8
-	// maxExtrapolation bounds the time that a hop is thought to need, as a multiple of its age.
-	maxExtrapolation = 4
 	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
-	minAssumedGoodput = 1 << 20
+	minAssumedGoodput = 256 << 10
 	minHopTime        = 750 * time.Millisecond
 	maxLateTime       = time.Hour
 )
@@ -58,15 +56,20 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 	}
 }
 
-// estimateRemainingTime returns zero for a hop that is still in slow start, or that only waits for its upstream.
+// estimateRemainingTime extrapolates the rate of the last one to two placement.QueueTime, but not beyond the age of the hop, which
+// may still be in slow start. It returns zero for a hop that only waits for the client or for its upstream. It must be called at each tick.
 func (h *hop) estimateRemainingTime(byteCount int64, now time.Time) time.Duration {
-	switch silence := now.Sub(h.progressedAt); {
-	case now.Sub(h.startedAt) < placement.QueueTime, h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
+	if now.Sub(h.samples[1].takenAt) >= placement.QueueTime {
+		h.samples = [2]progressSample{h.samples[1], {now, h.receivedBytes}}
+	}
+	silence, recentBytes := now.Sub(h.progressedAt), h.receivedBytes-h.samples[0].receivedBytes
+	switch {
+	case h.upstream != nil && 2*h.receivedBytes >= h.upstream.receivedBytes:
 		return 0
-	case h.receivedBytes == 0 || len(h.unsent) > 0:
+	case recentBytes == 0 || len(h.unsent) > 0 || h.samples[0].takenAt.IsZero():
 		return silence
 	default:
-		return max(silence, time.Duration(float64(now.Sub(h.startedAt))*min(float64(byteCount-h.receivedBytes)/float64(h.receivedBytes), maxExtrapolation)))
+		return min(now.Sub(h.startedAt), now.Sub(h.samples[0].takenAt)*time.Duration(byteCount-h.receivedBytes)/time.Duration(recentBytes))
 	}
 }
 
@@ -80,7 +83,9 @@ func (s *Scheduler) markLate(b *batch, h *hop, now time.Time) bool {
 	if b.lateCount++; h.method == methodPull {
 		b.failedPullCount++
 	}
-	b.cancelDownstream(h)
+	if 2*h.receivedBytes < b.byteCount { // otherwise they go on until the replacement has finished
+		b.cancelDownstream(h)
+	}
 	s.health.RecordLate(h.target.ID)
 	return true
 }

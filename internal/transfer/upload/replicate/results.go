@@ -114,7 +114,7 @@ func (s *Scheduler) keepReplicas(b *batch, h *hop) {
 		if other.upstream == h {
 			other.upstream = nil
 		}
-		if other != h && other.target.Site == h.target.Site {
+		if other != h && other.target.Site == h.target.Site || other.hasLateUpstream() && !h.isLocal {
 			other.cancel()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/placement"
 )
 
@@ -12,7 +13,7 @@ import (
 const (
 	// The open batches have placement.QueueTime of work left for the writer's link, plus the wait in other sites' queues, within these limits.
 	maxWindowTime                    = 2500 * time.Millisecond
-	minWindowBytes, minWindowBatches = 16 << 20, 2
+	minWindowBytes, minWindowBatches = 32 << 20, 2
 	// Until the link has a rate, the window is a share of the upload.
 	initialWindowShare, maxInitialWindowBytes = 1.0 / 6, 128 << 20
 	// The later hops may lag by maxLagFactor windows.
@@ -21,8 +22,10 @@ const (
 	maxIdleBatches = 64
 	// A batch that is not full waits batchingDelay for each open batch after the first, so that extents that arrive one by one share requests.
 	batchingDelay = time.Millisecond
-	// maxWideAreaUnit lets one extent use many connections, each of which is slow on a long or lossy path.
-	maxWideAreaUnit      = 1 << 20
+	// These units let one extent use many connections, each of which is slow on a long or lossy path.
+	minWideAreaUnit, maxWideAreaUnit = 256 << 10, 1 << 20
+	// maxHashingBatches bounds the concurrent reads of whole extents.
+	maxHashingBatches    = 8
 	minWideAreaRoundTrip = 2 * time.Millisecond
 )
 
@@ -32,7 +35,8 @@ const (
 func (s *Scheduler) chooseUnit() int64 {
 	unit := min(s.flow.ChooseUnit(s.config.GetRemainingBytes()), MaxBatchBytes)
 	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip {
-		return min(unit, maxWideAreaUnit)
+		streamShare := units.RoundDownToPowerOfTwo(max(int64(s.computeWindowBytes())/int64(s.flow.GetLimit()), minWideAreaUnit))
+		return min(unit, streamShare, maxWideAreaUnit)
 	}
 	return unit
 }
@@ -42,10 +46,13 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	for len(s.queue) > 0 && s.queue[0].hasEnded() {
 		s.queue = s.queue[1:]
 	}
-	if len(s.queue) == 0 || !s.hasIdleStreams(unit) || !s.hasRoomInWindow() {
+	if len(s.queue) == 0 || !s.hasRoomInWindow() {
 		return nil
 	}
 	extentCount, byteCount := measureBatch(s.queue, unit)
+	if byteCount <= unit && !s.hasFreeStream() {
+		return nil // the batch may be larger if it is formed later
+	}
 	isFull := extentCount < len(s.queue) || extentCount == MaxBatchExtents || 2*byteCount > unit
 	if dueAt := s.openedAt.Add(time.Duration(len(s.batches)-1) * batchingDelay); !isFull && now.Before(dueAt) {
 		s.dispatchAt(dueAt)
@@ -61,50 +68,35 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	return b
 }
 
-// hasIdleStreams reports whether the open batches would soon leave some of the client's streams without work.
-func (s *Scheduler) hasIdleStreams(unit int64) bool {
-	limit, requestCount := s.flow.GetLimit(), s.streamCount
-	for _, b := range s.batches {
-		var unsentBytes int64
-		if b.hasData() && len(b.hops)+len(b.extents[0].Sites) == 0 {
-			unsentBytes = b.byteCount
-		}
-		for _, h := range b.hops {
-			for _, unsent := range h.unsent {
-				unsentBytes += unsent.end - unsent.start
-			}
-		}
-		if !b.isRanged && unsentBytes > 0 && !s.hasFreeStream() {
-			return false // the next batch can be larger if it is formed later
-		}
-		requestCount += min(int((unsentBytes+unit-1)/unit), (limit+1)/2)
-	}
-	return requestCount < 2*limit && len(s.batches) < limit+maxIdleBatches
+func (s *Scheduler) computeWindowBytes() float64 {
+	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
+	return max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
 }
 
-// hasRoomInWindow reports whether the pulls from the writer's site may soon leave its link idle.
+// hasRoomInWindow reports whether the open batches may soon leave the writer's link idle.
 func (s *Scheduler) hasRoomInWindow() bool {
-	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
-	windowBytes = max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
 	var unsentBytes, unstoredBytes float64
-	var unsentCount int
+	var unsentCount, hashingCount int
 	for _, b := range s.batches {
 		unstoredBytes += float64(b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas))
 		if dueBytes := s.countDueBytes(b); dueBytes > 0 {
 			unsentBytes, unsentCount = unsentBytes+dueBytes, unsentCount+1
 		}
+		if b.isHashing {
+			hashingCount++
+		}
 	}
-	return (unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
+	windowBytes := s.computeWindowBytes()
+	return hashingCount < maxHashingBatches && len(s.batches) < s.flow.GetLimit()+maxIdleBatches &&
+		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
 		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
 }
 
-// countDueBytes returns the bytes of b that other sites could pull from the writer's within placement.QueueTime.
+// countDueBytes returns the bytes of b that could leave the writer's site within placement.QueueTime.
 func (s *Scheduler) countDueBytes(b *batch) float64 {
 	dueBytes := float64(b.byteCount - b.sentBytes)
 	if index := slices.IndexFunc(b.hops, func(h *hop) bool { return h.isCounted() && !h.isLocal }); index >= 0 {
-		if first := b.hops[index]; first.method != methodPull {
-			return 0 // the stream limit paces it
-		} else if rate := s.pool.GetLinkRate(first.target.Site); rate > 0 {
+		if rate := s.pool.GetLinkRate(b.hops[index].target.Site); rate > 0 {
 			return min(dueBytes, rate*placement.QueueTime.Seconds())
 		}
 	}
