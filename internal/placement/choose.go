@@ -13,9 +13,10 @@ import (
 // ErrTooFewSites means that too few sites have a usable depot with enough free space.
 var ErrTooFewSites = errors.New("too few sites have a reachable depot with free space")
 
-// writerReserveDivisor stops a writer from preferring its own site once less
-// than this part of the site's capacity is free, which leaves room for repair.
-const writerReserveDivisor = 10
+// Neither its speed nor a writer makes a site preferred once less than 1/reserveDivisor of it is free, which leaves room for repair.
+const reserveDivisor = 10
+
+func (s *sitePool) hasReserve() bool { return s.freeBytes >= s.capacityBytes/reserveDivisor }
 
 // Request describes the replicas needed by one extent, or by a batch of
 // extents that travel together. Only Count and Length are required.
@@ -85,7 +86,7 @@ func (p *Pool) listSites(request *Request) (required, others []*sitePool, err er
 		slices.SortStableFunc(others, func(a, b *sitePool) int { return cmp.Compare(b.freeBytes, a.freeBytes) })
 	}
 	requireSites(func(site *sitePool) bool {
-		return isScarce || site.name == request.WriterSite && site.freeBytes >= site.capacityBytes/writerReserveDivisor
+		return isScarce || site.name == request.WriterSite && site.hasReserve()
 	})
 	if index := slices.IndexFunc(required, func(site *sitePool) bool { return site.name == request.WriterSite }); index > 0 {
 		required[0], required[index] = required[index], required[0]

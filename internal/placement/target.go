@@ -27,8 +27,8 @@ const (
 	relayPreference = 5
 	// Until it has been refused, a replica joins no queue of more than maxQueueSeconds at the fastest site, or of more than QueueTime at a slow one.
 	maxQueueSeconds = 4
-	// A site is avoided if it would take more than remainingTimeShare of the upload's remaining time, and twice as long as the best.
-	remainingTimeShare = 0.5
+	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
+	maxSlowdown = 2
 )
 
 // report is the last load that a depot has sent.
@@ -66,8 +66,10 @@ func (p *Pool) GetLinkRate(site exnode.Site) float64 {
 	return cmp.Or(p.sitesByName[site], &sitePool{}).linkRate
 }
 
-// getAssumedRate takes a site without a rate for fast, so that it gets measured.
-func (p *Pool) getAssumedRate(site *sitePool) float64 { return cmp.Or(site.linkRate, p.maxLinkRate, 1) }
+// getAssumedRate takes a site without a rate for just fast enough to be tried.
+func (p *Pool) getAssumedRate(site *sitePool) float64 {
+	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
+}
 
 // getPreference is 1 for the fastest site, and less for slower ones: a fast link is the least likely
 // to have shown its whole rate, and a transfer over a slow one is the most likely to be the last.
@@ -148,8 +150,6 @@ type TargetRequest struct {
 	// RefusedTime is how long depots have been refusing this replica. It is added to the queue that the
 	// replica may join, so that the user who has waited longest is admitted first.
 	RefusedTime time.Duration
-	// RemainingTime is how long the upload would take on the writer's link alone. Slower sites are avoided.
-	RemainingTime time.Duration
 }
 
 // Target is the depot to offer a replica to.
@@ -193,12 +193,13 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		}
 		return float64(load.queuedBytes+byteCount) / p.getAssumedRate(site)
 	}
+	sites = keepPreferred(sites, (*sitePool).hasReserve)
 	leastSeconds := math.Inf(1)
 	for _, site := range sites {
 		leastSeconds = min(leastSeconds, estimateSeconds(site, request.Length))
 	}
 	sites = keepPreferred(sites, func(site *sitePool) bool {
-		return estimateSeconds(site, request.Length) <= max(remainingTimeShare*request.RemainingTime.Seconds(), 2*leastSeconds, QueueTime.Seconds()/2)
+		return estimateSeconds(site, request.Length) <= max(maxSlowdown*leastSeconds, QueueTime.Seconds()/2)
 	})
 	getWeight := func(site *sitePool) float64 {
 		weight := p.getAssumedRate(site) * p.getPreference(site) * float64(site.freeBytes) / float64(max(site.capacityBytes, 1))

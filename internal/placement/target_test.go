@@ -41,14 +41,20 @@ func countTargets(t *testing.T, pool *Pool, request TargetRequest) map[exnode.Si
 	return counts
 }
 
-func TestSlowSiteIsDrawnRarelyAndNeverForTheTail(t *testing.T) {
-	pool := newPoolWithRates(1000, 1000, 0, 50)
-	request := TargetRequest{Request: Request{Count: 1, Length: 1000}, RemainingTime: time.Hour}
+func TestSlowSiteIsUsedOnlyWhileTheFastOnesLackRoom(t *testing.T) {
+	pool := newPoolWithRates(1000, 1000, 0, 100)
+	request := TargetRequest{Request: Request{Count: 1, Length: 1000}}
 	counts := countTargets(t, pool, request)
-	require.InDelta(t, 330, counts[formatSite(2)], 60, "a site without a rate counts as fast")
-	require.InDelta(t, 16, counts[formatSite(3)], 15)
-	request.RemainingTime = 10 * time.Second
-	require.Zero(t, countTargets(t, pool, request)[formatSite(3)])
+	require.NotZero(t, counts[formatSite(2)], "a site without a rate is tried")
+	require.Zero(t, counts[formatSite(3)])
+	for _, site := range pool.sites[:3] {
+		pool.RecordLoad(testTime, site.depots[0].candidate.ID, &pb.DepotLoad{QueuedBytes: 5000})
+	}
+	require.NotZero(t, countTargets(t, pool, request)[formatSite(3)])
+
+	pool = newPoolWithRates(1000, 100)
+	pool.ChargeSpace(pool.sites[0].depots[0].candidate.ID, 95<<40/100)
+	require.Zero(t, countTargets(t, pool, request)[formatSite(0)], "a fast site keeps its reserve")
 }
 
 func TestSiteWithALongOutboundQueueIsLastRatherThanARelay(t *testing.T) {

@@ -174,7 +174,6 @@ func (s *Scheduler) chooseTarget(b *batch, now time.Time) (target placement.Targ
 	}
 	request.PrefersLongLease = request.Count == 1 && len(sites) > 0 && !s.hasLongLease(b)
 	request.RefusedTime = now.Sub(cmp.Or(b.refusedAt, now))
-	request.RemainingTime = s.estimateRemainingTime()
 	for _, worstCondition := range []link.Condition{link.Healthy, link.Avoided} {
 		request.IsUsable = func(id exnode.DepotID) bool {
 			isLate := slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate && h.target.ID == id })

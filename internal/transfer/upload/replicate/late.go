@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A hop is late if it needs this many times as long as a new one. While other batches wait, a slow hop costs nothing.
-	tailLateFactor, busyLateFactor = 2, 8
+	// A hop is late if it needs this many times as long as a new one. While the window keeps the writer's link busy, a slow hop costs nothing.
+	idleLateFactor, busyLateFactor = 2, 8
 	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
 	minAssumedGoodput = 256 << 10
 	minHopTime        = 750 * time.Millisecond
@@ -24,14 +24,14 @@ const (
 func (s *Scheduler) replaceLateHops(now time.Time) {
 	var unsentBytes int64 // a duplicate counts too, so each makes the next less attractive
 	for _, b := range s.batches {
-		unsentBytes += b.byteCount - b.sentBytes
+		unsentBytes += int64(s.countDueBytes(b))
 		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
 			unsentBytes += b.byteCount
 		}
 	}
 	factor := time.Duration(busyLateFactor)
-	if len(s.queue) == 0 {
-		factor = tailLateFactor
+	if len(s.queue) == 0 || float64(unsentBytes) < s.computeWindowBytes()*3/4 {
+		factor = idleLateFactor
 	}
 	for _, b := range s.batches {
 		sendTime := time.Duration(float64(unsentBytes+b.byteCount) / cmp.Or(s.goodput.GetRate(), minAssumedGoodput) * float64(time.Second))

@@ -36,7 +36,8 @@ func (s *Scheduler) finishHop(b *batch, h *hop, outcomes []outcome) {
 		s.keepReplicas(b, h)
 	case errors.Is(err, depotclient.ErrBusy):
 		s.leases.stopRefreshing(h.replicas)
-		b.refusedAt, b.nextOfferAt = cmp.Or(b.refusedAt, h.startedAt), h.startedAt.Add(minOfferInterval)
+		b.refusedAt = cmp.Or(b.refusedAt, h.startedAt)
+		b.nextOfferAt = h.startedAt.Add(minOfferInterval + h.startedAt.Sub(b.refusedAt)/4)
 	default:
 		s.leases.discard(h.replicas)
 		b.cancelDownstream(h)
