@@ -88,7 +88,7 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 }
 
 // trackerService implements [pbconnect.TrackerServiceHandler].
-type trackerService struct{ tracker *cache.Tracker }
+type trackerService struct{ tracker *fetch.Tracker }
 
 func (t trackerService) Announce(_ context.Context, request *pb.AnnounceRequest) (*pb.AnnounceResponse, error) {
 	key, keyErr := exnode.ParseBytes[exnode.ReadKey](request.GetReadKey())

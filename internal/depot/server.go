@@ -104,7 +104,7 @@ func (s *Server) registerRoutes() {
 	handleForMembers("PUT "+allocationPath, newHandler(s.servePut))
 	handleForMembers("POST "+wire.CachedLoadPath, newHandler(s.serveCachedLoad))
 	handleForMembers("POST "+wire.CachedLoadV1Path, newHandler(s.serveCachedLoad))
-	trackerPath, tracker := pbconnect.NewTrackerServiceHandler(trackerService{cache.NewTracker()}, transport.NewHandlerOptions(maxAnnounceSize))
+	trackerPath, tracker := pbconnect.NewTrackerServiceHandler(trackerService{fetch.NewTracker()}, transport.NewHandlerOptions(maxAnnounceSize))
 	s.mux.Handle(trackerPath, transport.RequireRole(tracker, identity.RoleDepot))
 	inventoryPath, inventory := pbconnect.NewInventoryServiceHandler(inventoryService{s}, transport.NewHandlerOptions(wire.MaxMessageSize))
 	s.mux.Handle(inventoryPath, transport.RequireRole(inventory, identity.RoleManager))
