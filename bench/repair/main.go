@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -34,7 +35,8 @@ type options struct {
 	repairWindow, outage     time.Duration
 	hasUsers                 bool
 
-	phase, directory string // set for the child processes
+	binary, wanBinary string
+	phase, directory  string // set for the child processes
 }
 
 func main() {
@@ -49,6 +51,8 @@ func main() {
 	flag.DurationVar(&o.repairWindow, "repair-window", 2*time.Minute, "W")
 	flag.DurationVar(&o.outage, "outage", 0, "restart the failed sites after this long (default never)")
 	flag.BoolVar(&o.hasUsers, "users", false, "put and get continuously at every surviving site")
+	flag.StringVar(&o.binary, "binary", "", "depotfs binary (default: build this checkout)")
+	flag.StringVar(&o.wanBinary, "wan", "", "bench/wan binary (default: build this checkout)")
 	flag.StringVar(&o.phase, "phase", "", "internal")
 	flag.StringVar(&o.directory, "directory", "", "internal")
 	flag.Parse()
@@ -68,21 +72,27 @@ func (o options) runPhases() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	if _, err := testbinary.Build(directory); err != nil {
+	if o.binary == "" {
+		if _, err := testbinary.Build(directory); err != nil {
+			return err
+		}
+	}
+	if err := o.runInNetwork("save", directory, 10000, 0, 0); err != nil {
 		return err
 	}
-	if err := runInNetwork("save", directory, 10000, 0, 0); err != nil {
-		return err
-	}
-	return runInNetwork("measure", directory, o.megabits, o.lossRate, o.roundTrip)
+	return o.runInNetwork("measure", directory, o.megabits, o.lossRate, o.roundTrip)
 }
 
-func runInNetwork(phase, directory string, megabits, lossRate float64, roundTrip time.Duration) error {
+func (o options) runInNetwork(phase, directory string, megabits, lossRate float64, roundTrip time.Duration) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	command := exec.Command("go", "run", "github.com/suvela/depotfs/bench/wan", "-mbit", fmt.Sprint(megabits), "-rtt", roundTrip.String(),
+	command := exec.Command("go", "run", "github.com/suvela/depotfs/bench/wan")
+	if o.wanBinary != "" {
+		command = exec.Command(o.wanBinary)
+	}
+	command.Args = append(command.Args, "-mbit", fmt.Sprint(megabits), "-rtt", roundTrip.String(),
 		"-loss", fmt.Sprint(lossRate), self, "-phase", phase, "-directory", directory)
 	command.Args = append(command.Args, os.Args[1:]...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
@@ -90,7 +100,7 @@ func runInNetwork(phase, directory string, megabits, lossRate float64, roundTrip
 }
 
 func (o options) runPhase(ctx context.Context) (err error) {
-	clusterOptions := localcluster.Options{Directory: filepath.Join(o.directory, "cluster"), Binary: filepath.Join(o.directory, "depotfs"), StopWithCaller: true}
+	clusterOptions := localcluster.Options{Directory: filepath.Join(o.directory, "cluster"), Binary: cmp.Or(o.binary, filepath.Join(o.directory, "depotfs")), StopWithCaller: true}
 	run := o.measureRepair
 	if o.phase == "save" {
 		clusterOptions.Topology, clusterOptions.RepairWindow, run = o.buildTopology(), o.repairWindow, o.saveData

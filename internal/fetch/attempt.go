@@ -143,11 +143,13 @@ func (a *attempt) applyResults(ctx context.Context) {
 		health.RecordSuccess(a.source.Depot.ID, a.stream.IsOnTime())
 	case errors.Is(a.err, depotclient.ErrUnreachable):
 		health.RecordFailure(a.source.Depot, link.FailureUnreachable)
-	case a.isSilent: // the depot may only have been waiting for its own source
-		health.RequireProbe(a.source.Depot)
-		health.RecordLate(a.source.Depot.ID)
 	case a.isLate, a.wasLate && a.isCancelled:
-		health.RecordLate(a.source.Depot.ID)
+		if a.isSilent { // the depot may only have been waiting for its own source
+			health.RequireProbe(a.source.Depot)
+		}
+		if a.source.kind != kindPeer { // a peer is late whenever its own source is
+			health.RecordLate(a.source.Depot.ID)
+		}
 	}
 	for index, request := range a.requests {
 		task, result := request.task, a.results[index]

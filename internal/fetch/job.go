@@ -203,6 +203,9 @@ func (j *job) hasRoomForAttempt() bool {
 func (j *job) startAttempt(ctx context.Context, choices []choice, now time.Time) (rest []choice) {
 	roomBytes := j.chooseUnit()
 	started := &attempt{job: j, source: j.chooseCheapest(choices[0].best, min(roomBytes, choices[0].task.Length))}
+	if (started.source.kind == kindSiteCache || choices[0].task.announcement != nil) && j.flow.GetMaxRate() == 0 {
+		roomBytes = max(roomBytes, minSharedUnit) // waits for other depots lower the measured rate, and with it the unit
+	}
 	for _, next := range choices {
 		index := slices.IndexFunc(next.best, started.source.sharesRequestWith)
 		if index < 0 || roomBytes <= 0 || len(started.requests) == MaxRequestRanges {

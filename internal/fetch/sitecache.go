@@ -80,10 +80,10 @@ func (c *SiteCache) RefreshDepots() {
 
 // prepareFor is called before a job. It does nothing if all its ranges have a replica at site.
 func (c *SiteCache) prepareFor(ranges []*Range, site exnode.Site) {
-	var remoteBytes int
+	var remoteBytes int64
 	for _, requested := range ranges {
 		if !slices.ContainsFunc(requested.Extent.Replicas, func(replica exnode.Replica) bool { return replica.Depot.Site == site }) {
-			remoteBytes += len(requested.Buffer)
+			remoteBytes += requested.getLength()
 		}
 	}
 	if c == nil || remoteBytes == 0 {

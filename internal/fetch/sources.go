@@ -76,7 +76,7 @@ type rank int
 
 const (
 	rankLocal       rank = iota // uses no wide-area link
-	rankSiteCache               // uses the site's link once for all its readers
+	rankCache                   // spares the site's link, or those of the replicas, which every other site needs too
 	rankRemote                  // at another site
 	rankSlow                    // on a depot that was late, or on a local one that is slower than the link
 	rankAvoided                 // at one of Range.AvoidedSites
@@ -94,8 +94,8 @@ func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLoc
 		return rankAvoided
 	case condition == link.Avoided || isLocalSiteSlow && site == f.config.Site:
 		return rankSlow
-	case candidate.kind == kindSiteCache:
-		return rankSiteCache
+	case candidate.kind != kindReplica:
+		return rankCache
 	case site == f.config.Site:
 		return rankLocal
 	default:

@@ -44,6 +44,14 @@ func (m *meter) record(now time.Time, byteCount int64, streamCount int) {
 // getStreamRate returns the mean bytes per second of one stream, its waits included.
 func (m *meter) getStreamRate() float64 { return m.byteCount / max(m.streamSeconds, 1e-6) }
 
+// getCurrentStreamRate is zero if no stream has run lately.
+func (m *meter) getCurrentStreamRate() float64 {
+	if time.Since(m.updatedAt) > meterTimeConstant {
+		return 0
+	}
+	return m.getStreamRate()
+}
+
 // predictStreamRate returns what one more stream would get. If there are fewer than before, they may share the same goodput.
 func (m *meter) predictStreamRate() float64 {
 	return max(m.getStreamRate(), m.byteCount/max(m.activeSeconds, 1e-6)/float64(m.streamCount+1))

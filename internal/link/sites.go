@@ -44,7 +44,7 @@ func (f *Flow) IsLocalSiteSlow() bool {
 	case f.unstartedBytes < int64(f.limit.Get())*minUnitBytes: // only a reader with a backlog is limited
 		return false
 	case now.Sub(f.remote.updatedAt) < rateRetention:
-		return idleLateFactor*f.local.predictStreamRate() < f.remote.getStreamRate()
+		return idleLateFactor*f.local.predictStreamRate() < f.remote.getCurrentStreamRate()
 	default:
 		return f.hasClearPaths && f.local.getStreamRate()*f.GetRoundTrip().Seconds() < maxWindow
 	}

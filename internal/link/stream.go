@@ -182,6 +182,6 @@ func (s *Stream) IsSlowerThanRemote() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip())
-	return time.Since(f.remote.updatedAt) < rateRetention && time.Since(s.startedAt) > startupTime &&
-		remainingBytes/f.local.predictStreamRate() > idleLateFactor*(startupTime.Seconds()+remainingBytes/f.remote.getStreamRate())
+	return time.Since(s.startedAt) > startupTime &&
+		remainingBytes/f.local.predictStreamRate() > idleLateFactor*(startupTime.Seconds()+remainingBytes/f.remote.getCurrentStreamRate())
 }
