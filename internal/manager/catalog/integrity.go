@@ -58,14 +58,14 @@ func (v *verification) waitForResult(ctx context.Context) error {
 	}
 }
 
-// startVerification checks all rows in the background. It owns s.state until waitForResult returns.
+// startVerification migrates and checks all rows in the background. It owns s.state until waitForResult returns.
 func (s *Store) startVerification() {
 	running := s.verification
 	ctx, cancel := context.WithCancel(context.Background())
 	running.cancel = cancel
 	go func() {
 		defer close(running.done)
-		if running.err = s.waitForMigration(); running.err != nil {
+		if running.err = s.finishMigration(ctx); running.err != nil {
 			return
 		}
 		if s.state.digest == nil { // an earlier release wrote the rows
@@ -76,16 +76,11 @@ func (s *Store) startVerification() {
 	}()
 }
 
-// stopBackgroundWork ends the migration and the verification.
-func (s *Store) stopBackgroundWork() {
-	if s.migration != nil {
-		s.migration.cancel()
-	}
+func (s *Store) stopVerification() {
 	if s.verification.cancel != nil {
 		s.verification.cancel()
 		<-s.verification.done
 	}
-	s.stopMigration()
 }
 
 // VerifyRows checks the latest view against its digest, scanning up to concurrency tables at once. It reports damage to OnCorruption.

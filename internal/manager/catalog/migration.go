@@ -113,47 +113,21 @@ func (s *Store) runMigrationStep(step func(*transaction) error) error {
 	return cmp.Or(s.commitTransaction(t), s.Sync())
 }
 
-// migration is the background work of one Store.
-type migration struct {
-	cancel context.CancelFunc
-	done   chan struct{}
-	err    error // valid once done is closed
-}
-
-// startMigration runs the remaining steps. They own s.state until waitForMigration returns.
-func (s *Store) startMigration() {
-	ctx, cancel := context.WithCancel(context.Background())
-	running := &migration{cancel: cancel, done: make(chan struct{})}
-	s.migration = running
-	logger, start := cmp.Or(s.config.Logger, slog.Default()), time.Now()
-	logger.Info("migrating the catalog; requests wait, and leases are renewed", "format", FormatVersion, "files", s.state.counters.Files)
-	go func() {
-		defer close(running.done)
-		for s.state.isMigrating && running.err == nil {
-			running.err = cmp.Or(s.runMigrationStep((*transaction).migrateBatch), ctx.Err())
-		}
-		if !s.state.isMigrating {
-			s.publishView()
-			logger.Info("migrated the catalog", "duration", time.Since(start))
-		}
-	}()
-}
-
-func (s *Store) waitForMigration() error {
-	if s.migration == nil {
+// finishMigration runs the remaining steps, if any. If ctx ends first, the next start of the store continues them.
+func (s *Store) finishMigration(ctx context.Context) error {
+	if !s.state.isMigrating || s.config.ReadOnly {
 		return nil
 	}
-	<-s.migration.done
-	return s.migration.err
-}
-
-// stopMigration ends a migration after its current step. The next start of the store continues it.
-func (s *Store) stopMigration() {
-	if s.migration != nil {
-		s.migration.cancel()
-		<-s.migration.done
-		s.migration = nil
+	logger, start := cmp.Or(s.config.Logger, slog.Default()), time.Now()
+	logger.Info("migrating the catalog; requests wait, and leases are renewed", "format", FormatVersion, "files", s.state.counters.Files)
+	for s.state.isMigrating {
+		if err := cmp.Or(s.runMigrationStep((*transaction).migrateBatch), ctx.Err()); err != nil {
+			return err
+		}
 	}
+	s.publishView()
+	logger.Info("migrated the catalog", "duration", time.Since(start))
+	return nil
 }
 
 // beginFormat2 runs before the first command of format 2, so at the same revision on every manager.

@@ -61,7 +61,7 @@ func ListSnapshotDepots(source io.Reader) (ids []exnode.DepotID, err error) {
 // Restore implements [consensus.StateMachine].
 func (s *Store) Restore(source io.Reader) error {
 	temporaryDirectory := s.config.FileSystem.PathJoin(s.config.Directory, "restore")
-	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopBackgroundWork); err != nil {
+	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopVerification); err != nil {
 		return fmt.Errorf("restore catalog: %w", err)
 	}
 	return s.reloadState()

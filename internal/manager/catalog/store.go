@@ -53,8 +53,7 @@ type Store struct {
 	readLeases readlease.Table
 	pacer      bulkPacer
 
-	// Only Apply, Restore, a migration and a verification use these, and they never run concurrently.
-	migration    *migration
+	// Only Apply, Restore and a verification use these, and they never run concurrently.
 	verification *verification
 	state        state
 	changeLog    changeLog
@@ -86,7 +85,7 @@ func OpenStore(config StoreConfig) (*Store, error) {
 
 // Close closes the database. Every view must be closed first.
 func (s *Store) Close() error {
-	s.stopBackgroundWork()
+	s.stopVerification()
 	s.latest.Close()
 	return s.db.Close()
 }
@@ -155,9 +154,6 @@ func (s *Store) reloadState() error {
 		}
 	}
 	s.publishView()
-	if s.state.isMigrating && !s.config.ReadOnly {
-		s.startMigration()
-	}
 	s.startVerification()
 	return nil
 }

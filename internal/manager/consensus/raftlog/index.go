@@ -25,8 +25,6 @@ type entrySummary struct {
 	term       uint64
 	endOffset  int64              // cumulative size; only differences are meaningful
 	membership *pb.RaftMembership // nil unless the entry is a configuration change
-	// membershipIndex is the index of the last configuration change up to and including the entry.
-	membershipIndex uint64
 }
 
 // DecodeConfChange returns the change in a configuration entry and the membership that results from it.
@@ -56,10 +54,9 @@ func (x *entryIndex) getLastIndex() uint64 { return x.getCheckpointIndex() + uin
 
 // findMembership returns the last membership up to and including index, which must not precede the checkpoint.
 func (x *entryIndex) findMembership(index uint64) *pb.RaftMembership {
-	checkpointIndex := x.getCheckpointIndex()
-	if index > checkpointIndex {
-		if changeIndex := x.summaries[index-checkpointIndex-1].membershipIndex; changeIndex > checkpointIndex {
-			return x.summaries[changeIndex-checkpointIndex-1].membership
+	for _, summary := range slices.Backward(x.summaries[:index-x.getCheckpointIndex()]) {
+		if summary.membership != nil {
+			return summary.membership
 		}
 	}
 	return x.checkpoint.GetMembership()
@@ -79,7 +76,7 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 		return err
 	}
 	x.summaries = x.summaries[:entry.GetIndex()-x.getCheckpointIndex()-1]
-	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes, membershipIndex: x.findMembership(x.getLastIndex()).GetIndex()}
+	summary := entrySummary{term: entry.GetTerm(), endOffset: int64(len(entry.GetData())) + entryOverheadBytes}
 	if count := len(x.summaries); count > 0 {
 		summary.endOffset += x.summaries[count-1].endOffset
 	}
@@ -87,7 +84,6 @@ func (x *entryIndex) addEntry(entry *raftpb.Entry) (err error) {
 		if _, summary.membership, err = DecodeConfChange(entry); err != nil {
 			return err
 		}
-		summary.membershipIndex = entry.GetIndex()
 	}
 	x.summaries = append(x.summaries, summary)
 	return nil

@@ -114,7 +114,7 @@ func TestInterruptedInstallFollowsStateMachine(t *testing.T) {
 
 func TestOpenRefusesUnknownFormatVersion(t *testing.T) {
 	log := openTestLog(t)
-	require.NoError(t, errors.Join(writeRecord(log.db, []byte(formatVersionKey), wrapperspb.UInt32(2)), log.db.Flush()))
+	require.NoError(t, errors.Join(writeRecord(log.db, []byte(formatVersionKey), wrapperspb.UInt32(formatVersion+1)), log.db.Flush()))
 	_, err := Open("log", 0, Options{FileSystem: log.filesystem.CrashClone(vfs.CrashCloneCfg{}), Logger: quietLogger{pebble.DefaultLogger}})
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version is 3, expected at most 2")
 }
