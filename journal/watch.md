@@ -4,6 +4,8 @@ No site has the disk for a whole run, so outputs must leave scratch as they appe
 failed on the live log, and closed its upload after each round, which ended the followers. Current figures are in
 [Performance](../docs/performance.md#watching-a-run-and-reading-it-from-python).
 
+The end of a watch and the removal of sources have since been replaced; see [finished outputs](finished-outputs.md).
+
 **Finding changes.** inotify does not see the writers on other hosts of Lustre or NFS, so the watch polls. A full walk of a million files
 takes seconds of CPU, so 5% of a core would allow one a minute. Instead each scan checks what changed last, and a fixed number of the
 other directories and files in turn. New outputs change their directory, so directories get six times the files' share.

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -105,6 +104,7 @@ func testCheckpointAndLogsStay(t *testing.T, user harness.User) {
 		run.writeFile("restart.h5", fmt.Sprint(step))
 		run.writeAndWait(fmt.Sprint("plt", step), fmt.Sprint("slice", step))
 	}
+	run.runGet("chk1").RequireExitCode(0)
 	run.waitUntilRemoved("plt0")
 	run.waitUntilRemoved("slice0")
 	run.requireLocalNames("chk1/state", "energy.dat", "restart.h5", "plt1", "plt2", "slice1", "slice2")
@@ -117,20 +117,6 @@ func testCheckpointAndLogsStay(t *testing.T, user harness.User) {
 	require.Len(t, saved, 9)
 	require.Equal(t, string(energies), saved["energy.dat"])
 	run.requireLocalNames()
-}
-
-// A program that still has a source open or mapped keeps its bytes.
-func testRemovalNeverTruncates(t *testing.T, user harness.User) {
-	run := newWatchedRun(t, user, "/still-read")
-	expected := harness.WriteRandomFile(t, run.source+"/table", 1000)
-	reader, err := os.Open(run.source + "/table")
-	require.NoError(t, err)
-	defer reader.Close()
-	runPut(user, run.source, run.remotePath, "--remove-source")
-	actual, err := io.ReadAll(reader)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.NoFileExists(t, run.source+"/table")
 }
 
 // killPartway writes 12 files into a directory, and kills a slow put of the run once it has saved one of them.

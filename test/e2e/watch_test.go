@@ -70,7 +70,6 @@ func TestWatch(t *testing.T) {
 		"purged copy is saved again before its source goes": testRemovalNeedsFreshProof,
 		"output is renamed into place":                      testOutputRenamedIntoPlace,
 		"checkpoint and logs stay":                          testCheckpointAndLogsStay,
-		"removal never truncates":                           testRemovalNeverTruncates,
 		"other puts leave a killed one unfinished":          testOtherPutsLeaveKilledPutUnfinished,
 		"empty scratch leaves an output unfinished":         testEmptyScratchLeavesOutputUnfinished,
 		"remote changes are made good":                      testWatchSavesRemovedFilesAgain,
@@ -80,6 +79,7 @@ func TestWatch(t *testing.T) {
 		"killed job is continued elsewhere":                 testKilledJobIsContinuedElsewhere,
 		"closed modes stay closed":                          testRepeatedPutReportsClosedModes,
 		"model":                                             testRunsAgainstModel,
+		"job chain of the guide":                            testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

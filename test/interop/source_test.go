@@ -5,6 +5,8 @@ package interop
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 	"syscall"
@@ -46,6 +48,8 @@ func TestSources(t *testing.T) {
 		"watch and removal":       f.testWatchAndRemoval,
 		"writer on another host":  f.testWriterOnAnotherHost,
 		"locked file that grows":  f.testLockedFileThatGrows,
+		"full scratch disk":       f.testFullScratch,
+		"reader on another host":  f.testReaderOnAnotherHost,
 		"writer of a shared file": f.testWriterOfSharedFile,
 	} {
 		t.Run(name, test)
@@ -231,4 +235,36 @@ func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	watch.Wait().RequireExitCode(0)
 	require.Equal(t, content+"step 2", f.readRemoteFile(t, "/locked/series"))
 	require.NotContains(t, f.cluster.ForTest(t).MustRun("ls", "/locked").Stdout, "~")
+}
+
+// The disk has no free block and no free inode when the watch starts.
+func (f sourceFixture) testFullScratch(t *testing.T) {
+	scratch, untilFile := mountFileSystem(t, "mount", "-t", "tmpfs", "-o", "size=4m,nr_inodes=5,mode=777", "tmpfs"), makeDirectory(t, 0o755)+"/DONE"
+	for index := range 4 {
+		path, modTime := fmt.Sprint(scratch, "/plt", index), time.Now().Add(time.Duration(index-4)*time.Minute)
+		harness.WriteRandomFile(t, path, 1<<20)
+		require.NoError(t, os.Chtimes(path, modTime, modTime))
+	}
+	require.ErrorIs(t, os.Mkdir(scratch+"/next", 0o755), syscall.ENOSPC)
+	watch := f.newUpload(t, scratch, "/full", "--watch", "--min-age", "100ms", "--until-file", untilFile, "--remove-source").Start()
+	harness.WaitUntil(t, "only the last two outputs are left", func() bool {
+		remaining, err := os.ReadDir(scratch)
+		return err == nil && fmt.Sprint(remaining) == "[- plt2 - plt3]"
+	})
+	require.NoError(t, os.WriteFile(untilFile, nil, 0o644))
+	require.EqualValues(t, 4, harness.DecodeLastLine[client.PutResult](watch.Wait().RequireExitCode(0)).Files)
+}
+
+// A program that still has a source open or mapped keeps its bytes.
+func (f sourceFixture) testReaderOnAnotherHost(t *testing.T) {
+	backing := makeDirectory(t, 0o777)
+	scratch, expected := mountFileSystem(t, "bindfs", backing), harness.WriteRandomFile(t, backing+"/table", 1000)
+	reader, err := os.Open(backing + "/table")
+	require.NoError(t, errors.Join(err, reader.Chown(firstUser, firstUser)))
+	defer reader.Close()
+	f.upload(t, scratch, "/still-read", "--remove-source")
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.NoFileExists(t, backing+"/table")
 }

@@ -25,6 +25,8 @@ type page struct {
 	access   *catalog.Access
 	resolver *renewal.Resolver
 	isBrief  bool // as in pb.ListRequest
+	// omitsReplicas is as in pb.StatBatchRequest.
+	omitsReplicas bool
 	// A listing sets these, because it reads the files in the order in which they were saved.
 	contents     *catalog.ContentReader
 	extentReader *catalog.ExtentReader
@@ -208,7 +210,9 @@ func (p *page) encodeExtents() []*pb.Depot {
 }
 
 func (p *page) resolveReplicas(extentIndex int) []exnode.Replica {
-	if p.resolved != nil {
+	if p.omitsReplicas {
+		return nil
+	} else if p.resolved != nil {
 		return p.resolved[extentIndex].Replicas
 	}
 	return p.resolver.ResolveExtent(p.view, p.extents[extentIndex]).Replicas

@@ -16,6 +16,7 @@ func (s *Service) StatBatch(ctx context.Context, request *pb.StatBatchRequest) (
 		return nil, err
 	}
 	defer page.view.Close()
+	page.omitsReplicas = request.GetOmitReplicas()
 	var files []*pb.File
 	for index, path := range request.GetPaths() {
 		var byteRange *pb.StatBatchRequest_ByteRange

@@ -143,6 +143,7 @@ type StatBatchRequest struct {
 	// By index of path. If the length is positive, the file has the extents that
 	// overlap the range, or the first of them, instead of its first extents.
 	ExtentRanges  []*StatBatchRequest_ByteRange `protobuf:"bytes,3,rep,name=extent_ranges,json=extentRanges,proto3" json:"extent_ranges,omitempty"`
+	OmitReplicas  bool                          `protobuf:"varint,4,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"` // extents then have only their range and digest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *StatBatchRequest) GetExtentRanges() []*StatBatchRequest_ByteRange {
 		return x.ExtentRanges
 	}
 	return nil
+}
+
+func (x *StatBatchRequest) GetOmitReplicas() bool {
+	if x != nil {
+		return x.OmitReplicas
+	}
+	return false
 }
 
 type StatBatchResponse struct {
@@ -2577,11 +2585,12 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\x0fskip_lease_wait\x18\x03 \x01(\bR\rskipLeaseWait\"_\n" +
 	"\fStatResponse\x12$\n" +
 	"\x04file\x18\x01 \x01(\v2\x10.depotfs.v1.FileR\x04file\x12)\n" +
-	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\xdb\x01\n" +
+	"\x06depots\x18\x02 \x03(\v2\x11.depotfs.v1.DepotR\x06depots\"\x80\x02\n" +
 	"\x10StatBatchRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12'\n" +
 	"\x0finclude_extents\x18\x02 \x01(\bR\x0eincludeExtents\x12K\n" +
-	"\rextent_ranges\x18\x03 \x03(\v2&.depotfs.v1.StatBatchRequest.ByteRangeR\fextentRanges\x1a;\n" +
+	"\rextent_ranges\x18\x03 \x03(\v2&.depotfs.v1.StatBatchRequest.ByteRangeR\fextentRanges\x12#\n" +
+	"\romit_replicas\x18\x04 \x01(\bR\fomitReplicas\x1a;\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"f\n" +

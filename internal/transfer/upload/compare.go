@@ -33,7 +33,7 @@ func (p *pipeline) compareEntries(entries iter.Seq[*localsource.Entry], chooseRe
 	return mapPages(p.ctx, entries, (*localsource.Entry).Size, func(ctx context.Context, page []*localsource.Entry) (tasks []task, err error) {
 		comparisons := make([]comparison, len(page))
 		if !p.isRootNew {
-			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes)
+			err = p.comparePage(ctx, page, comparisons, chooseRereadBytes, p.options.Checksum || !page[0].HasReliableTimes())
 		}
 		for index, entry := range page {
 			tasks = append(tasks, task{entry, comparisons[index]})
@@ -42,32 +42,24 @@ func (p *pipeline) compareEntries(entries iter.Seq[*localsource.Entry], chooseRe
 	})
 }
 
-// comparePage fills in comparisons. It fetches the extents only of the files whose status does not decide.
-func (p *pipeline) comparePage(ctx context.Context, page []*localsource.Entry, comparisons []comparison, chooseRereadBytes rereadRule) error {
-	var paths, undecidedPaths []string
-	var undecidedIndexes []int
+// comparePage fills in comparisons. It fetches no extents if the status of each file decides, as it does in most pages.
+func (p *pipeline) comparePage(ctx context.Context, page []*localsource.Entry, comparisons []comparison, chooseRereadBytes rereadRule, includeExtents bool) error {
+	var paths []string
 	for _, entry := range page {
 		paths = append(paths, entry.RelativePath)
 	}
-	remotes, err := p.statPaths(ctx, paths, false)
-	if err != nil {
-		return err
-	}
-	for index, entry := range page {
+	remotes, err := p.statPaths(ctx, paths, includeExtents)
+	for index := 0; index < len(page) && err == nil; index++ {
 		var isDecided bool
-		if comparisons[index], isDecided = p.compareStatus(entry, &remotes[index].File); !isDecided {
-			undecidedPaths, undecidedIndexes = append(undecidedPaths, entry.RelativePath), append(undecidedIndexes, index)
+		if comparisons[index], isDecided = p.compareStatus(page[index], &remotes[index].File); isDecided {
+			continue
+		} else if !includeExtents {
+			return p.comparePage(ctx, page, comparisons, chooseRereadBytes, true)
 		}
+		comparisons[index], err = p.compareContent(ctx, page[index], remotes[index])
 	}
-	withExtents, err := p.statPaths(ctx, undecidedPaths, true)
 	if err != nil {
 		return err
-	}
-	for position, index := range undecidedIndexes {
-		remotes[index] = withExtents[position]
-		if comparisons[index], err = p.compareContent(ctx, page[index], remotes[index]); err != nil {
-			return err
-		}
 	}
 	return p.confirmWithDepots(ctx, comparisons, remotes, chooseRereadBytes)
 }
@@ -126,17 +118,6 @@ func (p *pipeline) findPrefix(ctx context.Context, entry *localsource.Entry, dat
 	default:
 		return &savedPrefix{remote: remote, length: remote.Size}, nil
 	}
-}
-
-// collectTasks returns no task with an error.
-func collectTasks(results iter.Seq2[task, error]) (tasks []task, _ error) {
-	for t, err := range results {
-		if err != nil {
-			return nil, err
-		}
-		tasks = append(tasks, t)
-	}
-	return tasks, nil
 }
 
 // readAttributes returns attributes with no Type unless entry is savable.

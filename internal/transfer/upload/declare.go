@@ -2,7 +2,6 @@ package upload
 
 import (
 	"path"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -142,7 +141,7 @@ func (o *operation) deleteVanished(relativePaths []string) error {
 		all = append(all, &session.Declaration{Path: o.getRemotePath(relativePath), Expectation: pb.Expectation_EXPECTATION_VANISHED})
 	}
 	o.session.StartDeclarations(all)
-	for _, declaration := range slices.Backward(all) {
+	for _, declaration := range all {
 		_, _ = declaration.Wait() // one that was renamed is not found
 	}
 	return o.session.Err()

@@ -86,7 +86,7 @@ func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) compari
 
 // statPaths returns the entry at each relative path. That of an unused path has no Type.
 func (o *operation) statPaths(ctx context.Context, relativePaths []string, includeExtents bool) ([]listing.Entry, error) {
-	request := &pb.StatBatchRequest{IncludeExtents: includeExtents}
+	request := &pb.StatBatchRequest{IncludeExtents: includeExtents, OmitReplicas: true}
 	for _, relativePath := range relativePaths {
 		request.Paths = append(request.Paths, []byte(o.getRemotePath(relativePath)))
 	}

@@ -129,10 +129,6 @@ func (o *operation) saveFile(source *sourceFile) {
 // from one goroutine, so files are sent one after another and each is saved as early as possible.
 func (o *operation) startFile(source *sourceFile, onDone func(session.Saved, error)) {
 	commit := o.queueFile(source)
-	if source.isUnchanged() {
-		onDone(commit())
-		return
-	}
 	o.commits.Go(func() error {
 		onDone(commit())
 		return nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -41,7 +42,7 @@ type pipeline struct {
 	*operation
 	resumed map[string]resumedFile // by relative path; only the goroutine that sends uses it
 	remover stage[*localsource.Entry]
-	// firstWalk, if set, has all entries of a small tree, from before the session was opened.
+	// firstWalk, if set, has all entries of the tree, from before the session was opened.
 	firstWalk []*localsource.Entry
 }
 
@@ -120,11 +121,7 @@ func identifySources(localPaths []string, options Options) []byte {
 
 func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error) {
 	defer p.cancel(nil)
-	getRoot := sync.OnceValues(func() (exnode.File, error) {
-		return e.resolveRoot(p.ctx, destination, p.ownName, p.tree.IsDirectory(), p.options)
-	})
-	go getRoot() //nolint:errcheck // openRoot gets the same result
-	if err := p.openRoot(destination.getRoot(p.ownName), getRoot); err != nil {
+	if err := p.openRoot(e, destination); err != nil {
 		return Result{}, err
 	} else if p.options.DryRun {
 		return p.reportPlan()
@@ -147,16 +144,26 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 }
 
 // openRoot sets the root, and opens the session unless this is a dry run. Most roots are new and have no symbolic
-// link in their path. The catalog checks that when it opens the upload, so getRoot is waited for only otherwise.
-func (p *pipeline) openRoot(likelyRoot string, getRoot func() (exnode.File, error)) error {
+// link in their path. The catalog checks that when it opens the upload, so the lookup is waited for only otherwise.
+func (p *pipeline) openRoot(e *Engine, destination Destination) error {
+	var isKnownToBeUsed atomic.Bool
+	getRoot := sync.OnceValues(func() (exnode.File, error) {
+		root, err := e.resolveRoot(p.ctx, destination, p.ownName, p.tree.IsDirectory(), p.options)
+		isKnownToBeUsed.Store(err != nil || root.Type != "")
+		return root, err
+	})
+	go getRoot() //nolint:errcheck // the call below gets the same result
 	upload := p.upload
 	upload.GetClosedBits = func(remotePath string) os.FileMode { return p.tree.GetClosedBits(p.getRelativePath(remotePath)) }
+	mayBeNew := func() bool {
+		return p.watch == nil && !p.options.DryRun && p.options.IfVersion == nil && !isKnownToBeUsed.Load() && p.ctx.Err() == nil
+	}
 	if p.watch != nil {
 		p.cluster.Timeout = watchTimeout
-	} else if !p.options.DryRun && p.options.IfVersion == nil {
+	} else if byteCount := p.measureTree(mayBeNew); mayBeNew() {
 		optimistic := upload
-		optimistic.RequiresNewRoot, optimistic.ExpectedBytes = true, p.walkFirstPage()
-		p.setRoot(exnode.File{Path: likelyRoot})
+		optimistic.RequiresNewRoot, optimistic.ExpectedBytes = true, byteCount
+		p.setRoot(exnode.File{Path: destination.getRoot(p.ownName)})
 		if err := p.openSession(optimistic); err == nil || connect.CodeOf(err) == connect.CodeUnavailable {
 			return err
 		}
@@ -168,12 +175,12 @@ func (p *pipeline) openRoot(likelyRoot string, getRoot func() (exnode.File, erro
 	return p.openSession(upload)
 }
 
-// walkFirstPage returns the bytes of the first entries, so that a small tree needs no other request to reserve them.
-func (p *pipeline) walkFirstPage() (byteCount int64) {
+// measureTree sets p.firstWalk and returns its bytes, unless the walk meets an error or isNeeded becomes false.
+func (p *pipeline) measureTree(isNeeded func() bool) (byteCount int64) {
 	var entries []*localsource.Entry
 	for entry, err := range p.tree.Entries() {
-		if err != nil || len(entries) == maxPageEntries {
-			return byteCount
+		if err != nil || !isNeeded() {
+			return 0
 		}
 		entries, byteCount = append(entries, entry), byteCount+entry.Size()
 	}

@@ -63,7 +63,7 @@ func (p *pipeline) selectRemovable(saved []*localsource.Entry) []*localsource.En
 	if !p.options.Partial {
 		return saved
 	}
-	tracker := outputs.NewTracker(outputs.Options{MinAge: DefaultMinAge, KeepCount: DefaultKeepLast})
+	tracker := outputs.NewTracker(outputs.Options{MinAge: partialMinAge, KeepCount: defaultKeepLast})
 	if p.watch != nil {
 		tracker = p.watch.outputs
 	} else {
@@ -104,18 +104,19 @@ func (p *pipeline) removeSources(entries []*localsource.Entry, onKept func(*loca
 			}
 		}
 	}
-	// All are compared before the first goes, because the removal of a hard link changes the status of the others.
-	tasks, err := collectTasks(p.compareEntries(current, p.removals.chooseRereadBytes))
 	var removals sync.WaitGroup
-	for _, t := range tasks {
+	defer removals.Wait()
+	for t, err := range p.compareEntries(current, p.removals.chooseRereadBytes) {
+		if err != nil {
+			return err
+		}
 		removals.Go(func() {
 			if err := p.removeSource(t); err != nil && !localsource.IsAbsent(err) && p.session.Err() == nil {
 				onKept(t.Entry, err)
 			}
 		})
 	}
-	removals.Wait()
-	return err
+	return nil
 }
 
 func (p *pipeline) removeSource(t task) error {

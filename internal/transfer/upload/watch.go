@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// DefaultMinAge exceeds the pauses of most writers within one output.
-	DefaultMinAge = 30 * time.Second
-	// DefaultKeepLast leaves the checkpoint from which a job would restart.
-	DefaultKeepLast = 1
+	// partialMinAge separates the outputs of a partial upload that has no watch.
+	partialMinAge = 30 * time.Second
+	// defaultKeepLast leaves the checkpoint from which a job would restart.
+	defaultKeepLast = 1
 
 	// watchTimeout replaces the timeout of the waits for depots, sites and space.
 	watchTimeout = 100 * 365 * 24 * time.Hour
@@ -38,7 +39,7 @@ type WatchOptions struct {
 	UntilFile string
 	// ByAge takes each file as a finished output once it is saved.
 	ByAge bool
-	// KeepLast, if set, replaces DefaultKeepLast.
+	// KeepLast, if set, replaces defaultKeepLast.
 	KeepLast *int
 }
 
@@ -61,8 +62,6 @@ type watch struct {
 	hasChanged bool
 	// marked has the directories that have a mark and are not known to be closed.
 	marked map[string]bool
-	// started has the directory outputs that readers can see. All their files are declared at once, however new.
-	started map[string]bool
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
 	removing map[string]bool
 	// These are the changes that the catalog has not been told of.
@@ -80,9 +79,9 @@ type watch struct {
 }
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
-	w := &watch{untilFile: untilFile(options.Watch.UntilFile), marked: map[string]bool{}, started: map[string]bool{}, undeclared: map[string]bool{}}
+	w := &watch{untilFile: untilFile(options.Watch.UntilFile), marked: map[string]bool{}, undeclared: map[string]bool{}}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
-	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(DefaultKeepLast))}
+	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
 		rule.OnKeep = w.reportKept
 	}
@@ -190,8 +189,8 @@ func (w *watch) scanTree() error {
 	if err := w.deleteVanished(w.goneDirectories); err != nil {
 		return err
 	}
-	for _, relativePath := range w.goneDirectories {
-		if !w.started[outputs.FindDirectoryOutput(relativePath)] { // otherwise it is closed with its output
+	for _, relativePath := range slices.Backward(w.goneDirectories) {
+		if output := outputs.FindDirectoryOutput(relativePath); output == "" || output == relativePath || !w.marked[output] { // otherwise it is closed with its output
 			delete(w.marked, relativePath)
 		}
 	}
@@ -202,7 +201,7 @@ func (w *watch) scanTree() error {
 func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 	w.hasChanged = true
 	directoryOutput := outputs.FindDirectoryOutput(localsource.GetParent(entry.RelativePath))
-	if w.started[directoryOutput] {
+	if directoryOutput != "" && w.marked[directoryOutput] {
 		w.undeclared[entry.RelativePath] = true
 	}
 	if directoryOutput == "" && !w.options.RemoveSource {
@@ -225,7 +224,6 @@ func (w *watch) recordGone(relativePath string, isDirectory bool) {
 	} else if w.marked[relativePath] && relativePath != "" {
 		w.goneDirectories = append(w.goneDirectories, relativePath)
 	}
-	delete(w.started, relativePath)
 	delete(w.removing, relativePath)
 }
 

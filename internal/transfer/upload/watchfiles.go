@@ -34,11 +34,8 @@ func (w *watch) openRootDirectory() error {
 	d := newDeclarations(w.marked)
 	w.addImplicitRoot(d)
 	if root, err := w.tree.Lookup(""); err == nil {
-		for t, err := range w.compareEntries(slices.Values([]*localsource.Entry{root}), w.takeRereadBytes) {
-			if err != nil {
-				return err
-			}
-			w.addTask(d, t, false)
+		if _, err := w.compareBatch(d, []*localsource.Entry{root}); err != nil {
+			return err
 		}
 	}
 	d.addWork("")
@@ -86,22 +83,13 @@ func (w *watch) saveReadyFiles() error {
 	return nil
 }
 
-// compareAndDeclare also declares the files that are not ready yet, in each output that readers can see. If
+// compareAndDeclare also declares the files that are not ready yet, in each output that has a mark. If
 // the watch is killed, the catalog thus knows what such an output lacks.
 func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 	d := newDeclarations(w.marked)
-	tasks, err := collectTasks(w.compareEntries(slices.Values(batch.entries), w.takeRereadBytes))
+	tasks, err := w.compareBatch(d, batch.entries)
 	if err != nil {
 		return nil, err
-	}
-	for _, t := range tasks {
-		w.addTask(d, t, false)
-		if output := outputs.FindDirectoryOutput(localsource.GetParent(t.RelativePath)); output != "" {
-			if t.saved == nil && !w.marked[output] || w.marked[output] && !w.started[output] {
-				w.undeclared[output] = true
-			}
-			w.started[output] = true
-		}
 	}
 	var waitingPaths []string
 	for relativePath := range w.undeclared {
@@ -109,11 +97,8 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 	}
 	batch.entries = nil
 	waitingPaths = slices.DeleteFunc(waitingPaths, func(relativePath string) bool { return !batch.addAncestors(relativePath) })
-	for t, err := range w.compareEntries(slices.Values(batch.entries), w.takeRereadBytes) {
-		if err != nil {
-			return nil, err
-		}
-		w.addTask(d, t, false)
+	if _, err := w.compareBatch(d, batch.entries); err != nil {
+		return nil, err
 	}
 	for _, relativePath := range waitingPaths {
 		d.addFile(relativePath, false)
@@ -122,6 +107,21 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 		return nil, err
 	}
 	clear(w.undeclared)
+	return tasks, nil
+}
+
+// compareBatch compares entries, and adds them to d.
+func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
+	for t, err := range w.compareEntries(slices.Values(entries), w.takeRereadBytes) {
+		if err != nil {
+			return nil, err
+		}
+		if output := outputs.FindDirectoryOutput(t.RelativePath); output != "" && !w.marked[output] && (t.saved == nil || t.isMarked) {
+			w.undeclared[output] = true
+		}
+		w.addTask(d, t, false)
+		tasks = append(tasks, t)
+	}
 	return tasks, nil
 }
 

@@ -140,12 +140,17 @@ func (s *source) statChildren(parentPath string, names []string) []walkResult {
 	children := make([]walkResult, len(paths))
 	var group sync.WaitGroup
 	for start := 0; start < len(paths); start += namesPerGoroutine {
-		group.Go(func() {
+		statRange := func() {
 			defer acquireCallSlot()()
 			for index := start; index < min(start+namesPerGoroutine, len(paths)); index++ {
 				children[index].entry, children[index].err = s.statEntry(paths[index])
 			}
-		})
+		}
+		if start+namesPerGoroutine < len(paths) {
+			group.Go(statRange)
+		} else {
+			statRange()
+		}
 	}
 	group.Wait()
 	return children

@@ -1,0 +1,68 @@
+# Whole trees, finished outputs and the removal of sources
+
+In 19b02c2, `put --remove-source` could delete the only copy of a file and exit 0, an unrelated `put` made half a run read as whole, and a
+watch tore up outputs that were renamed into place. The causes were alike: `put` had four routes, and each decided from what it remembered.
+Now every entry passes one pipeline (scan, compare, declare, send, remove), and each of three questions has one answer.
+
+## Is the tree whole?
+
+| Option | Verdict |
+|---|---|
+| Let only an upload of the same source clear a mark | Not built. An empty scratch at the same path is the same source, and a colleague could not complete a run |
+| Store a count for each directory | Not built. Any other file would count as a missing one |
+| Store lists of names in chunks, and check them when another upload completes | Not built. It is the cheapest for the writer, but that check is unbounded, and a `chmod` looks like a save |
+| One row for each missing name | Chosen. It costs two writes and a read for each file. The catalog then clears marks by itself, which deleted the client's directory tracker |
+
+Waiting for all declarations before the first commit would cost nine requests in a row for 100,000 files. So a parent also declares its
+subdirectories, and a commit waits only for its own directory. A put of a directory with one file took 1.26 s at 80 ms, against 1.35 s before.
+
+Read literally, "only an unfiltered put finishes a run" leaves a chain of jobs with `--exclude '*.tmp'` unfinished for ever. A put with the same
+patterns therefore counts too. A watch that was killed under 10 s ago still counts as active, so the next job's completion takes effect only if
+no heartbeat follows, and that job waits for the verdict.
+
+## Is this output finished?
+
+The rule is in package `outputs`, which sees only the files' timestamps. With the scanner's clock, a late scan would turn the file of a slow
+rank into the next output. Going through real layouts added these cases, each of which keeps more:
+
+| Layout | Problem | Answer |
+|---|---|---|
+| `restart.h5` | The 5 made it an output, finished by its rename | The digit of a format does not count |
+| A job restarts from an earlier checkpoint | Rewriting `plt18` while `plt19` exists kept the series for ever; a new `plt17` finished the half-written `plt19` | An inherited output may be rewritten, and only a higher number finishes it |
+| Ranks that take longer than `--min-age` to start | One checkpoint became two steps, and `--keep-last` kept half | A step with no pause before the oldest kept one stays too |
+| Ranks that each rename their file | The first rename made the new checkpoint the one to keep | A renamed step counts once it is as large as the one before |
+| `diags/diag1/` of openPMD | It is one output, so nothing is freed | Not solved. `--by-age` covers it |
+
+A scratch disk that fills within one `--min-age` is never freed by this rule, because no later output can appear. `bench/watch -limit` writes like
+that, and now uses `--by-age`.
+
+Renames are inferred, since polling sees none. The first idea, the inode number, is wrong: ext4 gives the number of a deleted `chk1` to `chk2` at once.
+A file with the same inode, size and mtime is safe evidence, but misses a writer that renames right after its last write. So a name that has only
+lost a word, as `plt10.temp` has, counts too.
+
+A first version declared each new file of any output that it had compared. A job that fetched its checkpoint into the watched directory would
+thereby have reopened it. Now only an output that has a mark gets such early declarations.
+
+## May this source go?
+
+The remove stage is given only a path and a version. It compares them again, has the depots check the replicas, and gets a receipt, which is also what
+marks the file as an only copy. The catalog moves an only copy aside in the command that would replace it, which deleted the client's
+conditional commits and their retries.
+
+| Mechanism of 19b02c2 | Now |
+|---|---|
+| Truncating a file and keeping its inode, for unseen writers | Deleted. It killed readers with SIGBUS, and a finished output has no writer |
+| A byte budget for logs that stay | Deleted. A log is no output |
+| A quarantine directory | A rename in the same directory, which needs no inode or block. If that fails for lack of space, the file is unlinked where it is |
+| Checking again after the rename | Kept. Without a watch, or with `--by-age`, a writer may still reopen the file |
+
+## Size
+
+The aim was less source, and it was missed: `upload` without `replicate` grew from 6,800 to 7,900 lines. The output rule, renames, declarations and
+the checks at the end of a run are larger than what they replace. Three optimizations remain that could go, at a price: the completion that rides on the
+last commit (two round trips), the open that skips the lookup (two more), and the MD5 of a small file from the upload's own read (one more read).
+
+## The model
+
+`test/e2e/watch_model_test.go` draws writes, pauses, renames, kills, crashes, purges and other users' puts. It passed 48 seeds (`-run-seeds 48`). On 19b02c2 all of
+12 seeds failed within about a second, each because a file that the simulation still needed was deleted, so it never got as far as that release's other faults.

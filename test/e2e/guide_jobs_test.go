@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/test/harness"
+)
+
+// simulationScript restarts from its last checkpoint, and runs to step 6. In step $CRASH it fails, and in step $HANG it waits to be killed.
+const simulationScript = `#!/bin/bash
+cd "$1"
+last=$(cat chk?/step 2>/dev/null | tail -1)
+for ((step = last + 1; step <= 6; step++)); do
+	mkdir -p chk$step.temp
+	echo $step > chk$step.temp/state
+	sleep 0.7
+	[ $step = "$CRASH" ] && exit 139
+	[ $step = "$HANG" ] && sleep 1000
+	echo $step > chk$step.temp/step
+	mv chk$step.temp chk$step
+	echo $step | tee plt$step.h5 >> energy.dat
+done
+`
+
+// guideShell runs the scripts of the guide in one directory.
+type guideShell struct {
+	t           *testing.T
+	directory   string
+	environment []string
+}
+
+// newGuideShell has a stand-in for srun, and a depotfs whose watches have a short minimum age.
+func newGuideShell(t *testing.T, user harness.User) guideShell {
+	directory, depotfs := t.TempDir(), user.Command()
+	for name, script := range map[string]string{
+		"simulation": simulationScript, "srun": "#!/bin/sh\nexec \"$@\"\n",
+		"depotfs": "#!/bin/sh\ncase $* in *--watch*) set -- \"$@\" --min-age 200ms;; esac\nexec " + depotfs.Path + " \"$@\"\n",
+	} {
+		// A descriptor of this process could leak into another test's child, and make the script busy.
+		install := exec.CommandContext(t.Context(), "sh", "-c", `cat > "$0" && chmod +x "$0"`, filepath.Join(directory, name))
+		install.Stdin = strings.NewReader(script)
+		require.NoError(t, install.Run())
+	}
+	return guideShell{t, directory, append(depotfs.Environ(), "PATH="+directory+":"+os.Getenv("PATH"))}
+}
+
+// readScript returns the first fenced or indented block after a text of the guide.
+func (s guideShell) readScript(precedingText string) string {
+	guide, err := os.ReadFile("../../docs/guide.md")
+	require.NoError(s.t, err)
+	match := regexp.MustCompile(regexp.QuoteMeta(precedingText) + "(?s:.*?)\n(?:```bash\n((?s:.*?))```|((?:    .*\n)+))").FindSubmatch(guide)
+	require.NotNil(s.t, match, precedingText)
+	return string(match[1]) + string(match[2])
+}
+
+// startScript returns a function that waits for the exit code. The end of ctx kills all processes of the script, as a time limit does.
+func (s guideShell) startScript(ctx context.Context, script string, variables ...string) (waitForExitCode func() int) {
+	shell := exec.CommandContext(ctx, "bash", "-c", script)
+	shell.Dir, shell.Env, shell.Stderr = s.directory, append(s.environment, variables...), s.t.Output()
+	shell.SysProcAttr, shell.Cancel = &syscall.SysProcAttr{Setpgid: true}, func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+	require.NoError(s.t, shell.Start())
+	return func() int {
+		if err := shell.Wait(); !errors.As(err, new(*exec.ExitError)) {
+			require.NoError(s.t, err)
+		}
+		return shell.ProcessState.ExitCode()
+	}
+}
+
+func testJobChainOfTheGuide(t *testing.T, user harness.User) {
+	shell, firstScratch, lastScratch := newGuideShell(t, user), "SCRATCH="+t.TempDir(), t.TempDir()
+	job, follow := shell.readScript("## From a batch script"), shell.readScript("follows the run")
+	checksums := "depotfs get /runs/42 run-42 --partial\n" + shell.readScript("### Checksums")
+
+	require.Equal(t, 1, shell.startScript(t.Context(), job, firstScratch, "CRASH=3")())
+	require.Equal(t, 1, shell.startScript(t.Context(), strings.TrimSpace(follow)+" --timeout 3s")())
+	require.Equal(t, 1, shell.startScript(t.Context(), checksums)())
+
+	require.NoError(t, os.RemoveAll(shell.directory+"/run-42"))
+	limited, endTimeLimit := context.WithCancel(t.Context())
+	waitForJob := shell.startScript(limited, job, firstScratch, "HANG=5")
+	harness.WaitUntil(t, "the last checkpoint is whole, and the next is half saved", func() bool {
+		return user.Run("export", "/runs/42/chk4", "-").ExitCode == 0 && user.Run("stat", "/runs/42/chk5.temp/state").ExitCode == 0 &&
+			user.Run("stat", "/runs/42/plt4.h5").ExitCode == 0 && strings.HasSuffix(user.Run("cat", "/runs/42/energy.dat").Stdout, "4\n")
+	})
+	endTimeLimit()
+	require.Equal(t, -1, waitForJob())
+
+	job = strings.Replace(job, "depotfs put", shell.readScript("a scratch disk of its own")+"depotfs put", 1)
+	require.Zero(t, shell.startScript(t.Context(), job, "SCRATCH="+lastScratch)())
+	require.Zero(t, shell.startScript(t.Context(), follow)())
+	require.Zero(t, shell.startScript(t.Context(), checksums)())
+	require.Empty(t, readFiles(t, lastScratch+"/run-42"))
+	expected := map[string]string{"energy.dat": "1\n2\n3\n4\n5\n6\n"}
+	for step := range strings.SplitSeq("123456", "") {
+		expected["chk"+step+"/state"], expected["chk"+step+"/step"], expected["plt"+step+".h5"] = step+"\n", step+"\n", step+"\n"
+	}
+	require.Equal(t, expected, readFiles(t, shell.directory+"/run-42"))
+}
