@@ -27,3 +27,12 @@ its disk may be an old copy, and the third may be merely cut off, with entries t
 history, and the order of changes is promised under any number of failures. Depots could serve as witnesses, but that is a second consensus protocol.
 
 **Result.** 40 seeds of each random fault test passed: with a standby, without one, and on top of two permanent losses.
+
+## Two voters were a mistake
+
+Shrinking to two after W/2 left the quorum's size unchanged, which was the argument for it. But a whole group that restarts trusts its voters' disks, and
+two disks are fewer than k: two old copies elected a leader while the third manager, intact, was only a standby. It also made a returning manager
+useless when a second one failed. The group now stops at k. The price is the case that the rule was built for: with one of three managers lost
+for good, a restart needs `manager recover`.
+
+The confirming entry and the rule for pending demotions are [replaced by joint memberships](manager-restart.md#one-rule-checked-by-simulation).

@@ -41,3 +41,42 @@ Each safeguard was removed in turn.
 
 After a majority restarts, the group waits for every voter, where plain Raft needs a majority. With two of five voters
 down, restarting a third has the same effect. Standbys shorten that exposure, so a failed voter is replaced after only 5 s.
+
+## One rule, checked by simulation
+
+The rule above had grown three cases (a majority; half of a confirmed membership; half with a pending demotion), each added after a chance finding.
+
+| Option | Verdict |
+|---|---|
+| Only a majority of witnesses | Simplest, but four voters would not survive one loss and one restart |
+| Each witness reports every voter set in its log | One rule, but it still needs the confirming entry, and the previous set after compaction |
+| **Change voters through a joint membership** | Built. The neighbours of a membership then need a majority of its voters too, so half of them always suffices |
+
+A witness is now a voter that has caught up, and reports only its own synced log. `is_confirmed`, the confirming entry and two status fields are gone.
+The cost is that the library cannot reset one member's progress in a joint configuration, so a restart in those few round trips starts a new term.
+
+`simulation_test.go` steps the real event loops, logs and workers without a clock. A schedule takes about 25 ms of CPU for three members. It does not model
+a crash between a write and its sync, log compaction, or the streams themselves; the older tests on `synctest` do.
+
+On 19b02c2, with only the send queue and the work queue exposed, the enumeration of three faults found the two intact managers without a leader within
+3 s. With the availability check switched off, so that the run went on, it found the lost file within 7 s. It then found these in the new code:
+
+| Finding | Fix |
+|---|---|
+| Two voters restart empty, and take their floor's term from a leader that has stepped down. They ignore the intact voter's campaigns for ever | A candidate first adopts the highest term that its peers report |
+| An operator removes one of four voters while another lags. Two disks are lost, and with them an acknowledged command | A removal waits, like a demotion, until k other voters have synced what was acknowledged |
+| Two of three voters lose their disks while a standby alone has entries that they committed | None: the group stops, and `manager recover` on that standby loses nothing. The simulation now does that |
+
+Does it notice? Safeguards were removed in turn.
+
+| Removed | Result |
+|---|---|
+| Waiting for witnesses | States diverge within 14 random schedules, for each of 3, 4 and 5 members |
+| Lowering a floor that includes an entry that no log has any more | No leader, in random schedule 50 |
+| The joint membership | **Not noticed** by 300 random schedules. An enumeration of disk losses during a change was added, and it shows diverging states |
+| Counting only voters toward k | **Not noticed** by 300 random schedules. It rests on reasoning, and on the removal above, which is the same gap |
+
+RESULTS
+
+**Remaining gap (by reasoning).** If that standby is out of reach when the two voters restart, the group continues without its entries, none of which was an
+acknowledged upload. The standby then cannot catch up until its data directory is emptied.
