@@ -76,7 +76,8 @@ Does it notice? Safeguards were removed in turn.
 | The joint membership | **Not noticed** by 300 random schedules. An enumeration of disk losses during a change was added, and it shows diverging states |
 | Counting only voters toward k | **Not noticed** by 300 random schedules. It rests on reasoning, and on the removal above, which is the same gap |
 
-RESULTS
+The final code passes all 23,328 sequences of three faults for three members, all sequences of two for three to five, and samples of the larger enumerations:
+3,000 sequences of three for four and five members, 6,000 timings of two faults, 6,080 losses during a change, and 1,000 random schedules of 40 steps.
 
 **Remaining gap (by reasoning).** If that standby is out of reach when the two voters restart, the group continues without its entries, none of which was an
 acknowledged upload. The standby then cannot catch up until its data directory is emptied.
