@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -66,7 +67,7 @@ func (s guideShell) readScript(precedingText string) string {
 // startScript returns a function that waits for the exit code. The end of ctx kills all processes of the script, as a time limit does.
 func (s guideShell) startScript(ctx context.Context, script string, variables ...string) (waitForExitCode func() int) {
 	shell := exec.CommandContext(ctx, "bash", "-c", script)
-	shell.Dir, shell.Env, shell.Stderr = s.directory, append(s.environment, variables...), s.t.Output()
+	shell.Dir, shell.Env, shell.Stderr = s.directory, slices.Concat(s.environment, variables), s.t.Output()
 	shell.SysProcAttr, shell.Cancel = &syscall.SysProcAttr{Setpgid: true}, func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
 	require.NoError(s.t, shell.Start())
 	return func() int {

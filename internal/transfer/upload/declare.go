@@ -122,7 +122,9 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 			d.marked[directory.relativePath] = true
 		}
 	}
-	o.isRootNew = false
+	if o.isRootNew { // otherwise the remove stage may be reading it
+		o.isRootNew = false
+	}
 	o.session.StartDeclarations(all)
 	return func(onResult func(*sourceFile, session.Saved, error)) error {
 		for _, directory := range d.ordered {
