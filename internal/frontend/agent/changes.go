@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"path"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -12,16 +15,50 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// writeFile saves the body, if that arrives whole. The query's "mode" is that of Python's open.
+// maxBufferedWriteBytes bounds a body that is kept in memory, so that it can be saved again at another path.
+const maxBufferedWriteBytes = 4 << 20
+
+var errPathHasSymlink = errors.New("the path has a symlink")
+
+// writeFile saves the body, if that arrives whole. A short one is sent to depots while its path is being
+// resolved, which saves two round trips. It is committed at that path only if there is no symlink in it.
 func (c *call) writeFile() error {
-	mode := c.query.Get("mode")
-	destination, err := c.resolvePath(c.path, mode != "xb")
+	resolve := sync.OnceValues(func() (string, error) { return c.resolvePath(c.path, c.query.Get("mode") != "xb") })
+	saveAt := func(destination string, input io.Reader) error {
+		return c.saveStream(destination, input, func() (exnode.Attributes, error) {
+			if resolved, err := resolve(); resolved != destination {
+				return exnode.Attributes{}, cmp.Or(err, errPathHasSymlink)
+			}
+			return exnode.Attributes{Mode: 0o644, ModTime: time.Now()}, nil
+		})
+	}
+	input := c.body
+	if size := c.getSizeHint(); size > 0 && size <= maxBufferedWriteBytes {
+		var consumed bytes.Buffer
+		go func() { _, _ = resolve() }() // later calls get the result
+		err := saveAt(path.Clean(c.path), io.TeeReader(input, &consumed))
+		if resolved, _ := resolve(); resolved == path.Clean(c.path) {
+			return err
+		}
+		input = io.MultiReader(&consumed, input)
+	}
+	destination, err := resolve()
 	if err != nil {
 		return err
 	}
+	return saveAt(destination, input)
+}
+
+func (c *call) getSizeHint() int64 {
+	size, _ := strconv.ParseInt(c.query.Get("size"), 10, 64) // zero if it is unknown
+	return size
+}
+
+// saveStream applies the query's "mode", which is that of Python's open.
+func (c *call) saveStream(destination string, input io.Reader, getAttributes func() (exnode.Attributes, error)) error {
 	c.names.dropTree(destination)
-	input, options := c.body, client.PutStreamOptions{}
-	options.SizeHint, _ = strconv.ParseInt(c.query.Get("size"), 10, 64) // zero if it is unknown
+	mode := c.query.Get("mode")
+	options := client.PutStreamOptions{Options: client.PutOptions{KeepMode: true}, SizeHint: c.getSizeHint(), GetAttributes: getAttributes}
 	if mode != "wb" {
 		options.IfVersion = new(exnode.Version)
 	}
@@ -34,7 +71,7 @@ func (c *call) writeFile() error {
 			return c.explainTypeConflict(err, destination)
 		}
 	}
-	_, err = c.Client.PutStream(c.ctx, input, destination, options)
+	_, err := c.Client.PutStream(c.ctx, input, destination, options)
 	if mode == "xb" && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPrecondition)) {
 		if _, statErr := c.Client.Stat(c.ctx, destination); statErr == nil {
 			return newPathError(c.path, syscall.EEXIST)
