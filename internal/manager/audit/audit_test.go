@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,10 @@ import (
 	"github.com/suvela/depotfs/internal/manager/audit"
 	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
+	"github.com/suvela/depotfs/internal/manager/directory"
+	"github.com/suvela/depotfs/internal/manager/renewal"
+	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -162,4 +167,19 @@ func TestReplicaTrimmedDuringItsAuditIsNotReportedAsLost(t *testing.T) {
 
 	freeAndAudit(scanned[0].Replicas[1])
 	require.Equal(t, 1, strings.Count(log.String(), "replica_count=1 state=absent"))
+}
+
+// The depots hold no replica, so the audit sends no request.
+func TestNewLeaderResumesTheAuditsGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const depotCount = 100
+		fixture, logger := catalogtest.New(t), slog.New(slog.DiscardHandler)
+		fixture.AddSites(depotCount)
+		auditor := audit.New(audit.Config{Catalog: fixture.Catalog, Resolver: &renewal.Resolver{Directory: directory.New(logger, &identity.Revocations{})}, Logger: logger})
+		go auditor.Run(t.Context())
+		synctest.Wait()
+		require.Less(t, auditor.CountAuditedDepots(), depotCount/10)
+		time.Sleep(20*time.Second + time.Millisecond)
+		require.Equal(t, depotCount, auditor.CountAuditedDepots())
+	})
 }

@@ -16,3 +16,13 @@ func (a *Auditor) HasAudited() bool {
 	}
 	return depotCount > 0
 }
+
+// CountAuditedDepots returns the number of depots that are past period zero.
+func (a *Auditor) CountAuditedDepots() (depotCount int) {
+	for _, value := range a.tasks.Range {
+		if value.(*depotTasks).firstPeriod.Load() > 0 {
+			depotCount++
+		}
+	}
+	return depotCount
+}

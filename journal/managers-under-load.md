@@ -1,0 +1,76 @@
+# Managers under load
+
+## The problem
+
+With 100 users on 40 sites and no fault, managers on busy cores had no leader for up to a minute, puts failed, and hundreds of depots went offline.
+The audit also logged replicas as absent. Elections are a separate decision; this one covers everything around them.
+
+`taskset -c 28-31 go run ./bench/catalog -sites 12 -depots 8 -scratch /dev/shm peak` reproduces it in half a minute: 5 managers, 96 depots, 20 writers
+and 40 readers on four cores. Under `bench/wan -rtt 80ms -mbit 300`, one run of 19b02c2 took 107 s, logged 1,274 heartbeat timeouts, and failed a put with exit 7.
+
+## What kept it going
+
+The first guess was a hot spot. A profile of the managers had none: applying commands and TLS handshakes were 6% each, and the kernel's scheduler 23%.
+The managers were short of turns on a core, and every timeout then made more work. These loops were found by reading the code beside the logs:
+
+| Reaction to slowness | The load that it added | Now |
+|---|---|---|
+| A probe took over 0.6 s, so the call was duplicated | Up to five confirmations and five log entries for one request | A call is at one manager at a time. It moves only to one that answers twice as fast |
+| A confirmation timed out | Its HTTP/1.1 connection closed, so the next needed a handshake | One HTTP/2 connection to each depot, and shared batches |
+| A depot did not confirm within 1 s | The client stored the replica again, and the leader re-read and trimmed the surplus | The manager waits while the depot answers status requests |
+| A commit refreshed every replica | An fsync at each depot of the file | It probes, and refreshes only a short lease |
+| A heartbeat was 3 s late | Relays, probes, scans and copies for a healthy depot | Timeouts follow the heartbeats' delay, and their clock slows while many sites are overdue |
+| A client's ping took 8 s | It closed the connection with every call on it | The kernel's timeout for unacknowledged data, which a busy process does not trigger |
+| An election | The new leader started the audit of every depot | Eight more each second, under one rate for the cluster |
+
+Three alternating runs on loopback. Other programs kept the machine's load average at 90 to 220, on the same cores too. The second column includes the new election
+rules and the rewritten `put`. Log lines are summed over five managers.
+
+| | 19b02c2 | 9bc326d |
+|---|---|---|
+| Last command, s | 28.9; 19.5; 36.4 | 17.3; 17.0; 18.9 |
+| Slowest `ls`, s, with the start of its process | 11.5; 5.1; 9.6 | 4.9; 4.1; 5.7 |
+| Managers' CPU, s | 42; 27; 56 | 19; 22; 22 |
+| "leader changed" | 44; 34; 81 | 0; 0; 0 |
+| "depot is offline" | 48; 7; 61 | 0; 0; 0 |
+
+The changes of this page alone, under the old election rules (one run each, at different loads): 25.7 to 21.7 s, CPU 31 to 20 s, offline reports 14 to 0, leader
+changes 41 to 20. The rows of the first table were not measured one by one.
+
+## The absent replicas
+
+A copy of 19b02c2 was made to look up each absent replica in a linearizable view. In the 107 s run it found 132. None was still listed, and each extent had three others.
+They were the surplus of the third row above: trimmed and freed between the audit's scan and the depot's answer. A client's free and a lapsed lease, the other suspects, would have left them
+listed. The audit now makes that lookup before it logs or counts an absence.
+
+## Queues
+
+`bench/catalog flood` has eight users create and stat directories, with all nodes on one core. Requests per second, one run each, at a load average of 30 to 50:
+
+| In flight for each user | 64 | 192 or 256 | 576 or 768 |
+|---|---|---|---|
+| 19b02c2 | 2,161 | 842 | No leader for a minute |
+| Fair queue before the log | 2,442 | 2,211 | 1,040 |
+| A call stays at a manager that answers other calls | 1,783 | 2,003 | 1,455 |
+| At most 256 streams on a connection | 1,755 | 2,190 | 2,124 |
+
+The first row used an earlier count that included the start of each phase. That count also made every version look unfair, because each sender finished only one round.
+A log line about giving up leadership was first read as the burst starving Raft, and the last row's commit says so. It also appears when a healthy cluster shuts down, so that is unproven.
+
+In the last row, a user with four times the requests in flight got 604 a second, and the slowest other user 127. Each manager has its own queue, so a client that moves to an
+idle manager gets a whole window; that is the likely cause. One queue at the leader would fix it, and was not built.
+
+Deleting the spacing of bulk commands was considered. A queue cannot replace it, because a request also waits for what is [already in the log](namespace.md). It now applies only to a lone series.
+
+## Interrupted uploads
+
+`BenchmarkPutBesideInterruptedUploads`, ms for one put with none, and with 3,000:
+
+| Version | None | 3,000 |
+|---|---|---|
+| 19b02c2 | 0.29 | 10.9 |
+| Uploads kept decoded, and the interrupted ones apart, sorted by root | 0.26 | 3.75 |
+| A directory's mark counts spill into rows (the catalog had gained its digest meanwhile) | 0.49 | 0.53 |
+
+The scans were only two thirds of it: each directory above an interrupted upload also held a count for it. Packing the counts would have changed the bytes that a replayed command writes, and so the digest.
+The tick of the catalog's clock and a follower's poll still visit every upload.
