@@ -105,7 +105,7 @@ func (t *transaction) addMissingNames(id markID, names [][]byte) error {
 				continue
 			}
 		}
-		t.setRow(id.encodeMissingKey(string(name)), nil)
+		t.setNewRow(id.encodeMissingKey(string(name)), nil)
 		t.countMissingName(record, len(name), 1)
 	}
 	return nil
@@ -119,7 +119,7 @@ func (t *transaction) deleteMissingName(id markID, name string) error {
 	}
 	isMissing, err := t.isMissing(id, name)
 	if isMissing {
-		t.deleteRow(id.encodeMissingKey(name))
+		t.deleteKnownRow(id.encodeMissingKey(name), nil)
 		t.countMissingName(record, len(name), -1)
 	}
 	return err
@@ -136,7 +136,7 @@ func (t *transaction) deleteMissingNames(id markID) error {
 		if err != nil {
 			return err
 		}
-		t.deleteRow(id.encodeMissingKey(string(name)))
+		t.deleteKnownRow(id.encodeMissingKey(string(name)), nil)
 		t.countMissingName(record, len(name), -1)
 	}
 	return nil
