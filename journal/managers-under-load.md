@@ -60,6 +60,9 @@ A log line about giving up leadership was first read as the burst starving Raft,
 In the last row, a user with four times the requests in flight got 604 a second, and the slowest other user 127. Each manager has its own queue, so a client that moves to an
 idle manager gets a whole window; that is the likely cause. One queue at the leader would fix it, and was not built.
 
+The backlog's limit at first also applied to a user who was alone. A put of 100,000 tiny files at 80 ms, on a quiet 32-core machine, took 12.9, 10.5 and 9.5 s with it,
+and 10.0, 8.5 and 8.2 s with ten times the limit. With 16 batches in flight to each depot instead of 2 as well, it took 8.6, 8.4 and 8.3 s. A lone user now gets three times the limit.
+
 Deleting the spacing of bulk commands was considered. A queue cannot replace it, because a request also waits for what is [already in the log](namespace.md). It now applies only to a lone series.
 
 ## Interrupted uploads

@@ -28,6 +28,8 @@ const (
 	minBulkCommandBytes = 32 << 10
 	// bulkTimeFactor gives a lone series of bulk commands a third of the time, so that most requests find none ahead of them.
 	bulkTimeFactor = 3
+	// loneUserDivisor lets a user who is alone have a longer backlog, which keeps a distant log busy.
+	loneUserDivisor = 3
 	// activityWindow is how long a user counts as active after a request.
 	activityWindow = 2 * time.Second
 )
@@ -64,13 +66,17 @@ func newReadQueue() *fairqueue.Queue[string] {
 	return fairqueue.New[string](fairqueue.Limits{Capacity: maxReadCount, FlowCapacity: maxUserReadCount, WaiterCount: maxWaitersPerFlow})
 }
 
+func computeMinCost(encodedSize int) time.Duration {
+	return max(minCommandCost, minCostPerByte*time.Duration(encodedSize))
+}
+
 // proposeInTurn appends an encoded command to the log once its flow's turn has come.
 func (c *Catalog) proposeInTurn(ctx context.Context, command *pb.Command, encoded []byte) (consensus.Result, error) {
 	flow := commandFlow{user: command.GetCaller().GetName(), isBulk: isBulkCommand(command, len(encoded))}
-	cost := max(minCommandCost, minCostPerByte*time.Duration(len(encoded)))
+	cost := computeMinCost(len(encoded))
 	if flow.isBulk {
-		delay, applyTime := c.store.pacer.scheduleCommand(command, len(encoded), time.Now())
-		cost = max(cost, applyTime)
+		var delay time.Duration
+		delay, cost = c.store.pacer.scheduleCommand(command, len(encoded), time.Now())
 		if err := wait.Sleep(ctx, delay); err != nil {
 			return consensus.Result{}, err
 		}
@@ -135,23 +141,26 @@ func (p *bulkPacer) recordBulkCommand(command *pb.Command, encodedSize int, appl
 	p.rates[operation] = applyRate{decay*p.rates[operation].nanoseconds + float64(applyTime), decay*p.rates[operation].byteCount + float64(encodedSize)}
 }
 
-// scheduleCommand returns how long a bulk command must wait before it queues, and its estimated time to apply.
-func (p *bulkPacer) scheduleCommand(command *pb.Command, encodedSize int, now time.Time) (delay, applyTime time.Duration) {
+// scheduleCommand returns how long a bulk command must wait before it queues, and its cost.
+func (p *bulkPacer) scheduleCommand(command *pb.Command, encodedSize int, now time.Time) (delay, cost time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	user, rate := command.GetCaller().GetName(), p.rates[reflect.TypeOf(command.GetOperation())]
-	applyTime = time.Duration(rate.nanoseconds * float64(encodedSize) / max(1, rate.byteCount))
+	cost = max(computeMinCost(encodedSize), time.Duration(rate.nanoseconds*float64(encodedSize)/max(1, rate.byteCount)))
 	other := p.recent[0]
 	if other.user == user {
 		other = p.recent[1]
 	}
 	if now.Sub(other.time) > activityWindow {
-		return 0, applyTime
+		if cost < maxFlowBacklog { // a longer command outlasts a round of consensus by itself
+			cost /= loneUserDivisor
+		}
+		return 0, cost
 	}
 	if user == p.bulkUser {
 		delay = min(max(0, p.nextStart.Sub(now)), activityWindow)
 	}
 	// The limit keeps one slow command, as during a disk stall, from delaying its successors for long.
-	p.bulkUser, p.nextStart = user, now.Add(delay+min(maxBacklog, bulkTimeFactor*applyTime))
-	return delay, applyTime
+	p.bulkUser, p.nextStart = user, now.Add(delay+min(maxBacklog, bulkTimeFactor*cost))
+	return delay, cost
 }

@@ -14,7 +14,7 @@ import (
 const (
 	maxHeaderBytes = 16 << 10
 	// A client's requests beyond maxManagerStreamCount wait at the client. A burst of
-	// thousands of handlers would delay the goroutines of consensus, which have no priority.
+	// thousands of handlers lowers the throughput of a starved manager.
 	maxManagerStreamCount = 256
 	shutdownTimeout       = time.Second
 )
