@@ -82,5 +82,15 @@ misses the 5 s for a lost site, and a small one gives no warning before a burst.
 
 A refused connection shows that the process is gone, whatever the load, so it cuts the timeout to 0.3 s: a killed leader has a successor after 0.6 s.
 
+**On real processes.** `bench/catalog -sites 12 -depots 8 peak` ran 60 users and the whole cluster on four cores of a machine with a load average of about 100.
+With echoes alone, one of 12 runs logged 14 changes of leader, probably one election (its logs were not kept): the load began within a second, and echoes hide delays
+below 250 ms. Ticks that either process misses now count as delay too. The runs below came after that and alternated. They include the changes to
+confirmations and the directory, and six are too few to show that the last change helped.
+
+| | Elections | Runs with a change of voters | Last command, s | Slowest `ls`, s |
+|---|---|---|---|---|
+| 19b02c2, three runs | 2, 5, 3 | 1 | 30.5 to 33.9 | 8.1 to 12.6 |
+| Now, six runs | 0 | 0 | 14.1 to 22.8 | 6.0 to 11.4 |
+
 **Not covered.** A leader that freezes for over a second with no delay beforehand is replaced, since nothing tells that from a failure. The event loop reads
 entries from the log itself, so a read that misses the page cache delays heartbeats; that counts as delay like any other.

@@ -60,6 +60,11 @@ func (d *failureDetector) sampleDelay(tick int) {
 	d.sampledTick = d.echoedTick
 }
 
+// recordMissedTicks takes the ticks that either process has missed as a delay. They show scarce cores before any echo is late.
+func (d *failureDetector) recordMissedTicks(count int) {
+	d.delayTicks = max(d.delayTicks, float64(min(count, loadedTimeoutTicks/delayBurstFactor)))
+}
+
 // getTimeoutTicks returns the silence that load does not explain.
 func (d *failureDetector) getTimeoutTicks() int {
 	return int(min(electionTicks+delayBurstFactor*d.delayTicks, max(loadedTimeoutTicks, 2*d.delayTicks), maxTimeoutTicks))
@@ -115,6 +120,7 @@ func (l *eventLoop) tickPeers() {
 	hearsQuorum := l.formsQuorum(func(peer *peer) bool { return !peer.isSilent(l.tick) })
 	for _, peer := range l.peers {
 		peer.detector.sampleDelay(l.tick)
+		peer.detector.recordMissedTicks(l.missedTickCount)
 		if peer.control.sender.IsRefused() {
 			peer.detector.delayTicks = 0
 		}
@@ -125,7 +131,7 @@ func (l *eventLoop) tickPeers() {
 		idleTimeout := convertTicks(peer.detector.getLivenessTicks() + 2*peer.detector.roundTripTicks)
 		peer.control.sender.SetIdleTimeout(idleTimeout)
 		peer.bulk.sender.SetIdleTimeout(idleTimeout)
-		peer.control.isDue = peer.control.isDue || l.tick%heartbeatTicks == 0
+		peer.control.isDue = peer.control.isDue || l.tick%heartbeatTicks == 0 || l.missedTickCount > 0
 	}
 }
 

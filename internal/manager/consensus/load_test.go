@@ -130,3 +130,15 @@ func TestReadsResumeWithinFiveSecondsOfLosingTheLeaderUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestMissedTicksWarnOfALongerPause(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		leader := group.findLeader().getNode()
+		term := leader.Status().Term
+		for _, pause := range []time.Duration{3 * tickInterval, convertTicks(electionTicks * 3 / 2)} {
+			require.NoError(t, leader.postEvent(func(*eventLoop) { time.Sleep(pause) }))
+			time.Sleep(pause + time.Second)
+		}
+		require.Equal(t, term, leader.Status().Term)
+	})
+}

@@ -30,6 +30,8 @@ type eventLoop struct {
 	selfID uint64
 	raft   *raft.RawNode
 	tick   int
+	// missedTickCount is the number of ticks that the process was too slow to run before the last one.
+	missedTickCount int
 	// startTask runs a background task, which Run waits for. Its error stops the node.
 	startTask func(func(context.Context) error) context.CancelFunc
 
@@ -129,6 +131,7 @@ func (l *eventLoop) run(ctx context.Context, tasks *errgroup.Group, stop <-chan 
 	l.updatePeers()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	tickedAt := time.Now()
 	for stopTick := 0; stop != nil || (l.tick < stopTick && l.peers[l.leadership.leaderID] == nil); {
 		select {
 		case <-ctx.Done():
@@ -139,6 +142,7 @@ func (l *eventLoop) run(ctx context.Context, tasks *errgroup.Group, stop <-chan 
 				stopTick = l.leader.transferExpiryTick
 			}
 		case <-ticker.C:
+			l.missedTickCount, tickedAt = max(0, int(time.Since(tickedAt)/tickInterval)-1), time.Now()
 			l.drainEvents(l.node.controlEvents)
 			l.handleTick()
 		case event := <-l.node.controlEvents:

@@ -86,6 +86,7 @@ func (l *eventLoop) recordPeerStatus(peerID uint64, peer *peer, envelope *pb.Raf
 		peer.failedTickCount = 0
 	}
 	peer.status = status
+	peer.detector.recordMissedTicks(int(status.GetMissedTickCount()))
 	peer.lag.recordSyncedIndex(l.tick, status.GetSynced().GetIndex(), l.applied.GetIndex())
 	if peerID == l.leadership.leaderID && len(status.GetDurableIndexes()) > 0 {
 		l.publishDurableIndexes(status.GetDurableIndexes())

@@ -189,13 +189,14 @@ func (l *eventLoop) publishDurableIndexes(indexes []uint64) {
 
 func (l *eventLoop) buildPeerStatus() *pb.RaftPeerStatus {
 	status := &pb.RaftPeerStatus{
-		Term:          l.raft.BasicStatus().GetTerm(),
-		Synced:        l.synced,
-		Applied:       l.applied,
-		IsRecovered:   !l.isRecovering(),
-		IsLeader:      l.isLeader(),
-		IsReadyToVote: l.isReadyToVote(),
-		DiskState:     l.config.GetDiskState(),
+		Term:            l.raft.BasicStatus().GetTerm(),
+		Synced:          l.synced,
+		Applied:         l.applied,
+		IsRecovered:     !l.isRecovering(),
+		MissedTickCount: uint32(l.missedTickCount),
+		IsLeader:        l.isLeader(),
+		IsReadyToVote:   l.isReadyToVote(),
+		DiskState:       l.config.GetDiskState(),
 	}
 	if status.GetIsLeader() {
 		status.DurableIndexes = l.node.durableIndexes.load()

@@ -445,13 +445,14 @@ type RaftPeerStatus struct {
 	IsRecovered bool                   `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"` // the log has all that the sender may have acknowledged before it started
 	// From the leader only. Element i is the highest committed index that is
 	// synced at i + 1 sites.
-	DurableIndexes []uint64  `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
-	LiveSiteCount  uint32    `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
-	IsLeader       bool      `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	DiskState      DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
-	IsReadyToVote  bool      `protobuf:"varint,9,opt,name=is_ready_to_vote,json=isReadyToVote,proto3" json:"is_ready_to_vote,omitempty"` // the sender has no leader, and is not waiting for its floor or its disk
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	DurableIndexes  []uint64  `protobuf:"varint,5,rep,packed,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty"`
+	LiveSiteCount   uint32    `protobuf:"varint,6,opt,name=live_site_count,json=liveSiteCount,proto3" json:"live_site_count,omitempty"` // from the leader only
+	IsLeader        bool      `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	DiskState       DiskState `protobuf:"varint,8,opt,name=disk_state,json=diskState,proto3,enum=depotfs.v1.DiskState" json:"disk_state,omitempty"`
+	IsReadyToVote   bool      `protobuf:"varint,9,opt,name=is_ready_to_vote,json=isReadyToVote,proto3" json:"is_ready_to_vote,omitempty"`      // the sender has no leader, and is not waiting for its floor or its disk
+	MissedTickCount uint32    `protobuf:"varint,10,opt,name=missed_tick_count,json=missedTickCount,proto3" json:"missed_tick_count,omitempty"` // just before the sender's last tick, for lack of a core
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftPeerStatus) Reset() {
@@ -545,6 +546,13 @@ func (x *RaftPeerStatus) GetIsReadyToVote() bool {
 		return x.IsReadyToVote
 	}
 	return false
+}
+
+func (x *RaftPeerStatus) GetMissedTickCount() uint32 {
+	if x != nil {
+		return x.MissedTickCount
+	}
+	return 0
 }
 
 // RaftMemberRequest asks the leader to add, update or remove a member.
@@ -809,7 +817,7 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\x15observed_incarnations\x18\x04 \x03(\v21.depotfs.v1.RaftSession.ObservedIncarnationsEntryR\x14observedIncarnations\x1aG\n" +
 	"\x19ObservedIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfa\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa6\x03\n" +
 	"\x0eRaftPeerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x06synced\x18\x02 \x01(\v2\x18.depotfs.v1.RaftPositionR\x06synced\x122\n" +
@@ -820,7 +828,9 @@ const file_depotfs_v1_consensus_proto_rawDesc = "" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x124\n" +
 	"\n" +
 	"disk_state\x18\b \x01(\x0e2\x15.depotfs.v1.DiskStateR\tdiskState\x12'\n" +
-	"\x10is_ready_to_vote\x18\t \x01(\bR\risReadyToVote\"[\n" +
+	"\x10is_ready_to_vote\x18\t \x01(\bR\risReadyToVote\x12*\n" +
+	"\x11missed_tick_count\x18\n" +
+	" \x01(\rR\x0fmissedTickCount\"[\n" +
 	"\x11RaftMemberRequest\x12.\n" +
 	"\x06member\x18\x01 \x01(\v2\x16.depotfs.v1.RaftMemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"\x92\x03\n" +
