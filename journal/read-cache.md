@@ -1,0 +1,82 @@
+# One read cache, and one rule for reading ahead
+
+## The problem
+
+At 80 ms, reading in place took up to 24 times as long as downloading everything. Read-ahead belonged to one open file and knew only sequential runs, so
+each stride of h5py and each grid of yt paid its round trips. A gateway opened the file anew for each request, so Python had no read-ahead at all.
+Four mechanisms each covered one pattern: a segment cache for `ReadAt`, a window for streams, the mount's page-cache filler, and a prefetcher of small files.
+
+## The rule
+
+A miss earns *credit*: the bytes that the link could have carried while the reader waited. Read-ahead spends credit, and the first use of what it fetched
+refunds it, twice over while the reader is faster than the link. Credit is spent only where it would pay for the distance between the reads that earned
+it, so reads far apart cause nothing. Directories have accounts too, which are spent on their files in listing order. A read's own range needs no credit.
+
+Considered and not built:
+
+| Option | Why not |
+|---|---|
+| Count misses in aligned regions of each power of two | A scan starts from nothing in each new region, and stalls there, because hits count for nothing |
+| Earn credit for every wait, on read-ahead too | On a slow link read-ahead causes the waits that pay for more of it |
+| Large fixed blocks, as in s3fs | They win when one block holds the file, and cost 4.7 s for one plane (below) |
+| A cache on disk, shared by processes | The site's depots already are one, and compute nodes may have no disk |
+
+## Results
+
+Seconds, as the median (worst) of three alternating runs on new random data. `bench/wan` emulated 400 Mbit/s and 80 ms, on a 32-core machine under a
+load average of 35 to 150 from other work. The reader's site had no depots. Each run had a new agent or mount, and the agent's start is included. The
+programs of 19b02c2 read from the same cluster. The peer is s3fs with its defaults, or rclone's mount for yt, on one MinIO without TLS.
+
+| Work | Python | Mount | `get` of all of it | 19b02c2: Python; mount | Peer |
+|---|---|---|---|---|---|
+| h5py: one 1 MiB plane of 128 MiB | 1.5 (1.7) | 2.2 (2.3) | 3.7 | 2.4; 2.3 | 4.7 |
+| h5py: `d[:, 256, :]` of 128 MiB | 5.8 (6.4) | 5.5 (6.1) | 4.5 | 71; 33 | 5.3 |
+| h5py: attributes of 300 groups, in 38 MiB | 3.4 (4.2) | 2.9 (3.0) | 2.1 | 45; 51 | 2.1 |
+| xarray: a time series from compressed NetCDF | 4.3 (4.6) | 4.0 (4.3) | 3.3 | 23; 32 | 8.5 |
+| xarray: maximum of 128 MiB of zarr | 6.5 (6.7) | 6.7 (7.1) | 4.3 | 24; 11 | 8.0 |
+| zarr: 1,024 chunks of 16 KiB | 5.7 (7.2) | 3.8 (4.0) | 1.9 | 48; 3.9 | 19 |
+| Four dask workers read 128 chunks | 5.8 (5.9) | 6.5 (7.0) | 4.8 | 31; 12 | 31 |
+| Four dask workers write 32 chunks | 8.4 (8.4) | | | 8.7 | 7.7 |
+| yt: one field of a 64 MiB plotfile | | 4.9 (5.3) | 2.6 | 35 | 36 |
+
+    go run ./bench/wan -mbit 400 go run ./bench/read -wan -python PYTHON -minio MINIO -- --baseline PROGRAM PACKAGE_DIRECTORY
+
+The libraries wrote the files, except the plotfile, which the benchmark writes in AMReX's layout. None is from a real simulation. The rule was written before
+they existed; the growth factor and the agent's name cache were chosen after seeing them.
+
+The goal was twice the time of `get`, and never slower than the peer. Two h5py rows miss the second part: s3fs reads those files in one to three
+requests without TLS or a catalog, about as fast as `get`, while this rule first waits for several misses. Tiny chunks miss the first part in Python.
+A write waits for three sites and a commit, where MinIO has one disk.
+
+## Each part's own effect
+
+Single runs, in seconds. The same program varied by up to a third.
+
+| Change | Without | With |
+|---|---|---|
+| Read-ahead within a file: attributes in Python; in the mount | 47.9; 44.6 | 5.4; 3.3 |
+| Read-ahead of a tree: yt; xarray on zarr in Python | 20.1; 18.9 | 5.1; 6.1 |
+| The agent's name cache: tiny chunks; xarray on zarr; dask | 20.0; 9.4; 9.6 | 5.2; 5.9; 6.8 |
+| A refund of 2 instead of 3: strides in the mount; yt | 5.7; 6.2 | 5.2; 4.6 |
+| The same: MB fetched for 2 MiB of HDF5 chunks, on loopback | 6.4 | 4.3 to 4.8 |
+| Connecting to depots before the first read, not kept: attributes in Python; a plane | 3.3, 3.0; 1.6, 1.8 | 3.9, 3.8; 1.6, 1.2 |
+
+**Wrong guesses:** that tripling would be needed to fill a long link, and that bytes were all that Python waited for. With every chunk already in memory,
+it still paid a catalog read for each.
+
+## What it costs
+
+- **Memory.** On loopback, a gateway that served 1 GiB to s5cmd peaked at 415 to 733 MiB while the cache could keep 256 MiB, against 228 MiB in 19b02c2, in the
+  same time. So it keeps only 160 MiB. A mount that read 2 GiB then peaked at 319 to 340 MiB, and once at 595, against 252 to 321.
+- **Bytes.** One read of up to 200 kB through a mount at 80 ms fetches only its blocks. The kernel divides a read of 1 MiB, so that fetched 11 MB.
+- **A very fast link.** The [page-cache filler](mount.md#filling-the-page-cache) is gone, with 140 lines. `dd` of 2 GiB on loopback took 1.54, 2.09, 1.85 and
+  1.60 s without it, 1.33, 1.92, 1.17 and 0.87 s with it on the new cache, and 1.36, 1.46, 1.19 and 0.92 s in 19b02c2. It helped only above 1 GB/s.
+- **Shared fate.** Small files that are read ahead arrive in batches, so one with no reachable replica delays its batch until the timeout.
+
+## Tiny files through the mount
+
+`tar` of 10,000 files at 80 ms took 6.1 s (5.1 to 7.5), against 6.6 s (5.9 to 7.4) in 19b02c2 and a goal of 4.4. A trace shows six misses, of 1.0 s in all.
+Most of the rest is three FUSE requests for each file, each of which wakes another core: a second `tar`, with everything cached, takes 2.9 s. With
+`tar` and the mount pinned to one core, the first took 3.3 s and the second 1.0 s.
+
+Answering `open` with `ENOSYS` would save requests, but the `!UNFINISHED` marker and private files could then be opened, and would fail only when read. It was not built.
