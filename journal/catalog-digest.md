@@ -23,4 +23,7 @@ Without that count, leases lapsed by two minutes in the renewal simulation altho
 **Comparing.** Managers apply in different batches, so they record the digest at each tick of the catalog's clock. Only a majority can condemn a copy; trusting the
 leader would let one bad copy replace four good ones. This is also the only check of a copy that an earlier release had already damaged, so such a copy can answer for the first 5 to 10 s.
 
+Managers that migrated from format 1 at different revisions can have different directory IDs, although each copy is right. A minority of those is rebuilt once, which makes all later
+comparisons meaningful. With no majority nothing is replaced: each logs an error hourly, until an operator empties enough data directories, one at a time.
+
 **Left out.** Stored results of commands: expiring an hour of them would need a scan, and their messages differ between releases.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/failstop"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -29,12 +31,15 @@ func (m *manager) runRowVerification(ctx context.Context) {
 
 // runDigestComparison treats a catalog that differs from a majority's as damaged, until ctx ends.
 func (m *manager) runDigestComparison(ctx context.Context, config Config) {
+	hourly := rate.Sometimes{Interval: time.Hour}
 	for wait.Sleep(ctx, digestComparisonInterval) == nil {
 		own := m.node.EncodeStatus()
 		own.Checkpoints = m.store.ListCheckpoints()
 		if err := compareDigests(own, m.surveyManagers(ctx)); err != nil {
 			config.handleFault(err)
-			slog.Error("the managers' catalogs differ", "error", err)
+			hourly.Do(func() {
+				slog.Error("the managers' catalogs differ; to replace this copy, restart this manager with an empty data directory", "error", err)
+			})
 		}
 	}
 }
