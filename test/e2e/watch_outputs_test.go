@@ -81,6 +81,10 @@ func testOutputRenamedIntoPlace(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "the output is finished", func() bool { return run.runGet("plt10").ExitCode == 0 })
 	require.Len(t, downloadFiles(t, user, run.remotePath+"/plt10"), 3)
 
+	// The removal of an output's files changes the time of its local directory, which is no change for readers.
+	finished := user.MustRun("stat", "--json", run.remotePath+"/plt10").Stdout
+	require.NoError(t, os.Chtimes(run.source+"/plt10", time.Time{}, time.Now().Add(time.Hour)))
+
 	// This rename happens while no watch is running.
 	run.writeAndWait("plt20.temp/first")
 	killCommand(t, watch)
@@ -88,6 +92,7 @@ func testOutputRenamedIntoPlace(t *testing.T, user harness.User) {
 	run.endWatch(run.startWatch("--remove-source"))
 	run.runGet("").RequireExitCode(0)
 	require.Equal(t, []string{"plt10/", "plt10/Header", "plt10/Level_0/", "plt10/Level_0/first", "plt10/Level_0/second", "plt20/", "plt20/first"}, listRemoteNames(user, run.remotePath))
+	require.Equal(t, finished, user.MustRun("stat", "--json", run.remotePath+"/plt10").Stdout)
 	run.requireLocalNames()
 }
 

@@ -67,6 +67,9 @@ func (p *pipeline) comparePage(ctx context.Context, page []*localsource.Entry, c
 // compareStatus reports false if only the bytes of entry can tell.
 func (p *pipeline) compareStatus(entry *localsource.Entry, remote *exnode.File) (_ comparison, isDecided bool) {
 	attributes, err := readAttributes(entry) // the send stage reports the error
+	if p.options.RemoveSource && entry.IsDir() && len(remote.Tree.Unfinished) == 0 {
+		attributes.ModTime = remote.ModTime // the removal of its files has changed the local one
+	}
 	switch {
 	case err != nil || remote.Type == "" || attributes.Type != remote.Type || attributes.LinkTarget != remote.LinkTarget:
 		return newMismatch(remote), true
