@@ -56,8 +56,8 @@ Identical content now keeps its link revision.
 | Question | Options | Chosen |
 |---|---|---|
 | When to download | Once the output is finished, which adds the download to the upload. While it is uploaded, into a mirror that must track every removal | While it is uploaded, but only as a cache: the finished output is listed, and what is staged is hashed |
-| An output changes | Exchange whole directories, which deletes what the user added. Hide it during the update, perhaps for days | Stage the changed files, and move them in together. For that moment, and after a crash in it, the directory has some of each version |
+| An output changes | Hide it during the update, perhaps for days. Move the changed files in one by one: built first, but readers and crashes saw some of each version, and removed files stayed | Stage the whole version, with hard links to the unchanged files, and swap the directories by two renames, since NFS has no atomic exchange. What only the old one has is kept beside it |
 | The disk fills | Keep every partial file | Discard them once, and then deliver one output at a time. Otherwise several halves can fill a disk on which `--exec` deletes each whole output |
 
-These were decided by argument, not measured. So was the choice to request the first pages of up to 16 listings together, which keeps an upload of many small
-directories from costing its follower a round trip for each.
+These were decided by argument, not measured. The first pages of up to 16 listings were once requested together. That was removed when uploads began to
+send each directory's mode before its files, so that a new directory needs no listing.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -145,11 +146,17 @@ func testSubscriptionToDirectories(t *testing.T, user harness.User) {
 	require.NoError(t, sampledata.Compare(source, output))
 
 	harness.WriteRandomFile(t, output+"/analysis", 5)
-	added := harness.WriteRandomFile(t, source+"/1/added", 100)
+	harness.WriteRandomFile(t, source+"/1/added", 100)
+	unchanged, err := os.Stat(output + "/0/0")
+	require.NoError(t, errors.Join(err, os.Remove(source+"/2/2")))
+	user.MustRun("rm", "/directories/run/plt0/2/2")
 	user.MustRun("put", source, "/directories/run/plt0")
 	s.requireDelivered("run/plt0", "run/plt0")
-	harness.RequireFileContent(t, output+"/1/added", added)
-	require.FileExists(t, output+"/analysis")
+	require.NoError(t, sampledata.Compare(source, output))
+	require.Equal(t, 1, s.countMatches("run/plt0.~*~/analysis"))
+	kept, err := os.Stat(output + "/0/0")
+	require.NoError(t, err)
+	require.True(t, os.SameFile(unchanged, kept), "an unchanged file is not downloaded again")
 
 	require.NoError(t, os.RemoveAll(s.localDirectory+"/run"))
 	harness.WriteRandomFile(t, source+"/1/added", 200)
@@ -163,6 +170,12 @@ func testSubscriptionToDirectories(t *testing.T, user harness.User) {
 	s.requireDelivered("run/plt0", "run/plt0", "run/plt0", "run/plt0")
 	require.NoError(t, sampledata.CompareContents(replacement, output))
 	require.Equal(t, 1, s.countMatches("run/plt0.~*~/1/added"))
+
+	user.MustRun("rm", "-r", "/directories/run/plt0")
+	putText(user, "/directories/run/plt0", "a file").RequireExitCode(0)
+	s.requireDelivered(slices.Repeat([]string{"run/plt0"}, 5)...)
+	harness.RequireFileContent(t, output, []byte("a file"))
+	require.Equal(t, 1, s.countMatches("run/plt0.~*~/0/0"))
 }
 
 func testSubscriptionOutlastsDeadUpload(t *testing.T, user harness.User) {

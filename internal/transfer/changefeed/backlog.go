@@ -45,11 +45,9 @@ type Delivery struct {
 	// ResolvedPath is Path with the symlinks in the root followed.
 	ResolvedPath string
 	// After is a revision up to which the unit has been delivered before.
-	After exnode.Version
-	// IsReplacement means that whatever was delivered at this path before was another directory or content.
-	IsReplacement bool
-	item          *item
-	revision      exnode.Version // of the feed at the start
+	After    exnode.Version
+	item     *item
+	revision exnode.Version // of the feed at the start
 }
 
 // admitEntries admits the entries of a scan, or of a poll if scan is nil. It returns them
@@ -132,10 +130,7 @@ func (f *Feed) startDelivery(ctx context.Context, e entry) {
 		return
 	}
 	started.isRunning, started.hasChanged, started.dueAt = true, false, time.Time{}
-	delivery := Delivery{
-		Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), item: started, revision: f.revision,
-		After: started.After, IsReplacement: started.After != 0 && e.linkRevision > started.After,
-	}
+	delivery := Delivery{Entry: e.Entry, ResolvedPath: string(f.encodePath(e.Path)), item: started, revision: f.revision, After: started.After}
 	f.mutex.Unlock()
 	f.consumer.StartDelivery(ctx, delivery)
 }

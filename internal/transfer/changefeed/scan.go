@@ -2,13 +2,11 @@ package changefeed
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"math"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -16,8 +14,6 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 )
-
-const maxConcurrentScans = 16
 
 // queueScan replaces any scan of the same tree. The caller holds the mutex.
 func (f *Feed) queueScan(tree string, after exnode.Version) {
@@ -47,44 +43,14 @@ func (f *Feed) findScan(entryPath string) *Scan {
 func (f *Feed) runScans(ctx context.Context) error {
 	for len(f.scans) > 0 {
 		// An outer scan goes first, because it must skip the trees of the inner ones.
-		for trees := range slices.Chunk(slices.Sorted(maps.Keys(f.scans)), maxConcurrentScans) {
-			if err := f.runScanBatch(ctx, trees); err != nil {
+		for _, tree := range slices.Sorted(maps.Keys(f.scans)) {
+			if err := f.runScan(ctx, f.scans[tree]); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
 }
-
-// runScanBatch requests the first pages together, because an upload can open many small directories in one round trip.
-func (f *Feed) runScanBatch(ctx context.Context, trees []string) error {
-	readers := make([]scanReader, len(trees))
-	var requests sync.WaitGroup
-	for index, tree := range trees {
-		next, stop := iter.Pull2(f.reader.ReadPages(ctx, f.newListRequest(f.scans[tree]), listing.Options{Prefetch: true}))
-		defer stop()
-		readers[index] = scanReader{scan: f.scans[tree], next: next}
-		requests.Go(readers[index].readPage)
-	}
-	requests.Wait()
-	for index := range readers {
-		if err := f.runScan(ctx, &readers[index]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// scanReader holds the last result of a scan's listing.
-type scanReader struct {
-	scan      *Scan
-	next      func() (listing.Page, error, bool)
-	page      listing.Page
-	err       error
-	hasResult bool
-}
-
-func (r *scanReader) readPage() { r.page, r.err, r.hasResult = r.next() }
 
 func (f *Feed) newListRequest(scan *Scan) *pb.ListRequest {
 	request := &pb.ListRequest{
@@ -98,11 +64,9 @@ func (f *Feed) newListRequest(scan *Scan) *pb.ListRequest {
 }
 
 // runScan goes on after a move or a removal in its tree, because the next poll reports those.
-func (f *Feed) runScan(ctx context.Context, reader *scanReader) error {
-	scan := reader.scan
+func (f *Feed) runScan(ctx context.Context, scan *Scan) error {
 	rest := Span{Tree: Path(f.encodePath(string(scan.Path))), After: uint64(scan.After), First: scan.Cursor, Revision: math.MaxUint64}
-	for ; reader.hasResult; reader.readPage() {
-		page, err := reader.page, reader.err
+	for page, err := range f.reader.ReadPages(ctx, f.newListRequest(scan), listing.Options{Prefetch: true}) {
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
 			f.withLock(func() {
 				f.spans = append(f.spans, rest)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -196,15 +197,16 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 }
 
 func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
-	switch code := connect.CodeOf(err); {
+	switch code, name := connect.CodeOf(err), f.getLocalName(delivery.Path); {
 	case err == nil:
-		f.onDelivered(delivery, f.getLocalName(delivery.Path))
+		f.onDelivered(delivery, name)
 		return
 	case affectsEveryFile(err):
 		f.abort(err)
 		fallthrough
 	case ctx.Err() != nil:
 		err = ctx.Err()
+	case errors.Is(err, syscall.EISDIR) && f.tree.MoveEntry(name, f.tree.FindNumberedName(name, delivery.Version)) == nil: // an earlier output had the name
 	case errors.Is(err, fetch.ErrSuperseded) || code == connect.CodeAborted || code == connect.CodeNotFound: // the feed brings that change
 	default:
 		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v", delivery.Path, errorkind.Classify(err)))
@@ -226,7 +228,7 @@ func (f *outputFollower) deliverDirectory(ctx context.Context, delivery changefe
 	if err := errors.Join(err, staging.results.toError()); err != nil {
 		return err
 	}
-	return f.tree.PublishStaging(name, manifest, delivery.IsReplacement, delivery.After)
+	return f.tree.PublishStaging(name, manifest, delivery.Tree.Version)
 }
 
 // stageDirectory starts the download of what the local copy of an output lacks. It fails if the output is no longer that of delivery.
@@ -244,10 +246,9 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 		case node.Type != exnode.TypeFile:
 			manifest[name] = true
 			staging.addEntry(ctx, node)
-		case f.hasIdenticalCopy(ctx, node):
-			manifest[name] = false
 		default:
 			manifest[name] = true
+			staging.tree.LinkFrom(f.tree, f.getLocalName(node.Path), name)
 			staging.startFile(ctx, node, writerSites, func(err error) {
 				if staging.results.addError(err); affectsEveryFile(err) {
 					f.abort(err)
@@ -260,12 +261,6 @@ func (f *outputFollower) stageDirectory(ctx context.Context, staging *treeDownlo
 		err = fetch.ErrSuperseded
 	}
 	return manifest, err
-}
-
-// hasIdenticalCopy is false after an error, which the download of the file then meets again.
-func (f *outputFollower) hasIdenticalCopy(ctx context.Context, node exnode.ExNode) bool {
-	isIdentical, _ := f.tree.IsIdentical(ctx, f.getLocalName(node.Path), node)
-	return isIdentical
 }
 
 // MoveCopy follows only a move that keeps the bounds of outputs, so that a part of one never gets its name.

@@ -135,9 +135,9 @@ func (e entry) removeDirectory() error {
 	return e.call("remove", func(parent int) error { return unix.Unlinkat(parent, e.name, unix.AT_REMOVEDIR) })
 }
 
-// replaceWith atomically renames a sibling to the entry's name.
-func (e entry) replaceWith(sibling entry) error {
-	return e.call("replace", func(parent int) error { return unix.Renameat(parent, sibling.name, parent, e.name) })
+// replaceWith atomically renames source to the entry's name.
+func (e entry) replaceWith(source entry) error {
+	return e.call("replace", func(parent int) error { return unix.Renameat(int(source.parent.Fd()), source.name, parent, e.name) })
 }
 
 func (e entry) makeDirectory(mode fs.FileMode) error {

@@ -2,8 +2,6 @@ package destination
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -12,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // A directory that must appear all at once is assembled in a hidden sibling, its staging
@@ -21,7 +20,7 @@ func getStagingName(name string) string {
 	return path.Join(path.Dir(name), formatHiddenPrefix(path.Base(name))+".staging")
 }
 
-// Manifest has the names of all of a directory's descendants. Those that are true are staged, and its local copy has the others.
+// Manifest is the set of the names of a directory's entries, relative to it, including [RootName].
 type Manifest map[string]bool
 
 // OpenStaging opens the staging directory of name as a tree of its own, and creates it if necessary.
@@ -45,43 +44,78 @@ func (t *Tree) OpenStaging(name string) (*Tree, error) {
 	return staging, err
 }
 
-// DiscardStaging deletes the staging directory of name, if there is one.
-func (t *Tree) DiscardStaging(name string) error {
-	if !t.HasEntry(getStagingName(name)) {
-		return nil
-	}
-	return t.removeTree(getStagingName(name))
+// LinkFrom gives name a hard link to a file of another tree, which a download of name then keeps or reuses.
+// It does nothing if name exists or the link cannot be made, which only costs that download.
+func (t *Tree) LinkFrom(source *Tree, sourceName, name string) {
+	_ = source.withEntry(sourceName, func(from entry) error {
+		if _, err := t.claimName(name); err != nil {
+			return err
+		}
+		return t.withEntry(name, func(to entry) error {
+			return unix.Linkat(int(from.parent.Fd()), from.name, int(to.parent.Fd()), to.name, 0)
+		})
+	})
 }
 
-// PublishStaging gives a finished staging directory its name, in one step unless a directory has that name already. That one then gets
-// the staged entries, and keeps its others. With isReplacement they belong to an earlier output, and move to NAME.~formerVersion~.
-func (t *Tree) PublishStaging(name string, manifest Manifest, isReplacement bool, formerVersion exnode.Version) error {
+// DiscardStaging deletes the staging directory of name, if there is one.
+func (t *Tree) DiscardStaging(name string) error {
+	return t.pruneTree(getStagingName(name), RootName, func(string) bool { return true })
+}
+
+// PublishStaging gives a finished staging directory its name, with exactly the entries of manifest. What had the name leaves
+// it first, so it never has a mixture of two versions. Its entries that manifest lacks are kept in NAME.~version~.
+func (t *Tree) PublishStaging(name string, manifest Manifest, version exnode.Version) error {
 	stagingName := getStagingName(name)
-	err := t.visitUnlisted(stagingName, "", func(child string) bool { return manifest[child] },
-		func(child string) error { return t.removeTree(path.Join(stagingName, child)) })
-	if err == nil && isReplacement {
-		err = t.visitUnlisted(name, "", func(child string) bool { _, isListed := manifest[child]; return isListed }, func(child string) error {
-			return t.renameEntry(path.Join(name, child), path.Join(fmt.Sprintf("%s.~%d~", name, formerVersion), child))
-		})
+	formerName := stagingName + ".former"
+	retireFormer := func() error {
+		if err := t.pruneTree(formerName, RootName, func(child string) bool { return manifest[child] }); err != nil || !t.HasEntry(formerName) {
+			return err
+		}
+		return t.renameEntry(formerName, t.FindNumberedName(name, version))
+	}
+	// formerName exists at this point only after a crash.
+	err := cmp.Or(retireFormer(), t.pruneTree(stagingName, RootName, func(child string) bool { return !manifest[child] }))
+	if err == nil && t.HasEntry(name) {
+		err = t.replaceEntry(name, formerName)
+	}
+	if err == nil {
+		err = t.replaceEntry(stagingName, name)
 	}
 	if err != nil {
 		return err
 	}
-	return t.mergeEntry(stagingName, name)
+	return retireFormer()
 }
 
-// visitUnlisted calls visit for the outermost entries below the directory top/relativeName for which isListed is false. Both take names relative to top.
-func (t *Tree) visitUnlisted(top, relativeName string, isListed func(string) bool, visit func(string) error) error {
-	return t.visitChildren(path.Join(top, relativeName), func(child fs.DirEntry) error {
-		switch childName := path.Join(relativeName, child.Name()); {
-		case !isListed(childName):
-			return visit(childName)
-		case child.IsDir():
-			return t.visitUnlisted(top, childName, isListed, visit)
-		default:
-			return nil
+// FindNumberedName returns the first unused NAME.~VERSION~ from version on.
+func (t *Tree) FindNumberedName(name string, version exnode.Version) string {
+	for ; ; version++ {
+		if numbered := fingerprint.FormatNumberedName(name, uint64(version)); !t.HasEntry(numbered) {
+			return numbered
 		}
+	}
+}
+
+// pruneTree deletes the selected entries at and below top/relativeName, except directories that keep an entry. isSelected takes a name relative to top.
+func (t *Tree) pruneTree(top, relativeName string, isSelected func(string) bool) error {
+	name, isEmpty := path.Join(top, relativeName), true
+	err := t.visitChildren(name, func(child fs.DirEntry) (err error) {
+		childName := path.Join(relativeName, child.Name())
+		if child.IsDir() || isSelected(childName) {
+			err = t.pruneTree(top, childName, isSelected)
+		}
+		isEmpty = isEmpty && !t.HasEntry(path.Join(top, childName))
+		return err
 	})
+	stat, statErr := t.statEntry(name)
+	switch {
+	case err != nil || statErr != nil || !isEmpty || !isSelected(relativeName):
+		return err
+	case hasType(stat, unix.S_IFDIR):
+		return t.withParent(name, func(target entry) error { return t.changeParent(target, target.removeDirectory) })
+	default:
+		return t.withParent(name, entry.remove)
+	}
 }
 
 // visitChildren does nothing unless name is a directory. That is writable during the calls, and then has its former mode and time.
@@ -101,30 +135,6 @@ func (t *Tree) visitChildren(name string, visit func(fs.DirEntry) error) error {
 		err = visit(children[index])
 	}
 	return cmp.Or(err, t.setAttributes(name, attributes), t.options.Syncer.Sync(directory))
-}
-
-func (t *Tree) removeTree(name string) error {
-	if _, isDirectory := t.statDirectory(name); !isDirectory {
-		return t.withParent(name, entry.remove)
-	}
-	err := t.visitChildren(name, func(child fs.DirEntry) error { return t.removeTree(path.Join(name, child.Name())) })
-	return cmp.Or(err, t.withParent(name, func(target entry) error { return t.changeParent(target, target.removeDirectory) }))
-}
-
-// mergeEntry moves source to destination, entry by entry where both are directories.
-func (t *Tree) mergeEntry(source, destination string) error {
-	attributes, isSourceDirectory := t.statDirectory(source)
-	if _, isDirectory := t.statDirectory(destination); !isDirectory || !isSourceDirectory {
-		return t.replaceEntry(source, destination)
-	}
-	err := t.visitChildren(source, func(child fs.DirEntry) error {
-		return t.mergeEntry(path.Join(source, child.Name()), path.Join(destination, child.Name()))
-	})
-	if err != nil {
-		return err
-	}
-	t.unlockedModes.Delete(destination)
-	return cmp.Or(t.syncDirectory(destination), t.setAttributes(destination, attributes), t.removeTree(source))
 }
 
 // MoveEntry renames an entry and its staging directory, as far as they exist. No file in either may be open.
@@ -150,18 +160,11 @@ func (t *Tree) renameEntry(source, destination string) error {
 	return t.replaceEntry(source, destination)
 }
 
-// replaceEntry is rename(2), except that a directory replaces a symlink.
+// replaceEntry is rename(2).
 func (t *Tree) replaceEntry(source, destination string) error {
 	return t.withParent(source, func(from entry) error {
 		return t.withParent(destination, func(to entry) error {
-			rename := func() error {
-				return to.call("rename to", func(parent int) error { return unix.Renameat(int(from.parent.Fd()), from.name, parent, to.name) })
-			}
-			err := t.changeParent(to, rename)
-			if stat, _ := to.stat(); errors.Is(err, unix.ENOTDIR) && hasType(stat, unix.S_IFLNK) {
-				return cmp.Or(to.remove(), rename())
-			}
-			return err
+			return t.changeParent(to, func() error { return to.replaceWith(from) })
 		})
 	})
 }
@@ -187,13 +190,4 @@ func (t *Tree) statDirectory(name string) (_ exnode.Attributes, isDirectory bool
 
 func (t *Tree) setAttributes(name string, attributes exnode.Attributes) error {
 	return t.withParent(name, func(target entry) error { return t.updateAttributes(target, target.getPath(), attributes) })
-}
-
-func (t *Tree) syncDirectory(name string) error {
-	directory, err := t.openDirectory(name, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return t.options.Syncer.Sync(directory)
 }

@@ -1,0 +1,61 @@
+package destination
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+// observingSyncer calls observe at each sync, where a crash could leave the directory as it is.
+type observingSyncer struct {
+	DeferredSyncer
+	observe func()
+}
+
+func (s observingSyncer) Sync(*os.File) error {
+	s.observe()
+	return nil
+}
+
+func stageVersion(t *testing.T, tree *Tree, content string) Manifest {
+	staging, err := tree.OpenStaging("output")
+	require.NoError(t, err)
+	for _, name := range []string{RootName, "a"} {
+		require.NoError(t, staging.DeclareDirectory(name, exnode.Attributes{Mode: 0o555, ModTime: fileAttributes.ModTime}))
+	}
+	for _, name := range []string{"a/file", "b/file"} {
+		staging.LinkFrom(tree, "output/"+name, name)
+		require.NoError(t, writeFile(staging, name, []byte(content), fileAttributes))
+	}
+	require.NoError(t, staging.Finish())
+	return Manifest{RootName: true, "a": true, "a/file": true, "b": true, "b/file": true}
+}
+
+func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
+	root := t.TempDir()
+	t.Cleanup(func() { _, _ = os.Chmod(root+"/output", 0o755), os.Chmod(root+"/output/a", 0o755) })
+	tree, err := OpenTree(root, newTestOptions(t, observingSyncer{observe: func() {
+		first, _ := os.ReadFile(root + "/output/a/file")
+		if second, _ := os.ReadFile(root + "/output/b/file"); string(first) != string(second) {
+			t.Errorf("the output has the versions %q and %q", first, second)
+		}
+	}}))
+	require.NoError(t, err)
+	for _, content := range []string{"first", "second"} {
+		require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, content), 7))
+		requireContent(t, root+"/output/a/file", content)
+		requireNames(t, root, "output")
+	}
+
+	// A crash between the two renames leaves the former version, with a file of the user, under its hidden name.
+	require.NoError(t, os.WriteFile(root+"/output/b/analysis", []byte("result"), 0o644))
+	require.NoError(t, os.Chmod(root+"/output", 0o755))
+	require.NoError(t, os.Rename(root+"/output", root+"/"+getStagingName("output")+".former"))
+	require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, "third"), 7))
+	requireNames(t, root, "output", "output.~7~")
+	requireNames(t, root+"/output.~7~/b", "analysis")
+	require.NoError(t, tree.Finish())
+}
