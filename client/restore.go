@@ -33,72 +33,80 @@ type RestoreOptions struct {
 // Restore brings back the latest file or tree that was removed from, or overwritten at, remotePath, even from
 // inside a removed tree. It recreates missing parents as they were, and fails with [ErrPrecondition] instead of overwriting.
 //
-// That is atomic, except for a tree that was removed file by file, as S3 clients do. It returns
-// file by file, and if some cannot be restored, the others still are.
+// That is atomic, except for a tree that was removed file by file, as S3 clients do. It returns file
+// by file. If some have been purged or cannot be restored, it restores the others and then fails.
 func (c *Client) Restore(ctx context.Context, remotePath string, options RestoreOptions) (TreeSize, error) {
-	root, err := cleanPath(remotePath)
-	if err != nil {
-		return TreeSize{}, err
+	root, rootErr := cleanPath(remotePath)
+	destination, err := cleanPath(cmp.Or(options.Destination, remotePath))
+	var removal treeRemoval
+	if err = cmp.Or(rootErr, err); err == nil && options.ID == 0 {
+		removal, err = c.findLastRemoval(ctx, root)
 	}
-	destination, err := cleanPath(cmp.Or(options.Destination, root))
-	var parts []TrashItem
-	restorer := treeRestorer{Client: c, root: root, destination: destination}
-	if err == nil && options.ID == 0 {
-		parts, restorer.total.KeptItems, err = c.listRemovedParts(ctx, root)
-	}
-	if err == nil && len(parts) == 0 {
+	restorer := treeRestorer{Client: c, root: root, destination: destination, total: TreeSize{KeptItems: removal.otherItemCount}}
+	if err == nil && len(removal.parts) == 0 {
 		err = restorer.restoreItem(ctx, root, options.ID)
 	} else if err == nil {
-		err = restorer.restoreParts(ctx, parts)
+		err = restorer.restoreParts(ctx, removal.parts)
+	}
+	if err == nil && removal.isIncomplete {
+		err = fmt.Errorf("restored only a part of %q (%d entries): the rest of its removal has expired, was purged, or belongs to other users", root, restorer.total.Entries)
 	}
 	return restorer.total, classifyError(err)
 }
 
-// listRemovedParts returns the items of the tree at root if that was last removed piece by piece, and counts the older ones.
-func (c *Client) listRemovedParts(ctx context.Context, root string) (parts []TrashItem, olderCount int64, err error) {
+// treeRemoval is what the trash has of the last removal at a path.
+type treeRemoval struct {
+	parts          []TrashItem // in order of path; none if the latest item of the path itself is all of it
+	otherItemCount int64
+	isIncomplete   bool
+}
+
+func (c *Client) findLastRemoval(ctx context.Context, root string) (treeRemoval, error) {
 	var items []TrashItem
 	var lastWhole, lastPart TrashID
-	for item, err := range c.ListTrash(ctx, root) {
+	omitted := map[string]uint64{}
+	for item, err := range c.listTrash(ctx, root, omitted) {
 		switch {
 		case err != nil:
-			return nil, 0, err
+			return treeRemoval{}, err
 		case item.Path == root && !item.isEmptyDirectory():
 			lastWhole = max(lastWhole, item.ID)
-		case item.WasOverwritten:
-			continue
-		case item.Path != root:
-			lastPart = max(lastPart, item.ID)
+		case !item.WasOverwritten:
+			items, lastPart = append(items, item), max(lastPart, item.ID)
 		}
-		items = append(items, item)
 	}
+	whole := treeRemoval{otherItemCount: int64(len(items))}
 	if lastPart <= lastWhole {
-		return nil, 0, nil
+		return whole, nil
 	}
 	if lastWhole != 0 { // the parts are then a tree of their own only if nothing is left of it
 		if current, err := c.Stat(ctx, root); err != nil && !errors.Is(err, ErrNotFound) || current.Tree.Bytes+current.Size > 0 {
-			return nil, 0, err
+			return whole, err
 		}
 	}
-	parts = selectLastRemoval(items)
-	return parts, int64(len(items) - len(parts)), nil
+	removal := selectLastRemoval(items, omitted)
+	if len(removal.parts) == 1 && removal.parts[0].Path == root {
+		removal.parts = nil
+	}
+	return removal, nil
 }
 
-// selectLastRemoval returns the items that were removed after the last of them was saved. They all
-// existed at that moment, so no two have the same path, and none belongs to an earlier tree at those paths.
-func selectLastRemoval(items []TrashItem) []TrashItem {
+// selectLastRemoval selects the items that were removed after the last of them was saved. They all existed at that moment,
+// so no two have the same path, and none belongs to an earlier tree at those paths. omitted is as in listTrash.
+func selectLastRemoval(items []TrashItem, omitted map[string]uint64) (removal treeRemoval) {
 	var lastSaved uint64
 	for _, item := range items {
-		if item.Type != exnode.TypeDirectory { // a gateway changes a directory just before it removes it
-			lastSaved = max(lastSaved, item.savedRevision)
-		}
+		lastSaved = max(lastSaved, item.savedRevision)
 	}
 	latest := map[string]TrashItem{}
 	for _, item := range items {
 		if item.removedRevision > lastSaved && item.ID > latest[item.Path].ID {
-			latest[item.Path] = item
+			latest[item.Path], removal.isIncomplete = item, removal.isIncomplete || omitted[item.RemovedBy] > lastSaved
 		}
 	}
-	return slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
+	removal.parts = slices.SortedFunc(maps.Values(latest), func(a, b TrashItem) int { return strings.Compare(a.Path, b.Path) })
+	removal.otherItemCount = int64(len(items) - len(latest))
+	return removal
 }
 
 func (i TrashItem) isEmptyDirectory() bool {

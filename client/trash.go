@@ -26,7 +26,7 @@ type TrashItem struct {
 	// Remaining is the time until the item is purged, unless its space is needed earlier.
 	Remaining time.Duration
 
-	// The entry was last changed at savedRevision, which is zero if that is unknown.
+	// The entry got its path at savedRevision, which is zero if that is unknown.
 	savedRevision, removedRevision uint64
 }
 
@@ -44,12 +44,22 @@ type TreeSize struct {
 // ListTrash yields the items that were at or below remotePath, in order of path, oldest first. Before
 // them come the entries that were at remotePath inside a removed tree. An error ends the sequence.
 func (c *Client) ListTrash(ctx context.Context, remotePath string) iter.Seq2[TrashItem, error] {
+	return c.listTrash(ctx, remotePath, nil)
+}
+
+// listTrash also collects the last_omitted_removals of all pages in omitted, unless that is nil.
+func (c *Client) listTrash(ctx context.Context, remotePath string, omitted map[string]uint64) iter.Seq2[TrashItem, error] {
 	return func(yield func(TrashItem, error) bool) {
 		root, err := cleanPath(remotePath)
-		for request := (&pb.ListTrashRequest{Path: []byte(root)}); err == nil; {
+		for request := (&pb.ListTrashRequest{Path: []byte(root), IncludePurged: omitted != nil}); err == nil; {
 			var page *pb.ListTrashResponse
 			if page, err = c.files.ListTrash(ctx, request); err != nil {
 				break
+			}
+			for user, revision := range page.GetLastOmittedRemovals() {
+				if omitted != nil {
+					omitted[user] = max(omitted[user], revision)
+				}
 			}
 			for _, item := range page.GetItems() {
 				if !yield(decodeTrashItem(item), nil) {

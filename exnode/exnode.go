@@ -73,6 +73,8 @@ type File struct {
 	ExtentCount int64
 	// Unreadable means that the caller may not read this file, or may not list this directory.
 	Unreadable bool
+	// HasSourceMode means that Mode is that of the uploaded source, so a repeated upload follows a chmod of that source.
+	HasSourceMode bool
 	// Tree is set for a directory that the caller may list.
 	Tree Tree
 	// Checksums are those that are stored for a regular file. A brief listing and a portable exNode omit them.

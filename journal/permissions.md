@@ -33,10 +33,14 @@ At first it missed the last row: a purged tree keeps its contents until the coll
 | | Refuse it | Not built: it would stop every script that stages privately |
 | | Narrow the moved entry's own mode | Chosen. One row, visible in `ls -l`, and one `chmod` undoes it |
 | A put after `chmod` | Store the bits that `chmod` cleared | Not built: catalogs that exist have no such record, and would leak once more |
-| | A put never adds bits for the group or others | Chosen. The cost: a local `chmod a+r` no longer reaches a saved file |
+| | A put never adds bits for the group or others | Built first. A local `chmod a+r` no longer reached a saved file, and a watch kept for good the mode 700 that a directory had while it was being filled |
+| | The same, except for a chmod of the source: one local path, and the same upload or modification time | Chosen. Each entry records whether it still has its source's mode. Older catalogs have no such record, so they stay closed |
 | A directory leaves during a put | Abort the put | Not built: standard input cannot be read again |
 | | Record the ancestors when the upload opens | Built first, and wrong. The model found in 26 steps that a `chmod` after the opening was lost |
 | | Record them when the directory leaves, and keep a tombstone for writers that have no upload there yet | Chosen |
+| How long a tombstone lasts | Two periods of the trash's retention | Built first. A private directory returned with mode 1777 after that time, or as soon as its removed parent was collected |
+| | For ever | Not built: S3 clients remove any number of distinct directories |
+| | The newest two million, with the private directories of purged trees | Chosen. Each write deletes at most one. They also record purged items, so a restore knows that it is partial |
 | A tree that S3 deleted file by file | One command that gathers the items | Not built: its cost has no bound |
 | | The client restores the items that were removed after the last of them was saved | Chosen. They all existed at one moment, so two runs at one path never mix. It is not atomic |
 

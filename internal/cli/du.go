@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ type usageReport struct {
 	pathReport
 	Owner string `json:"owner"`
 	client.Usage
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 func (a *app) newUsageCommand() *cobra.Command {
@@ -35,7 +37,10 @@ func (a *app) newUsageCommand() *cobra.Command {
 		}
 		reports := make([]usageReport, len(usages))
 		for index, usage := range usages {
-			reports[index] = usageReport{newPathReport(usage.Path), usage.Owner, usage.Usage}
+			reports[index] = usageReport{newPathReport(usage.Path), usage.Owner, usage.Usage, usage.Unreadable}
+			if usage.Unreadable && usage.Directories > 0 {
+				fmt.Fprintf(a.stderr, "depotfs: you may not list %q, so only its total is shown\n", usage.Path)
+			}
 		}
 		return printRows(a, reports, []any{"SIZE", "FILES", "OWNER", "PATH"}, func(report usageReport) []any {
 			return []any{terminal.FormatSize(report.Bytes), report.Files, cmp.Or(report.Owner, "-"), report.Path}

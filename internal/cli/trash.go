@@ -106,7 +106,7 @@ needs TO. It goes into TO if that ends in "/".`,
 		}
 		a.reportRestrictedEntries(size.RestrictedEntries)
 		if size.KeptItems > 0 {
-			fmt.Fprintf(a.stderr, "depotfs: the trash has %s that left %s earlier; see \"depotfs trash ls\"\n", terminal.FormatCount(size.KeptItems, "more item"), terminal.EscapeText(source))
+			fmt.Fprintf(a.stderr, "depotfs: the trash has %s from other removals in %s; see \"depotfs trash ls\"\n", terminal.FormatCount(size.KeptItems, "more item"), terminal.EscapeText(source))
 		}
 		return a.printResult(size, "Restored %s (%s) to %s", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes), destination)
 	})
@@ -123,7 +123,8 @@ func (a *app) emptyTrash(ctx context.Context, c *client.Client, arguments []stri
 		return err
 	}
 	if size.KeptItems > 0 {
-		fmt.Fprintf(a.stderr, "depotfs: kept %s with other users' entries that you may not remove\n", terminal.FormatCount(size.KeptItems, "tree"))
+		return fmt.Errorf("removed %s permanently, but kept %s with other users' entries that you may not remove",
+			terminal.FormatCount(size.Entries, "entry"), terminal.FormatCount(size.KeptItems, "tree"))
 	}
 	return a.printResult(size, "Removed %s (%s) permanently", terminal.FormatCount(size.Entries, "entry"), terminal.FormatSize(size.Bytes))
 }

@@ -26,6 +26,8 @@ func TestPermissionsAreEnforcedAsShown(t *testing.T) {
 		"a move out of a private directory": testMoveKeepsEntryPrivate,
 		"a repeated put after chmod":        testRepeatedPutOpensNothing,
 		"a tree removed file by file":       testRestoreOfTreeRemovedInParts,
+		"a tree that is partly purged":      testRestoreOfPartOfRemovalFails,
+		"a chmod of the source":             testRepeatedPutFollowsChmodOfSource,
 		"a stat during overwrites":          testStatOfFileBeingOverwritten,
 		"sizes by directory":                testUsageByDepth,
 		"a private tree onto a shared one":  testPrivateTreeOntoSharedDirectory,
@@ -194,6 +196,10 @@ func testRepeatedPutOpensNothing(t *testing.T, f treesFixture) {
 	require.Contains(t, f.mira.MustRun("put", source, "/repeated").Stderr, "chmod")
 	require.Regexp(t, `^(drwxrwx--- .*\n-rw-rw---- .*\n){2}$`, f.mira.MustRun("ls", "-lr", "/repeated").Stdout)
 	f.omar.Run("ls", "/repeated").RequireExitCode(1)
+
+	f.mira.MustRun("mv", "/repeated", "/repeated.old")
+	require.Contains(t, f.mira.MustRun("put", source, "/repeated").Stderr, "chmod")
+	f.omar.Run("ls", "/repeated").RequireExitCode(1)
 }
 
 func testRestoreOfTreeRemovedInParts(t *testing.T, f treesFixture) {
@@ -220,6 +226,48 @@ func testRestoreOfTreeRemovedInParts(t *testing.T, f treesFixture) {
 	require.Contains(t, f.mira.Run("trash", "restore", "/parts/elsewhere").RequireExitCode(1).Stderr, "only 1 of the 2")
 	require.Equal(t, "newer", f.mira.MustRun("cat", "/parts/elsewhere/0/0").Stdout)
 	f.mira.MustRun("cat", "/parts/elsewhere/2/2")
+}
+
+func testRestoreOfPartOfRemovalFails(t *testing.T, f treesFixture) {
+	f.mira.MustRun("put", writeSmallTree(t, 2), "/gaps/purged")
+	f.mira.MustRun("rm", "/gaps/purged/0/0", "/gaps/purged/1/1")
+	f.mira.MustRun("trash", "empty", "/gaps/purged/0")
+	require.Contains(t, f.mira.Run("trash", "restore", "/gaps/purged").RequireExitCode(1).Stderr, "only a part")
+	f.mira.MustRun("cat", "/gaps/purged/1/1")
+
+	putText(f.mira, "/gaps/shared/mira", "text").RequireExitCode(0)
+	putText(f.omar, "/gaps/shared/omar", "text").RequireExitCode(0)
+	f.admin.MustRun("rm", "/gaps/shared/mira", "/gaps/shared/omar")
+	require.Contains(t, f.mira.Run("trash", "restore", "/gaps/shared").RequireExitCode(1).Stderr, "only a part")
+	f.omar.MustRun("trash", "restore", "/gaps/shared")
+	f.admin.MustRun("rm", "-r", "/gaps/shared")
+	require.Contains(t, f.mira.Run("trash", "empty", "/gaps").RequireExitCode(1).Stderr, "kept 1 tree")
+
+	for _, output := range []string{"/gaps/runs/first", "/gaps/runs/second"} {
+		f.mira.MustRun("put", writeSmallTree(t, 1), output)
+		f.mira.MustRun("rm", "-r", output)
+	}
+	f.mira.MustRun("trash", "restore", "/gaps/runs")
+	require.Equal(t, "second/\n", f.mira.MustRun("ls", "/gaps/runs").Stdout, "the two never existed together")
+}
+
+func testRepeatedPutFollowsChmodOfSource(t *testing.T, f treesFixture) {
+	source, other := writeSmallTree(t, 2), writeSmallTree(t, 1)
+	require.NoError(t, errors.Join(os.Chmod(source, 0o700), os.Chmod(source+"/0/0", 0o600), os.Chmod(source+"/1/1", 0o600)))
+	for _, root := range []string{"/sources/same", "/sources/other", "/sources/removed"} {
+		f.mira.MustRun("put", source, root)
+	}
+	f.mira.MustRun("put", other, "/sources/other")
+	f.omar.Run("ls", "/sources/other").RequireExitCode(1)
+
+	f.mira.MustRun("chmod", "600", "/sources/same/1/1")
+	require.NoError(t, errors.Join(os.Chmod(source, 0o755), os.Chmod(source+"/0/0", 0o644), os.Chmod(source+"/1/1", 0o644)))
+	require.Contains(t, f.mira.MustRun("put", source, "/sources/same").Stderr, "1 of the entries")
+	f.omar.MustRun("cat", "/sources/same/0/0")
+	f.omar.Run("cat", "/sources/same/1/1").RequireExitCode(1)
+	f.mira.MustRun("rm", "-r", "/sources/removed")
+	f.mira.MustRun("put", source, "/sources/removed")
+	requireDownloadedContents(t, f.omar, "/sources/removed", source)
 }
 
 func testStatOfFileBeingOverwritten(_ *testing.T, f treesFixture) {
@@ -287,6 +335,7 @@ func testUsageByDepth(t *testing.T, f treesFixture) {
 	}
 	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/private", 20}}, listSizes("1"))
 	require.Equal(t, []row{{"/sizes", 40}, {"/sizes/open", 20}, {"/sizes/open/0", 10}, {"/sizes/open/1", 10}, {"/sizes/private", 20}}, listSizes("9"))
+	require.Contains(t, f.omar.MustRun("du", "-d", "2", "/sizes").Stderr, `may not list "/sizes/private"`)
 	f.omar.Run("du", "-d", "-1").RequireExitCode(2)
 }
 

@@ -93,9 +93,12 @@ func (t *transaction) changeEntryAccess(entry Entry, request *pb.ChangeAccessReq
 		updated.Attributes.Mode = applyModeChanges(entry.Attributes.GetMode(), entry.IsDirectory(), request.GetModeChanges())
 	}
 	if len(request.GetModeChanges()) > 0 {
-		updated.modePendingFrom = 0
+		updated.modePendingFrom, updated.modeSentBy = 0, 0
 	}
 	if updated.getProtection() == entry.getProtection() {
+		if updated.modeSentBy != entry.modeSentBy {
+			t.setEntryRow(updated) // readers see no change
+		}
 		return nil
 	}
 	if err := t.access.checkNotShared(entry, "change the owner, group or mode of"); err != nil {

@@ -58,6 +58,5 @@ func (t *transaction) advanceTime(command *pb.AdvanceTimeCommand) error {
 	previous := t.time
 	t.time = max(t.time, Time(command.GetTime()))
 	t.expireResults(previous)
-	t.expireTombstones(previous)
 	return cmp.Or(t.expireTokens(previous), t.expireUploads())
 }

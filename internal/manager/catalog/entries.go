@@ -33,6 +33,9 @@ type Entry struct {
 	name   string
 	// modePendingFrom is the upload that created the directory and has yet to send its mode, or anyUpload.
 	modePendingFrom UploadID
+	// modeSentBy is the upload whose source has the entry's mode. It is zero once anything else has chosen the mode.
+	modeSentBy UploadID
+	modeSource uint32 // a checksum of that upload's Source
 
 	// above is the directory through which the entry was reached, or that held it before it went to the trash.
 	// It is nil for the root. Children of a directory point to its self.
@@ -55,6 +58,9 @@ func (e Entry) IsDirectory() bool { return e.Attributes.GetType() == pb.FileType
 
 // IsFile reports whether the entry is a regular file.
 func (e Entry) IsFile() bool { return e.Attributes.GetType() == pb.FileType_FILE_TYPE_FILE }
+
+// HasSourceMode reports whether the entry has the mode of its source, which a later upload may therefore change.
+func (e Entry) HasSourceMode() bool { return e.modeSentBy != 0 }
 
 // SortKey returns the path, followed by a slash for a directory. In byte order
 // of sort keys, a directory is directly followed by all its descendants.
@@ -94,7 +100,7 @@ func (e Entry) withParent(parent *Entry) Entry {
 func (e Entry) withMode(mode uint32) Entry {
 	if mode != e.Attributes.GetMode() {
 		e.Attributes = proto.CloneOf(e.Attributes)
-		e.Attributes.Mode = mode
+		e.Attributes.Mode, e.modeSentBy = mode, 0
 	}
 	return e
 }
@@ -133,6 +139,10 @@ func decodeEntry(suffix, value []byte) (Entry, error) {
 
 func decodeEntryRecord(value []byte) (Entry, error) {
 	record, err := rowstore.DecodeMessage[pb.EntryRecord](nil, value)
+	return newEntry(record), err
+}
+
+func newEntry(record *pb.EntryRecord) Entry {
 	linkRevision := record.GetLinkRevision()
 	if linkRevision == 0 && record.GetAttributes().GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
 		linkRevision = record.GetRevision()
@@ -148,10 +158,16 @@ func decodeEntryRecord(value []byte) (Entry, error) {
 		Directory:    DirectoryID(record.GetDirectoryId()),
 
 		modePendingFrom: UploadID(record.GetModePendingFrom()),
-	}, err
+		modeSentBy:      UploadID(record.GetModeSentBy()),
+		modeSource:      record.GetModeSource(),
+	}
 }
 
 func (t *transaction) setEntryRow(entry Entry) {
+	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), t.encodeEntry(entry))
+}
+
+func (t *transaction) encodeEntry(entry Entry) *pb.EntryRecord {
 	record := &pb.EntryRecord{
 		Attributes:  entry.Attributes,
 		Owner:       entry.Owner,
@@ -160,11 +176,13 @@ func (t *transaction) setEntryRow(entry Entry) {
 		ContentId:   uint64(entry.Content),
 		Size:        entry.Size,
 		DirectoryId: uint64(entry.Directory),
+		ModeSentBy:  uint64(entry.modeSentBy),
+		ModeSource:  entry.modeSource,
 	}
 	if entry.IsDirectory() || entry.LinkRevision != entry.Revision && !t.predatesFormat(3) {
 		record.LinkRevision, record.ModePendingFrom = uint64(entry.LinkRevision), uint64(entry.modePendingFrom)
 	}
-	t.setMessage(encodeEntryKey(entry.parent, entry.getSortName()), record)
+	return record
 }
 
 // getChild looks up a name in a directory, without any permission check.

@@ -151,3 +151,10 @@ func WriteFormat1Files(config StoreConfig, fileCount int) error {
 	}
 	return cmp.Or(err, store.Close())
 }
+
+// SetMaxTombstones lasts until the end of a test, which must not be parallel.
+func SetMaxTombstones(t *testing.T, count uint64) {
+	previous := maxTombstones
+	maxTombstones = count
+	t.Cleanup(func() { maxTombstones = previous })
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math"
 	"slices"
 
@@ -12,8 +13,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// Only chmod and chown open an entry to more users. Every other command that gives an entry a path or a
-// mode passes through this file, which makes the entry's own mode exclude whoever was excluded before.
+// Only chown and chmod, of the entry or of its source, open it to more users. Every other command that gives an entry a
+// path or a mode passes through this file, which makes the entry's own mode exclude whoever was excluded before.
 
 // anyUpload is the modePendingFrom of a directory that is not private in the source of the upload that created it.
 const anyUpload UploadID = math.MaxUint64
@@ -48,6 +49,9 @@ func (p protection) getClosedBits(group string) (closedBits uint32) {
 }
 
 func (p protection) isPrivate() bool { return p.getClosedBits(p.group) != 0 }
+
+// hidesAnything is also true of a directory that others may search but not list.
+func (p protection) hidesAnything() bool { return p.isPrivate() || p.mode&0o004 == 0 }
 
 // listProtections returns the distinct protections of the private ones among a directory and its ancestors.
 func listProtections(directory *Entry) (protections []protection) {
@@ -153,6 +157,11 @@ func (u Upload) listFormerProtections() (protections []protection) {
 	return protections
 }
 
+// maySearchFormerAncestors reports whether the caller could search the directories that have left the path of an upload's root.
+func (a *Access) maySearchFormerAncestors(upload Upload) bool {
+	return !slices.ContainsFunc(upload.listFormerProtections(), func(former protection) bool { return !a.Permits(RightSearch, former.newDirectory()) })
+}
+
 // savedFile is the update of a SaveFiles command that is being executed. It is zero in any other command.
 type savedFile struct {
 	upload     Upload
@@ -167,8 +176,22 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		return entry, nil
 	}
 	upload, requestedMode := t.saving.upload, entry.Attributes.GetMode()
-	if replaced != nil && (entry.IsFile() && replaced.IsFile() || entry.IsDirectory() && replaced.modePendingFrom != upload.ID && replaced.modePendingFrom != anyUpload) {
-		entry = entry.withMode(filemode.LimitReplacement(requestedMode, replaced.Attributes.GetMode(), entry.IsDirectory()))
+	entry.modeSentBy, entry.modeSource = upload.ID, crc32.ChecksumIEEE(upload.Source)
+	if entry.IsDirectory() && (replaced == nil || replaced.modePendingFrom == upload.ID || replaced.modePendingFrom == anyUpload) {
+		recreated, err := t.findRecreatedDirectory(path)
+		if replaced = nil; err != nil {
+			return entry, err
+		} else if recreated.IsDirectory() && recreated.getProtection().hidesAnything() {
+			replaced, entry.Group = &recreated, recreated.Group
+		}
+	}
+	if replaced != nil && (entry.IsFile() && replaced.IsFile() || entry.IsDirectory()) {
+		if !replaced.HasSourceMode() || replaced.Owner != t.caller.GetName() {
+			entry.modeSentBy = 0
+		}
+		if !entry.isSourceChmodOf(*replaced) {
+			entry = entry.withMode(filemode.LimitReplacement(requestedMode, replaced.Attributes.GetMode(), entry.IsDirectory()))
+		}
 	}
 	isParentFixed, err := t.hasFixedMode(parent)
 	if err != nil {
@@ -186,6 +209,13 @@ func (t *transaction) restrictSavedEntry(entry Entry, path string, parent Entry,
 		t.saving.result.Mode = new(mode)
 	}
 	return entry, err
+}
+
+// isSourceChmodOf reports whether a difference between two modes can only come from a chmod of
+// their source: it appeared at one local path, during one upload or without a new modification time.
+func (e Entry) isSourceChmodOf(replaced Entry) bool {
+	hasSameTime := e.Attributes.GetModTimeSeconds() == replaced.Attributes.GetModTimeSeconds() && e.Attributes.GetModTimeNanos() == replaced.Attributes.GetModTimeNanos()
+	return e.HasSourceMode() && e.modeSource != 0 && e.modeSource == replaced.modeSource && (e.modeSentBy == replaced.modeSentBy || hasSameTime)
 }
 
 // hasFixedMode reports whether a directory keeps its mode when the caller saves another onto it. Besides another user's,

@@ -310,6 +310,9 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 			pending := upload.saveFile(update)
 			require.NoError(t, depart(s))
 			require.False(t, s.mayRead("bob", pending))
+			uploads, err := s.GetView().NewAccess(&pb.Caller{Name: "carol"}).ListUploads("/")
+			require.NoError(t, err)
+			require.NotContains(t, fmt.Sprint(uploads), "private/file")
 			require.False(t, s.mayRead("bob", upload.mustSaveFile(newCommitUpdate("/project/private/file", 1))))
 		})
 	}
@@ -326,9 +329,26 @@ func TestRecreatedDirectoryIsNoMoreOpenThanItWas(t *testing.T) {
 	s.switchUser("bob").mustSaveFile(catalogtest.NewFile("/early/shared/second", 1))
 	require.Equal(t, modelEntry{owner: "bob", group: "team", mode: 0o770}, s.readModelEntry("/early/shared"))
 
-	s.AdvanceTime(12 * catalog.DefaultSettings.RepairWindow)
+	require.NoError(t, s.purgeTree("/late.old"))
+	collectAllGarbage(t, s.Fixture)
+	s.AdvanceTime(100 * catalog.DefaultSettings.RepairWindow)
 	s.switchUser("bob").mustSaveFile(catalogtest.NewFile("/late/shared/second", 1))
-	require.Equal(t, modelEntry{owner: "bob", mode: 0o1777}, s.readModelEntry("/late/shared"))
+	require.Equal(t, modelEntry{owner: "bob", group: "team", mode: 0o770}, s.readModelEntry("/late/shared"))
+}
+
+func TestOldestTombstonesExpireFirst(t *testing.T) {
+	catalog.SetMaxTombstones(t, 4)
+	s := startSession(t)
+	for _, name := range "abcadefff" {
+		directory := "/" + string(name)
+		s.mustSaveFile(catalogtest.NewFile(directory+"/first", 1))
+		s.mustSetMode(directory, 0o700, "")
+		require.NoError(t, s.purgeTree(directory))
+	}
+	for directory, expectedMode := range map[string]uint32{"/a": 0o700, "/b": 0o1777, "/c": 0o1777, "/d": 0o700, "/e": 0o700, "/f": 0o700} {
+		s.mustSaveFile(catalogtest.NewFile(directory+"/second", 1))
+		require.Equal(t, expectedMode, s.readModelEntry(directory).mode, directory)
+	}
 }
 
 func TestRestoreRecreatesParentsAsTheyWere(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -58,4 +59,30 @@ func describeNamespace(t *testing.T, fixture *catalogtest.Fixture) (rows [][]any
 		rows = append(rows, []any{entry.Path, entry.Owner, entry.Group, entry.Attributes.GetMode(), entry.Content, entry.Revision})
 	}
 	return rows
+}
+
+func TestFormerMemberHasNoRightsInTrashOfFormat2(t *testing.T) {
+	fixture := catalogtest.New(t)
+	applyFormat2 := func(user string, command *pb.Command) {
+		command.Format, command.Caller, command.RequestId = 2, &pb.Caller{Name: user}, []byte(rand.Text())
+		encoded, err := proto.Marshal(command)
+		require.NoError(t, err)
+		applied, err := fixture.Log.Propose(t.Context(), encoded)
+		require.NoError(t, err)
+		require.Empty(t, applied.Value.(*pb.CommandResult).GetErrorMessage())
+	}
+	for _, directory := range [][2]string{{"alice", "/project"}, {"bob", "/project/own"}, {"bob", "/project/mixed"}, {"alice", "/project/mixed/secret"}} {
+		request := &pb.MakeDirectoryRequest{Path: []byte(directory[1]), Attributes: &pb.Attributes{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: 0o777}}
+		applyFormat2(directory[0], &pb.Command{Operation: &pb.Command_MakeDirectory{MakeDirectory: request}})
+	}
+	applyFormat2("alice", &pb.Command{Operation: &pb.Command_ChangeAccess{ChangeAccess: &pb.ChangeAccessRequest{Path: []byte("/project"), ModeChanges: newModeAssignment(0o700)}}})
+	for _, path := range []string{"/project/own", "/project/mixed"} {
+		applyFormat2("alice", &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path), Recursive: true}}})
+	}
+	fixture.AddSites(5)
+	bob := session{Fixture: fixture, t: t}.switchUser("bob")
+	require.NoError(t, bob.restore("/project/own", "/own"))
+	require.Error(t, bob.restore("/project/mixed", "/taken"))
+	require.NoError(t, bob.emptyTrash("/"))
+	require.NoError(t, bob.switchUser("alice").restore("/project/mixed", ""))
 }

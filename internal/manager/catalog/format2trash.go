@@ -29,3 +29,17 @@ func listFormat2Ancestors(privateAncestor string) (ancestors []*pb.Ancestor) {
 	}
 	return ancestors
 }
+
+// inferFormat2Ancestors is listFormat2Ancestors for an item. Only the user who removed it is known to have reached it.
+// Its owner may have left the group since, so a tree with other users' entries gets that user as its private ancestor's owner.
+func (r *reader) inferFormat2Ancestors(record *pb.TrashRecord, entry Entry) ([]*pb.Ancestor, error) {
+	ancestors := listFormat2Ancestors(string(record.GetPrivateAncestor()))
+	if !entry.IsDirectory() {
+		return ancestors, nil
+	}
+	directory, err := r.getDirectory(entry.Directory)
+	if err == nil && directory.summary.hasOtherOwner(entry.Owner) {
+		ancestors[len(ancestors)-1].Owner = record.GetRemovedBy()
+	}
+	return ancestors, err
+}

@@ -11,7 +11,8 @@ import (
 const (
 	tableTrash        = 'B' // trash ID -> TrashRecord
 	tableTrashPath    = 'C' // former path, trash ID
-	tableTombstone    = 'F' // period, path of a directory that was moved or removed -> EntryRecord
+	tableTombstone    = 'F' // see tombstones.go -> TombstoneRecord
+	tableTombstoneAge = 'G' // sequence -> key of a tombstone; and without a sequence -> the last one
 	tableDirectory    = 'I' // directory -> DirectoryRecord
 	tableMark         = 'M' // upload, directory -> MarkRecord
 	tableMarkCount    = 'K' // directory, upload -> number of marks in the directory's tree

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -140,8 +139,7 @@ func (a *Access) CheckReadPending(content Content) error {
 	if replaced.IsFile() {
 		entry.Group = replaced.Group
 	}
-	if !parent.IsDirectory() || !a.MayRead(parent) || !a.MayRead(entry.placeBelow(parent)) || !a.MayRead(replaced) ||
-		slices.ContainsFunc(upload.listFormerProtections(), func(former protection) bool { return !a.Permits(RightSearch, former.newDirectory()) }) {
+	if !parent.IsDirectory() || !a.MayRead(parent) || !a.MayRead(entry.placeBelow(parent)) || !a.MayRead(replaced) || !a.maySearchFormerAncestors(upload) {
 		return reject(connect.CodePermissionDenied, "%s may not read content %d, which %s is saving", a.user, content.ID, content.Owner)
 	}
 	return nil

@@ -1,64 +1,13 @@
 package catalog
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
-	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
-	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-// A missing parent is created with sharedDirectoryMode, unless a directory has recently left its path: a job
-// or an S3 client may still be writing there. That directory's tombstone then supplies the group and mode.
-// Tombstones are stored by period of the trash's retention, and the last two periods are kept.
-
-func (r *reader) getTombstonePeriod(at Time) uint64 {
-	return 1 + uint64(at/Time(r.settings.getTrashRetention()))
-}
-
-func encodeTombstoneKey(period uint64, path string) key {
-	return newKey(tableTombstone).withUint64(period).withString(path)
-}
-
-// writeTombstone is called for an entry that is about to leave its path.
-func (t *transaction) writeTombstone(entry Entry) {
-	if entry.IsDirectory() && !t.predatesFormat(3) {
-		t.setMessage(encodeTombstoneKey(t.getTombstonePeriod(t.time), entry.Path), &pb.EntryRecord{
-			Attributes: newDirectoryAttributes(entry.Attributes.GetMode()), Owner: entry.Owner, Group: entry.Group, DirectoryId: uint64(entry.Directory),
-			LinkRevision: uint64(t.revision),
-		})
-	}
-}
-
-// expireTombstones deletes those that became too old when the time advanced from previous.
-func (t *transaction) expireTombstones(previous Time) {
-	if period := t.getTombstonePeriod(t.time); period > t.getTombstonePeriod(previous) {
-		t.deleteRange(rowstore.WithPrefix(newKey(tableTombstone)).EndBefore(encodeTombstoneKey(period-1, "")))
-	}
-}
-
-// findFormerDirectory returns the directory that last left a path, by itself or with an ancestor, or else the zero value.
-func (t *transaction) findFormerDirectory(path string) (Entry, error) {
-	former, isCached := t.formerDirectories[path]
-	if isCached || path == rootPath {
-		return former, nil
-	}
-	parentPath, name := splitPath(path)
-	parent, err := t.findFormerDirectory(parentPath)
-	if parent.IsDirectory() {
-		former, _, err = t.getChild(parent, name, true)
-	}
-	for age := range uint64(2) {
-		rowKey := encodeTombstoneKey(t.getTombstonePeriod(t.time)-age, path)
-		tombstone, found, getErr := rowstore.Get(&t.rows, rowKey, func(_, value []byte) (Entry, error) { return decodeEntryRecord(value) })
-		if err = cmp.Or(err, getErr); found && (!former.IsDirectory() || tombstone.LinkRevision >= former.LinkRevision) {
-			former = tombstone.withParent(nil)
-		}
-	}
-	t.formerDirectories[path] = former
-	return former, err
-}
+// A missing parent is created with sharedDirectoryMode, unless a directory has left its path: a job or
+// an S3 client may still be writing there. That directory's tombstone then supplies the group and mode.
 
 // planParents returns the directories that are missing between an existing ancestor and path, outermost first.
 func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry, _ error) {
@@ -72,12 +21,9 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		case upload.isTree() && exnode.IsWithin(parent.Path, upload.Root):
 			mode, parent.modePendingFrom = privateDirectoryMode, t.chooseModeSender()
 		default:
-			former, err := t.findFormerDirectory(parent.Path)
-			if err != nil {
+			if former, err := t.findRecreatedDirectory(parent.Path); err != nil {
 				return nil, err
-			}
-			// For a user who had no part in the former directory, this is an unrelated one with the same name.
-			if former.IsDirectory() && t.access.Permits(RightSearch, former) && (former.Owner == parent.Owner || former.Attributes.GetMode()&0o005 != 0o005 || former.getProtection().isPrivate()) {
+			} else if former.IsDirectory() {
 				mode, group = former.Attributes.GetMode(), former.Group
 			}
 		}
@@ -85,6 +31,16 @@ func (t *transaction) planParents(ancestor Entry, path string) (parents []Entry,
 		parents, start = append(parents, parent), end+1
 	}
 	return parents, nil
+}
+
+// findRecreatedDirectory returns the directory that a new one at path succeeds, or else the zero value.
+// For a user who had no part in the former directory, the new one is an unrelated one with the same name.
+func (t *transaction) findRecreatedDirectory(path string) (Entry, error) {
+	former, err := t.findFormerDirectory(path)
+	if former.IsDirectory() && t.access.Permits(RightSearch, former) && (former.Owner == t.caller.GetName() || former.getProtection().hidesAnything()) {
+		return former, err
+	}
+	return Entry{}, err
 }
 
 // chooseModeSender returns the modePendingFrom of a directory that a tree upload creates before its commit.

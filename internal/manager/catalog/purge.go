@@ -21,6 +21,7 @@ func (t *transaction) purgeEntry(entry Entry) error {
 
 func (t *transaction) purgeTrashItem(item TrashItem) error {
 	t.forgetTrashItem(item)
+	t.writeTrashTombstone(item)
 	return t.purgeEntry(item.Entry)
 }
 
@@ -213,6 +214,7 @@ func (t *transaction) deleteChildren(parent Entry, budget *int) (isEmpty bool, e
 			return false, nil
 		}
 		*budget--
+		t.writeChildTombstone(child)
 		if err := t.deleteEntry(child); err != nil {
 			return false, err
 		}

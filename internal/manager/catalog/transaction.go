@@ -141,10 +141,8 @@ func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 }
 
-// mayModify reports whether the caller is the given owner or an admin.
-func (t *transaction) mayModify(owner string) bool {
-	return t.caller.GetAdmin() || t.caller.GetName() == owner
-}
+// mayModify is [Access.IsOwner] for the caller, also in a command of format 1, whose t.access has every right.
+func (t *transaction) mayModify(owner string) bool { return t.NewAccess(t.caller).IsOwner(owner) }
 
 // deleteRange writes a range tombstone. Thousands of them slow down every read, so it is for rare, large deletions.
 func (t *transaction) deleteRange(keys rowstore.Range) {

@@ -36,7 +36,7 @@ type TrashItem struct {
 	RemovedBy   string
 	RemovedAt   Time
 	Overwritten bool
-	// SavedRevision is that of the entry's last change before its removal, or zero if it is unknown.
+	// SavedRevision is the entry's LinkRevision before its removal, or zero if it is unknown.
 	SavedRevision Revision
 }
 
@@ -61,7 +61,7 @@ func (t *transaction) moveToTrash(entry Entry, isOverwritten bool) error {
 	if t.predatesFormat(3) {
 		record.PrivateAncestor = []byte(findFormat2PrivateAncestor(entry))
 	} else {
-		record.Ancestors, record.SavedRevision = encodeAncestors(entry.above), uint64(entry.Revision)
+		record.Ancestors, record.SavedRevision = encodeAncestors(entry.above), uint64(entry.LinkRevision)
 	}
 	t.setMessage(encodeTrashKey(id.getName()), record)
 	t.setRow(encodeTrashPathKey(entry.Path, id.getName()), nil)
@@ -104,8 +104,8 @@ func (r *reader) requireTrashItem(name string) (TrashItem, error) {
 	}
 	entry.Path = string(record.GetPath())
 	ancestors := record.GetAncestors()
-	if len(ancestors) == 0 {
-		ancestors = listFormat2Ancestors(string(record.GetPrivateAncestor()))
+	if err == nil && len(record.GetPrivateAncestor()) > 0 {
+		ancestors, err = r.inferFormat2Ancestors(record, entry)
 	}
 	entry = entry.withParent(decodeAncestors(entry.Path, ancestors))
 	return TrashItem{

@@ -31,7 +31,9 @@ func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
 		if err != nil {
 			return nil, err
 		}
-		if infos[upload.ID] != nil || exnode.IsWithin(upload.Root, path) {
+		if !a.IsOwner(upload.Owner) && !a.maySearchFormerAncestors(upload) {
+			delete(infos, upload.ID)
+		} else if infos[upload.ID] != nil || exnode.IsWithin(upload.Root, path) {
 			infos[upload.ID] = a.reader.describeUpload(upload)
 		}
 	}

@@ -19,7 +19,7 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	}
 	defer page.view.Close()
 	page.isBrief = true
-	response := &pb.ListTrashResponse{}
+	response := &pb.ListTrashResponse{LastOmittedRemovals: map[string]uint64{}}
 	if cursor == "" {
 		for item, err := range page.access.ScanNestedTrash(path) {
 			if err == nil {
@@ -34,6 +34,8 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 	for item, err := range page.view.ScanTrash(path, cursor) {
 		if err == nil && page.access.MayRestore(item) {
 			err = page.addTrashItem(response, item)
+		} else if omitted := response.GetLastOmittedRemovals(); !item.Overwritten && page.access.Permits(catalog.RightReach, item.Entry) {
+			omitted[item.RemovedBy] = max(omitted[item.RemovedBy], uint64(item.Entry.Revision))
 		}
 		if err != nil {
 			return nil, err
@@ -41,10 +43,13 @@ func (s *Service) ListTrash(ctx context.Context, request *pb.ListTrashRequest) (
 		scannedCount++
 		if page.isFull() || scannedCount == maxScannedEntries {
 			response.NextCursor = []byte(item.GetCursor())
-			break
+			return response, nil
 		}
 	}
-	return response, nil
+	if request.GetIncludePurged() { // on the last page, so that it covers a purge during the listing
+		err = page.access.AddPurgedRemovals(response.GetLastOmittedRemovals(), path)
+	}
+	return response, err
 }
 
 func (p *page) addTrashItem(response *pb.ListTrashResponse, item catalog.TrashItem) error {

@@ -2293,6 +2293,8 @@ type EntryRecord struct {
 	DirectoryId     uint64                 `protobuf:"varint,7,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`               // of the entry itself, if it is a directory
 	LinkRevision    uint64                 `protobuf:"varint,8,opt,name=link_revision,json=linkRevision,proto3" json:"link_revision,omitempty"`            // at which the entry got its path; zero for a file or symlink means revision
 	ModePendingFrom uint64                 `protobuf:"varint,9,opt,name=mode_pending_from,json=modePendingFrom,proto3" json:"mode_pending_from,omitempty"` // the upload that has yet to send that directory's mode; all ones stands for any upload
+	ModeSentBy      uint64                 `protobuf:"varint,10,opt,name=mode_sent_by,json=modeSentBy,proto3" json:"mode_sent_by,omitempty"`               // the upload whose source has the entry's mode; zero once anything else has chosen the mode
+	ModeSource      uint32                 `protobuf:"fixed32,11,opt,name=mode_source,json=modeSource,proto3" json:"mode_source,omitempty"`                // CRC-32 of the source of the last upload that saved the entry
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2386,6 +2388,20 @@ func (x *EntryRecord) GetLinkRevision() uint64 {
 func (x *EntryRecord) GetModePendingFrom() uint64 {
 	if x != nil {
 		return x.ModePendingFrom
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetModeSentBy() uint64 {
+	if x != nil {
+		return x.ModeSentBy
+	}
+	return 0
+}
+
+func (x *EntryRecord) GetModeSource() uint32 {
+	if x != nil {
+		return x.ModeSource
 	}
 	return 0
 }
@@ -2767,6 +2783,67 @@ func (x *TrashRecord) GetSavedRevision() uint64 {
 	return 0
 }
 
+// TombstoneRecord describes a directory that has left its path, or an item that was purged from the trash.
+type TombstoneRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Entry         *EntryRecord           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // its link_revision is that of the move or removal
+	Item          *TrashRecord           `protobuf:"bytes,3,opt,name=item,proto3" json:"item,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneRecord) Reset() {
+	*x = TombstoneRecord{}
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneRecord) ProtoMessage() {}
+
+func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
+func (*TombstoneRecord) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TombstoneRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TombstoneRecord) GetEntry() *EntryRecord {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *TombstoneRecord) GetItem() *TrashRecord {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
 // Ancestor is a directory above a path.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2779,7 +2856,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2868,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[29]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2881,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ancestor) GetOwner() string {
@@ -2850,7 +2927,7 @@ type ContentRecord struct {
 
 func (x *ContentRecord) Reset() {
 	*x = ContentRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2939,7 @@ func (x *ContentRecord) String() string {
 func (*ContentRecord) ProtoMessage() {}
 
 func (x *ContentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[30]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2952,7 @@ func (x *ContentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentRecord.ProtoReflect.Descriptor instead.
 func (*ContentRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ContentRecord) GetPath() []byte {
@@ -3001,7 +3078,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3090,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[31]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3103,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_depotfs_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UploadRecord) GetToken() *UploadToken {
@@ -3158,7 +3235,7 @@ type DequeueFreesCommand_Batch struct {
 
 func (x *DequeueFreesCommand_Batch) Reset() {
 	*x = DequeueFreesCommand_Batch{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3247,7 @@ func (x *DequeueFreesCommand_Batch) String() string {
 func (*DequeueFreesCommand_Batch) ProtoMessage() {}
 
 func (x *DequeueFreesCommand_Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[32]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3292,7 @@ type ClusterSpace_Site struct {
 
 func (x *ClusterSpace_Site) Reset() {
 	*x = ClusterSpace_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3304,7 @@ func (x *ClusterSpace_Site) String() string {
 func (*ClusterSpace_Site) ProtoMessage() {}
 
 func (x *ClusterSpace_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[33]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3367,7 @@ type Format1Space_Site struct {
 
 func (x *Format1Space_Site) Reset() {
 	*x = Format1Space_Site{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3379,7 @@ func (x *Format1Space_Site) String() string {
 func (*Format1Space_Site) ProtoMessage() {}
 
 func (x *Format1Space_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[34]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3434,7 @@ type Confirmation_Depot struct {
 
 func (x *Confirmation_Depot) Reset() {
 	*x = Confirmation_Depot{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3446,7 @@ func (x *Confirmation_Depot) String() string {
 func (*Confirmation_Depot) ProtoMessage() {}
 
 func (x *Confirmation_Depot) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[35]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3498,7 @@ type Summary_User struct {
 
 func (x *Summary_User) Reset() {
 	*x = Summary_User{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3510,7 @@ func (x *Summary_User) String() string {
 func (*Summary_User) ProtoMessage() {}
 
 func (x *Summary_User) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[36]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3585,7 @@ type Summary_Marks struct {
 
 func (x *Summary_Marks) Reset() {
 	*x = Summary_Marks{}
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3597,7 @@ func (x *Summary_Marks) String() string {
 func (*Summary_Marks) ProtoMessage() {}
 
 func (x *Summary_Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_catalog_proto_msgTypes[37]
+	mi := &file_depotfs_v1_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3822,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1b\n" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1c\n" +
 	"\tforgotten\x18\n" +
-	" \x01(\bR\tforgotten\"\xb4\x02\n" +
+	" \x01(\bR\tforgotten\"\xf7\x02\n" +
 	"\vEntryRecord\x126\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x16.depotfs.v1.AttributesR\n" +
@@ -3758,7 +3835,12 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\tR\x05group\x12!\n" +
 	"\fdirectory_id\x18\a \x01(\x04R\vdirectoryId\x12#\n" +
 	"\rlink_revision\x18\b \x01(\x04R\flinkRevision\x12*\n" +
-	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\"\xea\x02\n" +
+	"\x11mode_pending_from\x18\t \x01(\x04R\x0fmodePendingFrom\x12 \n" +
+	"\fmode_sent_by\x18\n" +
+	" \x01(\x04R\n" +
+	"modeSentBy\x12\x1f\n" +
+	"\vmode_source\x18\v \x01(\aR\n" +
+	"modeSource\"\xea\x02\n" +
 	"\x0fDirectoryRecord\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -3806,7 +3888,11 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\voverwritten\x18\x05 \x01(\bR\voverwritten\x12)\n" +
 	"\x10private_ancestor\x18\x06 \x01(\fR\x0fprivateAncestor\x122\n" +
 	"\tancestors\x18\a \x03(\v2\x14.depotfs.v1.AncestorR\tancestors\x12%\n" +
-	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\"J\n" +
+	"\x0esaved_revision\x18\b \x01(\x04R\rsavedRevision\"\x89\x01\n" +
+	"\x0fTombstoneRecord\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
+	"\x05entry\x18\x02 \x01(\v2\x17.depotfs.v1.EntryRecordR\x05entry\x12+\n" +
+	"\x04item\x18\x03 \x01(\v2\x17.depotfs.v1.TrashRecordR\x04item\"J\n" +
 	"\bAncestor\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
@@ -3862,7 +3948,7 @@ func file_depotfs_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_catalog_proto_rawDescData
 }
 
-var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_depotfs_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Command)(nil),                   // 0: depotfs.v1.Command
 	(*CommandResult)(nil),             // 1: depotfs.v1.CommandResult
@@ -3893,68 +3979,69 @@ var file_depotfs_v1_catalog_proto_goTypes = []any{
 	(*Summary)(nil),                   // 26: depotfs.v1.Summary
 	(*MarkRecord)(nil),                // 27: depotfs.v1.MarkRecord
 	(*TrashRecord)(nil),               // 28: depotfs.v1.TrashRecord
-	(*Ancestor)(nil),                  // 29: depotfs.v1.Ancestor
-	(*ContentRecord)(nil),             // 30: depotfs.v1.ContentRecord
-	(*UploadRecord)(nil),              // 31: depotfs.v1.UploadRecord
-	(*DequeueFreesCommand_Batch)(nil), // 32: depotfs.v1.DequeueFreesCommand.Batch
-	(*ClusterSpace_Site)(nil),         // 33: depotfs.v1.ClusterSpace.Site
-	(*Format1Space_Site)(nil),         // 34: depotfs.v1.Format1Space.Site
-	(*Confirmation_Depot)(nil),        // 35: depotfs.v1.Confirmation.Depot
-	(*Summary_User)(nil),              // 36: depotfs.v1.Summary.User
-	(*Summary_Marks)(nil),             // 37: depotfs.v1.Summary.Marks
-	(*Settings)(nil),                  // 38: depotfs.v1.Settings
-	(*MakeDirectoryRequest)(nil),      // 39: depotfs.v1.MakeDirectoryRequest
-	(*MoveRequest)(nil),               // 40: depotfs.v1.MoveRequest
-	(*RemoveRequest)(nil),             // 41: depotfs.v1.RemoveRequest
-	(*ChangeAccessRequest)(nil),       // 42: depotfs.v1.ChangeAccessRequest
-	(*SetChecksumsRequest)(nil),       // 43: depotfs.v1.SetChecksumsRequest
-	(*RestoreTrashRequest)(nil),       // 44: depotfs.v1.RestoreTrashRequest
-	(*EmptyTrashRequest)(nil),         // 45: depotfs.v1.EmptyTrashRequest
-	(*RevalidateRequest)(nil),         // 46: depotfs.v1.RevalidateRequest
-	(*CloseUploadRequest)(nil),        // 47: depotfs.v1.CloseUploadRequest
-	(*AbortUploadsRequest)(nil),       // 48: depotfs.v1.AbortUploadsRequest
-	(*MarkReplicasCommand)(nil),       // 49: depotfs.v1.MarkReplicasCommand
-	(*AddReplicasCommand)(nil),        // 50: depotfs.v1.AddReplicasCommand
-	(*RemoveReplicasCommand)(nil),     // 51: depotfs.v1.RemoveReplicasCommand
-	(*ChangePolicyCommand)(nil),       // 52: depotfs.v1.ChangePolicyCommand
-	(*ReassessExtentsCommand)(nil),    // 53: depotfs.v1.ReassessExtentsCommand
-	(*SetDrainingRequest)(nil),        // 54: depotfs.v1.SetDrainingRequest
-	(*Principal)(nil),                 // 55: depotfs.v1.Principal
-	(*CreateTokenRequest)(nil),        // 56: depotfs.v1.CreateTokenRequest
-	(*EnrollCommand)(nil),             // 57: depotfs.v1.EnrollCommand
-	(*RevokePrincipalRequest)(nil),    // 58: depotfs.v1.RevokePrincipalRequest
-	(*SetQuotaRequest)(nil),           // 59: depotfs.v1.SetQuotaRequest
-	(*ChangeUserGroupRequest)(nil),    // 60: depotfs.v1.ChangeUserGroupRequest
-	(*ReleaseHoldRequest)(nil),        // 61: depotfs.v1.ReleaseHoldRequest
-	(*MakeDirectoryResponse)(nil),     // 62: depotfs.v1.MakeDirectoryResponse
-	(*MoveResponse)(nil),              // 63: depotfs.v1.MoveResponse
-	(*RemoveResponse)(nil),            // 64: depotfs.v1.RemoveResponse
-	(*ChangeAccessResponse)(nil),      // 65: depotfs.v1.ChangeAccessResponse
-	(*SetChecksumsResponse)(nil),      // 66: depotfs.v1.SetChecksumsResponse
-	(*RestoreTrashResponse)(nil),      // 67: depotfs.v1.RestoreTrashResponse
-	(*EmptyTrashResponse)(nil),        // 68: depotfs.v1.EmptyTrashResponse
-	(*OpenUploadResponse)(nil),        // 69: depotfs.v1.OpenUploadResponse
-	(*SaveFilesResponse)(nil),         // 70: depotfs.v1.SaveFilesResponse
-	(*ConcatenateResponse)(nil),       // 71: depotfs.v1.ConcatenateResponse
-	(*AbortUploadsResponse)(nil),      // 72: depotfs.v1.AbortUploadsResponse
-	(*ChangePolicyResponse)(nil),      // 73: depotfs.v1.ChangePolicyResponse
-	(*OpenUploadRequest)(nil),         // 74: depotfs.v1.OpenUploadRequest
-	(*UpdateUploadRequest)(nil),       // 75: depotfs.v1.UpdateUploadRequest
-	(*UploadToken)(nil),               // 76: depotfs.v1.UploadToken
-	(*FileUpdate)(nil),                // 77: depotfs.v1.FileUpdate
-	(*UploadCompletion)(nil),          // 78: depotfs.v1.UploadCompletion
-	(*ConcatenateRequest)(nil),        // 79: depotfs.v1.ConcatenateRequest
-	(*Demand)(nil),                    // 80: depotfs.v1.Demand
-	(*Depot)(nil),                     // 81: depotfs.v1.Depot
-	(*Attributes)(nil),                // 82: depotfs.v1.Attributes
-	(*Policy)(nil),                    // 83: depotfs.v1.Policy
-	(*Checksums)(nil),                 // 84: depotfs.v1.Checksums
-	(UploadKind)(0),                   // 85: depotfs.v1.UploadKind
+	(*TombstoneRecord)(nil),           // 29: depotfs.v1.TombstoneRecord
+	(*Ancestor)(nil),                  // 30: depotfs.v1.Ancestor
+	(*ContentRecord)(nil),             // 31: depotfs.v1.ContentRecord
+	(*UploadRecord)(nil),              // 32: depotfs.v1.UploadRecord
+	(*DequeueFreesCommand_Batch)(nil), // 33: depotfs.v1.DequeueFreesCommand.Batch
+	(*ClusterSpace_Site)(nil),         // 34: depotfs.v1.ClusterSpace.Site
+	(*Format1Space_Site)(nil),         // 35: depotfs.v1.Format1Space.Site
+	(*Confirmation_Depot)(nil),        // 36: depotfs.v1.Confirmation.Depot
+	(*Summary_User)(nil),              // 37: depotfs.v1.Summary.User
+	(*Summary_Marks)(nil),             // 38: depotfs.v1.Summary.Marks
+	(*Settings)(nil),                  // 39: depotfs.v1.Settings
+	(*MakeDirectoryRequest)(nil),      // 40: depotfs.v1.MakeDirectoryRequest
+	(*MoveRequest)(nil),               // 41: depotfs.v1.MoveRequest
+	(*RemoveRequest)(nil),             // 42: depotfs.v1.RemoveRequest
+	(*ChangeAccessRequest)(nil),       // 43: depotfs.v1.ChangeAccessRequest
+	(*SetChecksumsRequest)(nil),       // 44: depotfs.v1.SetChecksumsRequest
+	(*RestoreTrashRequest)(nil),       // 45: depotfs.v1.RestoreTrashRequest
+	(*EmptyTrashRequest)(nil),         // 46: depotfs.v1.EmptyTrashRequest
+	(*RevalidateRequest)(nil),         // 47: depotfs.v1.RevalidateRequest
+	(*CloseUploadRequest)(nil),        // 48: depotfs.v1.CloseUploadRequest
+	(*AbortUploadsRequest)(nil),       // 49: depotfs.v1.AbortUploadsRequest
+	(*MarkReplicasCommand)(nil),       // 50: depotfs.v1.MarkReplicasCommand
+	(*AddReplicasCommand)(nil),        // 51: depotfs.v1.AddReplicasCommand
+	(*RemoveReplicasCommand)(nil),     // 52: depotfs.v1.RemoveReplicasCommand
+	(*ChangePolicyCommand)(nil),       // 53: depotfs.v1.ChangePolicyCommand
+	(*ReassessExtentsCommand)(nil),    // 54: depotfs.v1.ReassessExtentsCommand
+	(*SetDrainingRequest)(nil),        // 55: depotfs.v1.SetDrainingRequest
+	(*Principal)(nil),                 // 56: depotfs.v1.Principal
+	(*CreateTokenRequest)(nil),        // 57: depotfs.v1.CreateTokenRequest
+	(*EnrollCommand)(nil),             // 58: depotfs.v1.EnrollCommand
+	(*RevokePrincipalRequest)(nil),    // 59: depotfs.v1.RevokePrincipalRequest
+	(*SetQuotaRequest)(nil),           // 60: depotfs.v1.SetQuotaRequest
+	(*ChangeUserGroupRequest)(nil),    // 61: depotfs.v1.ChangeUserGroupRequest
+	(*ReleaseHoldRequest)(nil),        // 62: depotfs.v1.ReleaseHoldRequest
+	(*MakeDirectoryResponse)(nil),     // 63: depotfs.v1.MakeDirectoryResponse
+	(*MoveResponse)(nil),              // 64: depotfs.v1.MoveResponse
+	(*RemoveResponse)(nil),            // 65: depotfs.v1.RemoveResponse
+	(*ChangeAccessResponse)(nil),      // 66: depotfs.v1.ChangeAccessResponse
+	(*SetChecksumsResponse)(nil),      // 67: depotfs.v1.SetChecksumsResponse
+	(*RestoreTrashResponse)(nil),      // 68: depotfs.v1.RestoreTrashResponse
+	(*EmptyTrashResponse)(nil),        // 69: depotfs.v1.EmptyTrashResponse
+	(*OpenUploadResponse)(nil),        // 70: depotfs.v1.OpenUploadResponse
+	(*SaveFilesResponse)(nil),         // 71: depotfs.v1.SaveFilesResponse
+	(*ConcatenateResponse)(nil),       // 72: depotfs.v1.ConcatenateResponse
+	(*AbortUploadsResponse)(nil),      // 73: depotfs.v1.AbortUploadsResponse
+	(*ChangePolicyResponse)(nil),      // 74: depotfs.v1.ChangePolicyResponse
+	(*OpenUploadRequest)(nil),         // 75: depotfs.v1.OpenUploadRequest
+	(*UpdateUploadRequest)(nil),       // 76: depotfs.v1.UpdateUploadRequest
+	(*UploadToken)(nil),               // 77: depotfs.v1.UploadToken
+	(*FileUpdate)(nil),                // 78: depotfs.v1.FileUpdate
+	(*UploadCompletion)(nil),          // 79: depotfs.v1.UploadCompletion
+	(*ConcatenateRequest)(nil),        // 80: depotfs.v1.ConcatenateRequest
+	(*Demand)(nil),                    // 81: depotfs.v1.Demand
+	(*Depot)(nil),                     // 82: depotfs.v1.Depot
+	(*Attributes)(nil),                // 83: depotfs.v1.Attributes
+	(*Policy)(nil),                    // 84: depotfs.v1.Policy
+	(*Checksums)(nil),                 // 85: depotfs.v1.Checksums
+	(UploadKind)(0),                   // 86: depotfs.v1.UploadKind
 }
 var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: depotfs.v1.Command.caller:type_name -> depotfs.v1.Caller
 	13, // 1: depotfs.v1.Command.space:type_name -> depotfs.v1.ClusterSpace
-	38, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
+	39, // 2: depotfs.v1.Command.configure:type_name -> depotfs.v1.Settings
 	3,  // 3: depotfs.v1.Command.advance_time:type_name -> depotfs.v1.AdvanceTimeCommand
 	4,  // 4: depotfs.v1.Command.register_depots:type_name -> depotfs.v1.RegisterDepotsCommand
 	6,  // 5: depotfs.v1.Command.collect_garbage:type_name -> depotfs.v1.CollectGarbageCommand
@@ -3962,88 +4049,90 @@ var file_depotfs_v1_catalog_proto_depIdxs = []int32{
 	8,  // 7: depotfs.v1.Command.expire_files:type_name -> depotfs.v1.ExpireFilesCommand
 	9,  // 8: depotfs.v1.Command.purge_trash:type_name -> depotfs.v1.PurgeTrashCommand
 	11, // 9: depotfs.v1.Command.collect_entries:type_name -> depotfs.v1.CollectEntriesCommand
-	39, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
-	40, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
-	41, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
-	42, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
-	43, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
-	44, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
-	45, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
-	46, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
+	40, // 10: depotfs.v1.Command.make_directory:type_name -> depotfs.v1.MakeDirectoryRequest
+	41, // 11: depotfs.v1.Command.move:type_name -> depotfs.v1.MoveRequest
+	42, // 12: depotfs.v1.Command.remove:type_name -> depotfs.v1.RemoveRequest
+	43, // 13: depotfs.v1.Command.change_access:type_name -> depotfs.v1.ChangeAccessRequest
+	44, // 14: depotfs.v1.Command.set_checksums:type_name -> depotfs.v1.SetChecksumsRequest
+	45, // 15: depotfs.v1.Command.restore_trash:type_name -> depotfs.v1.RestoreTrashRequest
+	46, // 16: depotfs.v1.Command.empty_trash:type_name -> depotfs.v1.EmptyTrashRequest
+	47, // 17: depotfs.v1.Command.revalidate:type_name -> depotfs.v1.RevalidateRequest
 	15, // 18: depotfs.v1.Command.open_upload:type_name -> depotfs.v1.OpenUploadCommand
 	16, // 19: depotfs.v1.Command.update_upload:type_name -> depotfs.v1.UpdateUploadCommand
 	18, // 20: depotfs.v1.Command.save_files:type_name -> depotfs.v1.SaveFilesCommand
-	47, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
+	48, // 21: depotfs.v1.Command.close_upload:type_name -> depotfs.v1.CloseUploadRequest
 	19, // 22: depotfs.v1.Command.concatenate:type_name -> depotfs.v1.ConcatenateCommand
-	48, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
-	49, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
-	50, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
-	51, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
-	52, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
-	53, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
-	54, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
+	49, // 23: depotfs.v1.Command.abort_uploads:type_name -> depotfs.v1.AbortUploadsRequest
+	50, // 24: depotfs.v1.Command.mark_replicas:type_name -> depotfs.v1.MarkReplicasCommand
+	51, // 25: depotfs.v1.Command.add_replicas:type_name -> depotfs.v1.AddReplicasCommand
+	52, // 26: depotfs.v1.Command.remove_replicas:type_name -> depotfs.v1.RemoveReplicasCommand
+	53, // 27: depotfs.v1.Command.change_policy:type_name -> depotfs.v1.ChangePolicyCommand
+	54, // 28: depotfs.v1.Command.reassess_extents:type_name -> depotfs.v1.ReassessExtentsCommand
+	55, // 29: depotfs.v1.Command.set_draining:type_name -> depotfs.v1.SetDrainingRequest
 	5,  // 30: depotfs.v1.Command.forget_depots:type_name -> depotfs.v1.ForgetDepotsCommand
-	55, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
-	56, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
-	57, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
-	58, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
-	59, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
-	60, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
-	61, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
+	56, // 31: depotfs.v1.Command.add_principal:type_name -> depotfs.v1.Principal
+	57, // 32: depotfs.v1.Command.create_token:type_name -> depotfs.v1.CreateTokenRequest
+	58, // 33: depotfs.v1.Command.enroll:type_name -> depotfs.v1.EnrollCommand
+	59, // 34: depotfs.v1.Command.revoke_principal:type_name -> depotfs.v1.RevokePrincipalRequest
+	60, // 35: depotfs.v1.Command.set_quota:type_name -> depotfs.v1.SetQuotaRequest
+	61, // 36: depotfs.v1.Command.change_user_group:type_name -> depotfs.v1.ChangeUserGroupRequest
+	62, // 37: depotfs.v1.Command.release_hold:type_name -> depotfs.v1.ReleaseHoldRequest
 	7,  // 38: depotfs.v1.CommandResult.collect_garbage:type_name -> depotfs.v1.CollectGarbageResult
 	10, // 39: depotfs.v1.CommandResult.purge_trash:type_name -> depotfs.v1.PurgeTrashResult
-	62, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
-	63, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
-	64, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
-	65, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
-	66, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
-	67, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
-	68, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
-	69, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
-	70, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
-	71, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
-	72, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
-	73, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
-	55, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
+	63, // 40: depotfs.v1.CommandResult.make_directory:type_name -> depotfs.v1.MakeDirectoryResponse
+	64, // 41: depotfs.v1.CommandResult.move:type_name -> depotfs.v1.MoveResponse
+	65, // 42: depotfs.v1.CommandResult.remove:type_name -> depotfs.v1.RemoveResponse
+	66, // 43: depotfs.v1.CommandResult.change_access:type_name -> depotfs.v1.ChangeAccessResponse
+	67, // 44: depotfs.v1.CommandResult.set_checksums:type_name -> depotfs.v1.SetChecksumsResponse
+	68, // 45: depotfs.v1.CommandResult.restore_trash:type_name -> depotfs.v1.RestoreTrashResponse
+	69, // 46: depotfs.v1.CommandResult.empty_trash:type_name -> depotfs.v1.EmptyTrashResponse
+	70, // 47: depotfs.v1.CommandResult.open_upload:type_name -> depotfs.v1.OpenUploadResponse
+	71, // 48: depotfs.v1.CommandResult.save_files:type_name -> depotfs.v1.SaveFilesResponse
+	72, // 49: depotfs.v1.CommandResult.concatenate:type_name -> depotfs.v1.ConcatenateResponse
+	73, // 50: depotfs.v1.CommandResult.abort_uploads:type_name -> depotfs.v1.AbortUploadsResponse
+	74, // 51: depotfs.v1.CommandResult.change_policy:type_name -> depotfs.v1.ChangePolicyResponse
+	56, // 52: depotfs.v1.CommandResult.enroll:type_name -> depotfs.v1.Principal
 	23, // 53: depotfs.v1.RegisterDepotsCommand.depots:type_name -> depotfs.v1.DepotRecord
-	32, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	32, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
-	33, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
-	34, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
-	74, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
+	33, // 54: depotfs.v1.DequeueFreesCommand.batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	33, // 55: depotfs.v1.DequeueFreesCommand.orphan_batches:type_name -> depotfs.v1.DequeueFreesCommand.Batch
+	34, // 56: depotfs.v1.ClusterSpace.sites:type_name -> depotfs.v1.ClusterSpace.Site
+	35, // 57: depotfs.v1.Format1Space.sites:type_name -> depotfs.v1.Format1Space.Site
+	75, // 58: depotfs.v1.OpenUploadCommand.request:type_name -> depotfs.v1.OpenUploadRequest
 	14, // 59: depotfs.v1.OpenUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	75, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
+	76, // 60: depotfs.v1.UpdateUploadCommand.request:type_name -> depotfs.v1.UpdateUploadRequest
 	14, // 61: depotfs.v1.UpdateUploadCommand.format1_space:type_name -> depotfs.v1.Format1Space
-	35, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
-	76, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
-	77, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
+	36, // 62: depotfs.v1.Confirmation.depots:type_name -> depotfs.v1.Confirmation.Depot
+	77, // 63: depotfs.v1.SaveFilesCommand.token:type_name -> depotfs.v1.UploadToken
+	78, // 64: depotfs.v1.SaveFilesCommand.files:type_name -> depotfs.v1.FileUpdate
 	17, // 65: depotfs.v1.SaveFilesCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	78, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
-	79, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
+	79, // 66: depotfs.v1.SaveFilesCommand.completion:type_name -> depotfs.v1.UploadCompletion
+	80, // 67: depotfs.v1.ConcatenateCommand.request:type_name -> depotfs.v1.ConcatenateRequest
 	17, // 68: depotfs.v1.ConcatenateCommand.confirmation:type_name -> depotfs.v1.Confirmation
-	38, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
+	39, // 69: depotfs.v1.StateRecord.settings:type_name -> depotfs.v1.Settings
 	21, // 70: depotfs.v1.StateRecord.ledger:type_name -> depotfs.v1.Ledger
-	80, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
-	80, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
-	81, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
-	82, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
+	81, // 71: depotfs.v1.Ledger.live:type_name -> depotfs.v1.Demand
+	81, // 72: depotfs.v1.Ledger.trash:type_name -> depotfs.v1.Demand
+	82, // 73: depotfs.v1.DepotRecord.depot:type_name -> depotfs.v1.Depot
+	83, // 74: depotfs.v1.EntryRecord.attributes:type_name -> depotfs.v1.Attributes
 	26, // 75: depotfs.v1.DirectoryRecord.summary:type_name -> depotfs.v1.Summary
-	36, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
-	80, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
-	37, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
-	29, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	83, // 80: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
-	84, // 81: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
-	22, // 82: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
-	76, // 83: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
-	83, // 84: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
-	85, // 85: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
-	29, // 86: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	37, // 76: depotfs.v1.Summary.users:type_name -> depotfs.v1.Summary.User
+	81, // 77: depotfs.v1.Summary.space:type_name -> depotfs.v1.Demand
+	38, // 78: depotfs.v1.Summary.marks:type_name -> depotfs.v1.Summary.Marks
+	30, // 79: depotfs.v1.TrashRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	24, // 80: depotfs.v1.TombstoneRecord.entry:type_name -> depotfs.v1.EntryRecord
+	28, // 81: depotfs.v1.TombstoneRecord.item:type_name -> depotfs.v1.TrashRecord
+	84, // 82: depotfs.v1.ContentRecord.policy:type_name -> depotfs.v1.Policy
+	85, // 83: depotfs.v1.ContentRecord.checksums:type_name -> depotfs.v1.Checksums
+	22, // 84: depotfs.v1.ContentRecord.additions:type_name -> depotfs.v1.ReplicaAddition
+	77, // 85: depotfs.v1.UploadRecord.token:type_name -> depotfs.v1.UploadToken
+	84, // 86: depotfs.v1.UploadRecord.policy:type_name -> depotfs.v1.Policy
+	86, // 87: depotfs.v1.UploadRecord.kind:type_name -> depotfs.v1.UploadKind
+	30, // 88: depotfs.v1.UploadRecord.ancestors:type_name -> depotfs.v1.Ancestor
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_catalog_proto_init() }
@@ -4115,14 +4204,14 @@ func file_depotfs_v1_catalog_proto_init() {
 		(*CommandResult_Enroll)(nil),
 	}
 	file_depotfs_v1_catalog_proto_msgTypes[20].OneofWrappers = []any{}
-	file_depotfs_v1_catalog_proto_msgTypes[34].OneofWrappers = []any{}
+	file_depotfs_v1_catalog_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_catalog_proto_rawDesc), len(file_depotfs_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

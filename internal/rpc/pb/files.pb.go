@@ -2002,7 +2002,7 @@ type TrashItem struct {
 	Overwritten     bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	AgeNanos        int64                  `protobuf:"varint,5,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
 	RemainingNanos  int64                  `protobuf:"varint,6,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"` // until it is purged, unless its space is needed earlier
-	SavedRevision   uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // of the entry's last change before its removal; zero if unknown
+	SavedRevision   uint64                 `protobuf:"varint,7,opt,name=saved_revision,json=savedRevision,proto3" json:"saved_revision,omitempty"`    // the entry's link_revision before its removal; zero if unknown
 	RemovedRevision uint64                 `protobuf:"varint,8,opt,name=removed_revision,json=removedRevision,proto3" json:"removed_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2100,6 +2100,7 @@ type ListTrashRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IncludePurged bool                   `protobuf:"varint,3,opt,name=include_purged,json=includePurged,proto3" json:"include_purged,omitempty"` // in last_omitted_removals
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2148,12 +2149,21 @@ func (x *ListTrashRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *ListTrashRequest) GetIncludePurged() bool {
+	if x != nil {
+		return x.IncludePurged
+	}
+	return false
+}
+
 type ListTrashResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*TrashItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	NextCursor    []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Items      []*TrashItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	NextCursor []byte                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // empty on the last page
+	// By removed_by, the last removed_revision of the items whose paths the caller could reach, but which the caller cannot restore.
+	LastOmittedRemovals map[string]uint64 `protobuf:"bytes,3,rep,name=last_omitted_removals,json=lastOmittedRemovals,proto3" json:"last_omitted_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListTrashResponse) Reset() {
@@ -2196,6 +2206,13 @@ func (x *ListTrashResponse) GetItems() []*TrashItem {
 func (x *ListTrashResponse) GetNextCursor() []byte {
 	if x != nil {
 		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *ListTrashResponse) GetLastOmittedRemovals() map[string]uint64 {
+	if x != nil {
+		return x.LastOmittedRemovals
 	}
 	return nil
 }
@@ -2767,14 +2784,19 @@ const file_depotfs_v1_files_proto_rawDesc = "" +
 	"\tage_nanos\x18\x05 \x01(\x03R\bageNanos\x12'\n" +
 	"\x0fremaining_nanos\x18\x06 \x01(\x03R\x0eremainingNanos\x12%\n" +
 	"\x0esaved_revision\x18\a \x01(\x04R\rsavedRevision\x12)\n" +
-	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\">\n" +
+	"\x10removed_revision\x18\b \x01(\x04R\x0fremovedRevision\"e\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"a\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12%\n" +
+	"\x0einclude_purged\x18\x03 \x01(\bR\rincludePurged\"\x95\x02\n" +
 	"\x11ListTrashResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.depotfs.v1.TrashItemR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\x90\x01\n" +
+	"nextCursor\x12j\n" +
+	"\x15last_omitted_removals\x18\x03 \x03(\v26.depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntryR\x13lastOmittedRemovals\x1aF\n" +
+	"\x18LastOmittedRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +
 	"\x13RestoreTrashRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -2831,7 +2853,7 @@ func file_depotfs_v1_files_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_files_proto_rawDescData
 }
 
-var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_depotfs_v1_files_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_depotfs_v1_files_proto_goTypes = []any{
 	(*StatRequest)(nil),                // 0: depotfs.v1.StatRequest
 	(*StatResponse)(nil),               // 1: depotfs.v1.StatResponse
@@ -2869,77 +2891,79 @@ var file_depotfs_v1_files_proto_goTypes = []any{
 	(*EmptyTrashResponse)(nil),         // 33: depotfs.v1.EmptyTrashResponse
 	(*StatBatchRequest_ByteRange)(nil), // 34: depotfs.v1.StatBatchRequest.ByteRange
 	(*SetChecksumsRequest_Item)(nil),   // 35: depotfs.v1.SetChecksumsRequest.Item
-	(*File)(nil),                       // 36: depotfs.v1.File
-	(*Depot)(nil),                      // 37: depotfs.v1.Depot
-	(*Extent)(nil),                     // 38: depotfs.v1.Extent
-	(*UnfinishedMark)(nil),             // 39: depotfs.v1.UnfinishedMark
-	(*Attributes)(nil),                 // 40: depotfs.v1.Attributes
-	(FileType)(0),                      // 41: depotfs.v1.FileType
-	(*Checksums)(nil),                  // 42: depotfs.v1.Checksums
+	nil,                                // 36: depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	(*File)(nil),                       // 37: depotfs.v1.File
+	(*Depot)(nil),                      // 38: depotfs.v1.Depot
+	(*Extent)(nil),                     // 39: depotfs.v1.Extent
+	(*UnfinishedMark)(nil),             // 40: depotfs.v1.UnfinishedMark
+	(*Attributes)(nil),                 // 41: depotfs.v1.Attributes
+	(FileType)(0),                      // 42: depotfs.v1.FileType
+	(*Checksums)(nil),                  // 43: depotfs.v1.Checksums
 }
 var file_depotfs_v1_files_proto_depIdxs = []int32{
-	36, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
-	37, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 0: depotfs.v1.StatResponse.file:type_name -> depotfs.v1.File
+	38, // 1: depotfs.v1.StatResponse.depots:type_name -> depotfs.v1.Depot
 	34, // 2: depotfs.v1.StatBatchRequest.extent_ranges:type_name -> depotfs.v1.StatBatchRequest.ByteRange
-	36, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
-	37, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
-	36, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
-	36, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
-	37, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
-	38, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
-	37, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
-	36, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
-	37, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
-	36, // 12: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
-	37, // 13: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
-	39, // 14: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
+	37, // 3: depotfs.v1.StatBatchResponse.files:type_name -> depotfs.v1.File
+	38, // 4: depotfs.v1.StatBatchResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 5: depotfs.v1.ListResponse.root:type_name -> depotfs.v1.File
+	37, // 6: depotfs.v1.ListResponse.files:type_name -> depotfs.v1.File
+	38, // 7: depotfs.v1.ListResponse.depots:type_name -> depotfs.v1.Depot
+	39, // 8: depotfs.v1.ListExtentsResponse.extents:type_name -> depotfs.v1.Extent
+	38, // 9: depotfs.v1.ListExtentsResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 10: depotfs.v1.ListPendingResponse.files:type_name -> depotfs.v1.File
+	38, // 11: depotfs.v1.ListPendingResponse.depots:type_name -> depotfs.v1.Depot
+	37, // 12: depotfs.v1.PollChangesResponse.files:type_name -> depotfs.v1.File
+	38, // 13: depotfs.v1.PollChangesResponse.depots:type_name -> depotfs.v1.Depot
+	40, // 14: depotfs.v1.PollChangesResponse.unfinished:type_name -> depotfs.v1.UnfinishedMark
 	12, // 15: depotfs.v1.PollChangesResponse.removals:type_name -> depotfs.v1.Removal
 	13, // 16: depotfs.v1.RevalidateRequest.scopes:type_name -> depotfs.v1.CacheScope
 	13, // 17: depotfs.v1.RevalidateResponse.outdated:type_name -> depotfs.v1.CacheScope
-	40, // 18: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
-	41, // 19: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
+	41, // 18: depotfs.v1.MakeDirectoryRequest.attributes:type_name -> depotfs.v1.Attributes
+	42, // 19: depotfs.v1.RemoveRequest.expected_type:type_name -> depotfs.v1.FileType
 	23, // 20: depotfs.v1.ChangeAccessRequest.mode_changes:type_name -> depotfs.v1.ModeChange
 	35, // 21: depotfs.v1.SetChecksumsRequest.items:type_name -> depotfs.v1.SetChecksumsRequest.Item
-	36, // 22: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
+	37, // 22: depotfs.v1.TrashItem.file:type_name -> depotfs.v1.File
 	27, // 23: depotfs.v1.ListTrashResponse.items:type_name -> depotfs.v1.TrashItem
-	42, // 24: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
-	0,  // 25: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
-	2,  // 26: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
-	4,  // 27: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
-	4,  // 28: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
-	6,  // 29: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
-	8,  // 30: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
-	10, // 31: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
-	14, // 32: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
-	16, // 33: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
-	18, // 34: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
-	20, // 35: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
-	22, // 36: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
-	25, // 37: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
-	28, // 38: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
-	30, // 39: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
-	32, // 40: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
-	1,  // 41: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
-	3,  // 42: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
-	5,  // 43: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
-	5,  // 44: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
-	7,  // 45: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
-	9,  // 46: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
-	11, // 47: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
-	15, // 48: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
-	17, // 49: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
-	19, // 50: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
-	21, // 51: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
-	24, // 52: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
-	26, // 53: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
-	29, // 54: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
-	31, // 55: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
-	33, // 56: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
-	41, // [41:57] is the sub-list for method output_type
-	25, // [25:41] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	36, // 24: depotfs.v1.ListTrashResponse.last_omitted_removals:type_name -> depotfs.v1.ListTrashResponse.LastOmittedRemovalsEntry
+	43, // 25: depotfs.v1.SetChecksumsRequest.Item.checksums:type_name -> depotfs.v1.Checksums
+	0,  // 26: depotfs.v1.FileService.Stat:input_type -> depotfs.v1.StatRequest
+	2,  // 27: depotfs.v1.FileService.StatBatch:input_type -> depotfs.v1.StatBatchRequest
+	4,  // 28: depotfs.v1.FileService.List:input_type -> depotfs.v1.ListRequest
+	4,  // 29: depotfs.v1.FileService.StreamList:input_type -> depotfs.v1.ListRequest
+	6,  // 30: depotfs.v1.FileService.ListExtents:input_type -> depotfs.v1.ListExtentsRequest
+	8,  // 31: depotfs.v1.FileService.ListPending:input_type -> depotfs.v1.ListPendingRequest
+	10, // 32: depotfs.v1.FileService.PollChanges:input_type -> depotfs.v1.PollChangesRequest
+	14, // 33: depotfs.v1.FileService.Revalidate:input_type -> depotfs.v1.RevalidateRequest
+	16, // 34: depotfs.v1.FileService.MakeDirectory:input_type -> depotfs.v1.MakeDirectoryRequest
+	18, // 35: depotfs.v1.FileService.Move:input_type -> depotfs.v1.MoveRequest
+	20, // 36: depotfs.v1.FileService.Remove:input_type -> depotfs.v1.RemoveRequest
+	22, // 37: depotfs.v1.FileService.ChangeAccess:input_type -> depotfs.v1.ChangeAccessRequest
+	25, // 38: depotfs.v1.FileService.SetChecksums:input_type -> depotfs.v1.SetChecksumsRequest
+	28, // 39: depotfs.v1.FileService.ListTrash:input_type -> depotfs.v1.ListTrashRequest
+	30, // 40: depotfs.v1.FileService.RestoreTrash:input_type -> depotfs.v1.RestoreTrashRequest
+	32, // 41: depotfs.v1.FileService.EmptyTrash:input_type -> depotfs.v1.EmptyTrashRequest
+	1,  // 42: depotfs.v1.FileService.Stat:output_type -> depotfs.v1.StatResponse
+	3,  // 43: depotfs.v1.FileService.StatBatch:output_type -> depotfs.v1.StatBatchResponse
+	5,  // 44: depotfs.v1.FileService.List:output_type -> depotfs.v1.ListResponse
+	5,  // 45: depotfs.v1.FileService.StreamList:output_type -> depotfs.v1.ListResponse
+	7,  // 46: depotfs.v1.FileService.ListExtents:output_type -> depotfs.v1.ListExtentsResponse
+	9,  // 47: depotfs.v1.FileService.ListPending:output_type -> depotfs.v1.ListPendingResponse
+	11, // 48: depotfs.v1.FileService.PollChanges:output_type -> depotfs.v1.PollChangesResponse
+	15, // 49: depotfs.v1.FileService.Revalidate:output_type -> depotfs.v1.RevalidateResponse
+	17, // 50: depotfs.v1.FileService.MakeDirectory:output_type -> depotfs.v1.MakeDirectoryResponse
+	19, // 51: depotfs.v1.FileService.Move:output_type -> depotfs.v1.MoveResponse
+	21, // 52: depotfs.v1.FileService.Remove:output_type -> depotfs.v1.RemoveResponse
+	24, // 53: depotfs.v1.FileService.ChangeAccess:output_type -> depotfs.v1.ChangeAccessResponse
+	26, // 54: depotfs.v1.FileService.SetChecksums:output_type -> depotfs.v1.SetChecksumsResponse
+	29, // 55: depotfs.v1.FileService.ListTrash:output_type -> depotfs.v1.ListTrashResponse
+	31, // 56: depotfs.v1.FileService.RestoreTrash:output_type -> depotfs.v1.RestoreTrashResponse
+	33, // 57: depotfs.v1.FileService.EmptyTrash:output_type -> depotfs.v1.EmptyTrashResponse
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_files_proto_init() }
@@ -2955,7 +2979,7 @@ func file_depotfs_v1_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_files_proto_rawDesc), len(file_depotfs_v1_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

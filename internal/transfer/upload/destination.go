@@ -71,7 +71,10 @@ func newMismatch(remote *exnode.File) (c comparison) {
 
 // newMatch returns the comparison of a source with a remote entry that has its type and content.
 func (o Options) newMatch(source exnode.Attributes, remote *exnode.File) comparison {
-	mode := filemode.LimitReplacement(source.Mode, remote.Mode, remote.Type == exnode.TypeDirectory)
+	mode := source.Mode // the catalog decides whether the entry gets it
+	if !remote.HasSourceMode {
+		mode = filemode.LimitReplacement(source.Mode, remote.Mode, remote.Type == exnode.TypeDirectory)
+	}
 	hasSameAttributes := mode == remote.Mode && source.ModTime.Equal(remote.ModTime) && source.LinkTarget == remote.LinkTarget &&
 		(source.SourceFingerprint == nil || fingerprint.IsSame(source.SourceFingerprint, remote.SourceFingerprint))
 	c, isPermanent := newMismatch(remote), remote.Policy.Retention == 0

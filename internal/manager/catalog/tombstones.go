@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/catalog/rowstore"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+)
+
+// A tombstone keeps what a later command must know about something that is gone: how a directory was
+// protected, or that a removal can no longer be undone. Tombstones expire by their number, not by time.
+
+// maxTombstones bounds the table. A tombstone outlasts at least half as many later ones.
+var maxTombstones uint64 = 1 << 21
+
+func encodePathTombstoneKey(path string) key { return newKey(tableTombstone).withString(path) }
+
+func encodeChildTombstoneKey(parent DirectoryID, name string) key {
+	return newKey(tableTombstone).withString("c").withUint64(uint64(parent)).withString(name)
+}
+
+func encodeTrashTombstonePrefix(directory string) key {
+	return newKey(tableTombstone).withString("t").withString(exnode.DirectoryPrefix(directory))
+}
+
+func (r *reader) getTombstone(rowKey key) (*pb.TombstoneRecord, bool, error) {
+	return rowstore.Get(&r.rows, rowKey, rowstore.DecodeMessage[pb.TombstoneRecord])
+}
+
+// setTombstone deletes the oldest tombstone if the table is full.
+func (t *transaction) setTombstone(rowKey key, record *pb.TombstoneRecord) {
+	encodeOrderKey := func(sequence uint64) key { return newKey(tableTombstoneAge).withUint64(sequence) }
+	last, _, lastErr := rowstore.Get(&t.rows, newKey(tableTombstoneAge), decodeInt64Value)
+	previous, found, err := t.getTombstone(rowKey)
+	if record.Sequence = previous.GetSequence(); !found || uint64(last)-record.GetSequence() >= maxTombstones/2 {
+		record.Sequence = uint64(last) + 1
+		oldestOrderKey := encodeOrderKey(record.GetSequence() - maxTombstones)
+		oldestKey, isFull, oldestErr := rowstore.Get(&t.rows, oldestOrderKey, func(_, value []byte) (key, error) { return slices.Clone(value), nil })
+		if err = cmp.Or(err, oldestErr); isFull {
+			t.deleteRow(oldestKey)
+			t.deleteRow(oldestOrderKey)
+		}
+		t.deleteRow(encodeOrderKey(previous.GetSequence()))
+		t.setRow(encodeOrderKey(record.GetSequence()), rowKey)
+		t.setRow(newKey(tableTombstoneAge), appendInt64(nil, last+1))
+	}
+	t.setMessage(rowKey, record)
+	t.writeErr = cmp.Or(t.writeErr, lastErr, err)
+}
+
+func (t *transaction) setDirectoryTombstone(rowKey key, entry Entry, revision Revision) {
+	if entry.IsDirectory() && !t.predatesFormat(3) {
+		clear(t.formerDirectories)
+		record := t.encodeEntry(entry)
+		record.Attributes, record.LinkRevision = newDirectoryAttributes(entry.Attributes.GetMode()), uint64(revision)
+		record.Attributes.ModTimeSeconds, record.Attributes.ModTimeNanos = entry.Attributes.GetModTimeSeconds(), entry.Attributes.GetModTimeNanos()
+		t.setTombstone(rowKey, &pb.TombstoneRecord{Entry: record})
+	}
+}
+
+// writeTombstone is called for an entry that is about to leave its path.
+func (t *transaction) writeTombstone(entry Entry) {
+	t.setDirectoryTombstone(encodePathTombstoneKey(entry.Path), entry, t.revision)
+	t.writeChildTombstone(entry)
+}
+
+// writeChildTombstone is called for an entry that is about to leave its parent, whose own tombstones then no longer lead to it.
+// It keeps a directory that is private in another way than its parent, and the directories above such a one.
+func (t *transaction) writeChildTombstone(entry Entry) {
+	if !entry.IsDirectory() {
+		return
+	}
+	isKept := entry.getProtection().hidesAnything() && entry.getProtection() != entry.above.getProtection()
+	t.writeErr = cmp.Or(t.writeErr, t.rows.VisitRows(rowstore.WithPrefix(encodeChildTombstoneKey(entry.Directory, "")), func(_, _ []byte) bool {
+		isKept = true
+		return false
+	}))
+	if isKept && entry.parent > lastReservedDirectory {
+		t.setDirectoryTombstone(encodeChildTombstoneKey(entry.parent, entry.name), entry, 0)
+	}
+}
+
+// findFormerDirectory returns the directory that last left a path, by itself or with an ancestor, or else the zero value.
+func (t *transaction) findFormerDirectory(path string) (Entry, error) {
+	former, isCached := t.formerDirectories[path]
+	if isCached || path == rootPath {
+		return former, nil
+	}
+	parentPath, name := splitPath(path)
+	parent, err := t.findFormerDirectory(parentPath)
+	if err == nil && parent.IsDirectory() {
+		if former, _, err = t.getChild(parent, name, true); !former.IsDirectory() {
+			child, _, childErr := t.getTombstone(encodeChildTombstoneKey(parent.Directory, name))
+			former, err = newEntry(child.GetEntry()).placeBelow(parent), cmp.Or(err, childErr)
+		}
+	}
+	own, found, ownErr := t.getTombstone(encodePathTombstoneKey(path))
+	if left := newEntry(own.GetEntry()); found && (!former.IsDirectory() || left.LinkRevision >= former.LinkRevision) {
+		former = left.withParent(nil)
+	}
+	t.formerDirectories[path] = former
+	return former, cmp.Or(err, ownErr)
+}
+
+// writeTrashTombstone is called for an item that is being purged. It keeps each user's last removal from each directory.
+func (t *transaction) writeTrashTombstone(item TrashItem) {
+	parentPath, _ := splitPath(item.Entry.Path)
+	rowKey := encodeTrashTombstonePrefix(parentPath).withString("\x00" + item.RemovedBy)
+	previous, _, err := t.getTombstone(rowKey)
+	if t.writeErr = cmp.Or(t.writeErr, err); item.Overwritten || t.predatesFormat(3) || Revision(previous.GetEntry().GetLinkRevision()) > item.Entry.Revision {
+		return
+	}
+	t.setTombstone(rowKey, &pb.TombstoneRecord{
+		Entry: &pb.EntryRecord{LinkRevision: uint64(item.Entry.Revision)},
+		Item:  &pb.TrashRecord{Path: []byte(item.Entry.Path), RemovedBy: item.RemovedBy, RemovalTime: int64(item.RemovedAt), Ancestors: encodeAncestors(item.Entry.above)},
+	})
+}
+
+// AddPurgedRemovals raises revisions, by user, to that of the last removal below a canonical path whose item has been
+// purged. It omits those that the caller could not reach, and those that preceded every item by more than the retention.
+func (a *Access) AddPurgedRemovals(revisions map[string]uint64, path string) error {
+	retention := a.reader.settings.getTrashRetention()
+	for record, err := range rowstore.ScanRange(&a.reader.rows, rowstore.WithPrefix(encodeTrashTombstonePrefix(path)), rowstore.DecodeMessage[pb.TombstoneRecord]) {
+		if err != nil {
+			return err
+		}
+		item := record.GetItem()
+		if a.reader.time.Sub(Time(item.GetRemovalTime()))/2 <= retention && a.Permits(RightSearch, *decodeAncestors(string(item.GetPath()), item.GetAncestors())) {
+			revisions[item.GetRemovedBy()] = max(revisions[item.GetRemovedBy()], record.GetEntry().GetLinkRevision())
+		}
+	}
+	return nil
+}
