@@ -56,6 +56,21 @@ conditional commits and their retries.
 | A quarantine directory | A rename in the same directory, which needs no inode or block. If that fails for lack of space, the file is unlinked where it is |
 | Checking again after the rename | Kept. Without a watch, or with `--by-age`, a writer may still reopen the file |
 
+## Speed and memory
+
+`bench/trees` with 100,000 files of 1 KiB from tmpfs at 80 ms, on 32 otherwise idle cores, without cgo. Each series alternated with 19b02c2. Seconds:
+
+| Build | `put` | 19b02c2 | `put` again | 19b02c2 |
+|---|---|---|---|---|
+| e401550 | 9.3, 10.7, 10.3 | 9.8, 9.5, 9.5 | 3.4, 3.4, 3.3 | 3.6, 3.5, 3.4 |
+| 86d0d22 | 9.3, 8.9, 10.5 | 9.4, 9.4, 10.1 | 3.9, 3.3, 3.8 | 3.5, 3.5, 3.5 |
+
+**Wrong guess:** that the missing names would cost a tenth of the time to apply a file. A profile showed 1.3 of 4.3 s, because the catalog's digest
+read each row again before both writes. The second build looks each name up once. It also has a longer log backlog for a lone user, and the two were not
+measured apart. The goals of 8 and 3 s are missed.
+
+`put` of a tmpfs file of 900,000 extents peaked at 310 MiB, against 837, in one run each. Only the digests of registered extents are now kept for the second read.
+
 ## Size
 
 The aim was less source, and it was missed: `upload` without `replicate` grew from 6,800 to 7,900 lines. The output rule, renames, declarations and
