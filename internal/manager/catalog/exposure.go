@@ -142,12 +142,34 @@ func (t *transaction) recordFormerAncestors(upload Upload) error {
 		return err
 	}
 	for _, next := range listProtections(parent.self) {
-		if !slices.Contains(upload.listFormerProtections(), next) {
-			upload.ancestors = append(slices.Clip(upload.ancestors), &pb.Ancestor{Owner: next.owner, Group: next.group, Mode: next.mode})
-			t.writeUpload(upload)
-		}
+		upload.addFormerProtection(next)
+		t.writeUpload(upload)
 	}
 	return nil
+}
+
+// recordSupersededAncestors gives a new upload the protection of each private directory
+// that the caller had at or above its root, and whose path an excluded user has taken since.
+func (t *transaction) recordSupersededAncestors(upload *Upload) error {
+	deepest, err := t.access.findDeepestEntry(upload.Root, false)
+	for directory := cmp.Or(deepest.self, deepest.above); directory != nil && err == nil; directory = directory.above {
+		var former Entry
+		if former, err = t.findRecreatedDirectory(directory.Path); err == nil && former.IsDirectory() {
+			var owner *Access
+			if owner, err = t.getAccessOf(directory.Owner); !owner.Permits(RightSearch, former) {
+				for _, next := range listProtections(former.self) {
+					upload.addFormerProtection(next)
+				}
+			}
+		}
+	}
+	return ignoreRefusal(err)
+}
+
+func (u *Upload) addFormerProtection(former protection) {
+	if former.modePendingFrom = 0; !slices.Contains(u.listFormerProtections(), former) {
+		u.ancestors = append(slices.Clip(u.ancestors), &pb.Ancestor{Owner: former.owner, Group: former.group, Mode: former.mode})
+	}
 }
 
 func (u Upload) listFormerProtections() (protections []protection) {

@@ -314,6 +314,11 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 			require.NoError(t, err)
 			require.NotContains(t, fmt.Sprint(uploads), "private/file")
 			require.False(t, s.mayRead("bob", upload.mustSaveFile(newCommitUpdate("/project/private/file", 1))))
+			later, err := s.openUploadOf(pb.UploadKind_UPLOAD_KIND_FILE, "/project/private/later")
+			require.NoError(t, err)
+			saved := later.mustSaveFile(catalogtest.NewFile("/project/private/later", 1))
+			require.False(t, s.mayRead("bob", saved))
+			require.True(t, s.mayRead("alice", saved))
 		})
 	}
 }

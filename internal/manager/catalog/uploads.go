@@ -203,6 +203,7 @@ func (t *transaction) openUpload(command *pb.OpenUploadCommand) (*pb.OpenUploadR
 	} else if err == nil && upload.isFile() {
 		err = t.abandonEarlierStreams(upload)
 	}
+	err = cmp.Or(err, t.recordSupersededAncestors(&upload))
 	if err := cmp.Or(err, t.startUpload(upload), t.admitUpload(upload, upload.RemainingBytes), checkManagerSites(command.GetManagerSites(), policy)); err != nil {
 		return nil, err
 	}
