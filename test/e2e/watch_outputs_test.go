@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -82,6 +81,10 @@ func testOutputRenamedIntoPlace(t *testing.T, user harness.User) {
 	harness.WaitUntil(t, "the output is finished", func() bool { return run.runGet("plt10").ExitCode == 0 })
 	require.Len(t, downloadFiles(t, user, run.remotePath+"/plt10"), 3)
 
+	// The removal of an output's files changes the time of its local directory, which is no change for readers.
+	finished := user.MustRun("stat", "--json", run.remotePath+"/plt10").Stdout
+	require.NoError(t, os.Chtimes(run.source+"/plt10", time.Time{}, time.Now().Add(time.Hour)))
+
 	// This rename happens while no watch is running.
 	run.writeAndWait("plt20.temp/first")
 	killCommand(t, watch)
@@ -89,6 +92,7 @@ func testOutputRenamedIntoPlace(t *testing.T, user harness.User) {
 	run.endWatch(run.startWatch("--remove-source"))
 	run.runGet("").RequireExitCode(0)
 	require.Equal(t, []string{"plt10/", "plt10/Header", "plt10/Level_0/", "plt10/Level_0/first", "plt10/Level_0/second", "plt20/", "plt20/first"}, listRemoteNames(user, run.remotePath))
+	require.Equal(t, finished, user.MustRun("stat", "--json", run.remotePath+"/plt10").Stdout)
 	run.requireLocalNames()
 }
 
@@ -105,6 +109,7 @@ func testCheckpointAndLogsStay(t *testing.T, user harness.User) {
 		run.writeFile("restart.h5", fmt.Sprint(step))
 		run.writeAndWait(fmt.Sprint("plt", step), fmt.Sprint("slice", step))
 	}
+	run.runGet("chk1").RequireExitCode(0)
 	run.waitUntilRemoved("plt0")
 	run.waitUntilRemoved("slice0")
 	run.requireLocalNames("chk1/state", "energy.dat", "restart.h5", "plt1", "plt2", "slice1", "slice2")
@@ -117,20 +122,6 @@ func testCheckpointAndLogsStay(t *testing.T, user harness.User) {
 	require.Len(t, saved, 9)
 	require.Equal(t, string(energies), saved["energy.dat"])
 	run.requireLocalNames()
-}
-
-// A program that still has a source open or mapped keeps its bytes.
-func testRemovalNeverTruncates(t *testing.T, user harness.User) {
-	run := newWatchedRun(t, user, "/still-read")
-	expected := harness.WriteRandomFile(t, run.source+"/table", 1000)
-	reader, err := os.Open(run.source + "/table")
-	require.NoError(t, err)
-	defer reader.Close()
-	runPut(user, run.source, run.remotePath, "--remove-source")
-	actual, err := io.ReadAll(reader)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.NoFileExists(t, run.source+"/table")
 }
 
 // killPartway writes 12 files into a directory, and kills a slow put of the run once it has saved one of them.

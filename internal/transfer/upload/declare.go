@@ -2,7 +2,6 @@ package upload
 
 import (
 	"path"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -123,7 +122,9 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 			d.marked[directory.relativePath] = true
 		}
 	}
-	o.isRootNew = false
+	if o.isRootNew { // otherwise the remove stage may be reading it
+		o.isRootNew = false
+	}
 	o.session.StartDeclarations(all)
 	return func(onResult func(*sourceFile, session.Saved, error)) error {
 		for _, directory := range d.ordered {
@@ -142,7 +143,7 @@ func (o *operation) deleteVanished(relativePaths []string) error {
 		all = append(all, &session.Declaration{Path: o.getRemotePath(relativePath), Expectation: pb.Expectation_EXPECTATION_VANISHED})
 	}
 	o.session.StartDeclarations(all)
-	for _, declaration := range slices.Backward(all) {
+	for _, declaration := range all {
 		_, _ = declaration.Wait() // one that was renamed is not found
 	}
 	return o.session.Err()
