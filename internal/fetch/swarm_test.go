@@ -48,10 +48,7 @@ type cachedBlockKey struct {
 	index  int
 }
 
-type cachedBlock struct {
-	done     chan struct{}
-	isLoaded bool
-}
+type cachedBlock struct{ done chan struct{} }
 
 // newSwarm returns the forty sites of docs/performance.md.
 func newSwarm(t *testing.T, seed uint64) *swarm {
@@ -238,4 +235,8 @@ func TestSimulatedBroadcasts(t *testing.T) {
 	for seed := range uint64(*broadcastCount) {
 		t.Logf("lag with replicas at all sites %.1f s, at the followers %.1f s", simulateBroadcast(t, seed, 64, 40).Seconds(), simulateBroadcast(t, seed, 64, 20).Seconds())
 	}
+}
+
+func TestFollowersKeepUpWithAWriterWhoseReplicasAreAtSlowSites(t *testing.T) {
+	assert.Less(t, simulateBroadcast(t, 0, 16, 40), 6*time.Second) // on the fake clock
 }

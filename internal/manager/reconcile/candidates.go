@@ -19,7 +19,7 @@ const (
 	evictionWeight = 8
 )
 
-// candidateReader supplies one pass of a [roomPlanner] with the replicas that it could displace.
+// candidateReader supplies one pass of a [displacementPlanner] with the replicas that it could displace.
 type candidateReader struct {
 	ctx      context.Context
 	snapshot *snapshot

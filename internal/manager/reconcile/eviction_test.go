@@ -24,7 +24,7 @@ func newEvictionFixture(t *testing.T) (*fixture, *dispatcher) {
 	return f, d
 }
 
-// evictForRepair runs one pass of the room maker for a repair that needs an extent's space at each of sites,
+// evictForRepair runs one pass of the displacer for a repair that needs an extent's space at each of sites,
 // and one round of the dispatcher. It returns the depots that then have /file.
 func (f *fixture) evictForRepair(d *dispatcher, sites ...exnode.Site) (depots []catalog.DepotNumber) {
 	byteCount := int64(len(sites)) * audittest.ExtentLength
@@ -32,8 +32,8 @@ func (f *fixture) evictForRepair(d *dispatcher, sites ...exnode.Site) (depots []
 		sites: sites, isEssential: true, length: audittest.ExtentLength, byteCount: byteCount, missingBytes: byteCount,
 	}}})
 	d.events = make(chan func(), 1)
-	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
-	require.NoError(f.t, maker.runPass(f.t.Context()))
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	require.NoError(f.t, runner.runPass(f.t.Context()))
 	require.Len(f.t, d.events, 1)
 	(<-d.events)()
 	d.events = make(chan func())

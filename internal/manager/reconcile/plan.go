@@ -14,10 +14,10 @@ import (
 type priority uint8
 
 const (
-	priorityLastReplica priority = 1
-	priorityRoom        priority = math.MaxUint8 - 2 // a move that makes room for a repair
-	priorityPolicy      priority = math.MaxUint8 - 1 // a copy for an extent that is at k
-	priorityRemoval     priority = math.MaxUint8
+	priorityLastReplica  priority = 1
+	priorityDisplacement priority = math.MaxUint8 - 2 // a move that makes room for a repair
+	priorityPolicy       priority = math.MaxUint8 - 1 // a copy for an extent that is at k
+	priorityRemoval      priority = math.MaxUint8
 )
 
 func (p priority) isRepair() bool { return p < priorityPolicy }
@@ -92,11 +92,11 @@ func planExtent(extent *extentState) plan {
 	case !result.needsCopy():
 		result.priority = priorityRemoval
 	case health.Satisfies(policy.MinReplicas) && extent.isUrgent:
-		result.priority = priorityRoom
+		result.priority = priorityDisplacement
 	case health.Satisfies(policy.MinReplicas):
 		result.priority = priorityPolicy
 	default:
-		result.priority = priority(min(len(health.Sites), int(priorityRoom-1)))
+		result.priority = priority(min(len(health.Sites), int(priorityDisplacement-1)))
 	}
 	return result
 }

@@ -47,7 +47,7 @@ func (d *dispatcher) runReclaimer(ctx context.Context) {
 	jobs.SetLimit(maxReclaimJobs)
 	defer func() { _ = jobs.Wait() }() // the jobs log their errors
 	searchedAt := map[exnode.DepotID]time.Time{}
-	for wait.Sleep(ctx, roomInterval) == nil {
+	for wait.Sleep(ctx, displacementInterval) == nil {
 		for _, depot := range d.listReclaimCandidates(searchedAt) {
 			searchedAt[depot.ID] = time.Now()
 			jobs.Go(func() error {

@@ -5,7 +5,7 @@
 // queue. The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
 // removals as the site links allow (pacer.go). For a copy that no depot has space
-// for, other replicas are moved or evicted (room.go, roomplan.go), and allocations
+// for, other replicas are moved or evicted (displacer.go, displacementplan.go), and allocations
 // that the catalog can never list are freed (reclaim.go).
 //
 // It runs on the leader, so that one process paces each site. Safety does not
@@ -98,7 +98,7 @@ func (r *Reconciler) runWhileLeader(ctx context.Context) {
 	for scanner := range scannerCount {
 		workers.Go(func() { d.runScanner(ctx, scanner) })
 	}
-	workers.Go(func() { d.runRoomMaker(ctx) })
+	workers.Go(func() { d.runDisplacer(ctx) })
 	workers.Go(func() { d.runReclaimer(ctx) })
 	workers.Go(func() { r.runReassessment(ctx) })
 	for r.config.Catalog.IsLeader() {

@@ -16,10 +16,10 @@ const (
 	minScanInterval = 20 * time.Millisecond
 	// retryInterval starts a scan although nothing has changed, which retries failed work.
 	retryInterval = time.Second
-	// Between scans, a scanner rests for restFactor times the duration of the last.
-	// If that found only work that nothing can be done about, it rests for idleFactor times.
-	restFactor = 4
-	idleFactor = 100
+	// Between scans, a scanner pauses for pauseFactor times the duration of the last.
+	// If that found only work that nothing can be done about, it pauses for idleFactor times.
+	pauseFactor = 4
+	idleFactor  = 100
 )
 
 type scanFunc func(*snapshot, func(*extentState) error) error
@@ -115,7 +115,7 @@ func (r *scanResult) recordPlan(work plan, length int64) {
 	}
 }
 
-// waitForNextScan rests, and then waits for a change. The rest ends early if the depots
+// waitForNextScan pauses, and then waits for a change. The pause ends early if the depots
 // change in a way that matters, or if the dispatcher has taken the work that the scan found.
 func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanDuration time.Duration) {
 	finishedAt := time.Now()
@@ -124,7 +124,7 @@ func (d *dispatcher) waitForNextScan(ctx context.Context, last scanResult, scanD
 		switch elapsed := time.Since(finishedAt); {
 		case haveDepotsChanged:
 			return
-		case elapsed < restFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize):
+		case elapsed < pauseFactor*scanDuration && (!last.foundWork || d.queueLength.Load() >= scanBatchSize):
 			_ = wait.Sleep(ctx, pollInterval) // the loop checks ctx
 			continue
 		case haveExtentsChanged, elapsed >= retryInterval && (last.foundWork || elapsed >= idleFactor*scanDuration):
@@ -156,7 +156,7 @@ func (d *dispatcher) compareWithScan(last scanResult) (haveDepotsChanged, haveEx
 		space := readSpace(view, d.config.Resolver)
 		haveDepotsChanged = !slices.Equal(space.sites, last.space.sites) || !slices.Equal(d.displacements.getReservedSites(), last.space.reservedSites) ||
 			slices.ContainsFunc(last.shortages, func(next shortage) bool {
-				return space.hasRoom(next.sites, next.length) && !last.space.hasRoom(next.sites, next.length)
+				return space.hasSpace(next.sites, next.length) && !last.space.hasSpace(next.sites, next.length)
 			})
 	}
 	return haveDepotsChanged, view.GetLastUnsettledRevision() != last.lastUnsettled

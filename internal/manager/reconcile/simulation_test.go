@@ -161,8 +161,8 @@ func (s *simulation) reconcile() {
 		if hasWorked {
 			continue
 		}
-		planner := roomPlanner{space: s.readSpace(), scanDepot: s.scanDepot, running: map[catalog.ExtentID]bool{}}
-		planner.planRoom(shortages.listShortages(s.readSpace()))
+		planner := displacementPlanner{space: s.readSpace(), scanDepot: s.scanDepot, running: map[catalog.ExtentID]bool{}}
+		planner.planDisplacements(shortages.listShortages(s.readSpace()))
 		for _, next := range planner.planned {
 			for range 2 { // the copy and the removal
 				s.applyPlan(next.extent, s.readSpace().planWithinSpace(next.extent.applyDisplacement(next.displacement)))

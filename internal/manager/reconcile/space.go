@@ -83,7 +83,7 @@ func (m *spaceMap) findEmptiestDepot(sites []exnode.Site, length int64) (empties
 	return emptiest
 }
 
-func (m *spaceMap) hasRoom(sites []exnode.Site, length int64) bool {
+func (m *spaceMap) hasSpace(sites []exnode.Site, length int64) bool {
 	return slices.ContainsFunc(sites, func(site exnode.Site) bool {
 		return slices.ContainsFunc(m.depots[site], func(depot *depotSpace) bool { return depot.freeBytes >= length })
 	})
@@ -111,7 +111,7 @@ func (m *spaceMap) planWithinSpace(extent *extentState) plan {
 		return work
 	}
 	work.targetSites = m.listTargetSites(extent, work)
-	if work.isBlocked = !m.hasRoom(work.targetSites, extent.Length); !work.isBlocked {
+	if work.isBlocked = !m.hasSpace(work.targetSites, extent.Length); !work.isBlocked {
 		return work
 	}
 	if work.isEssential {

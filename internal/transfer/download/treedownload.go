@@ -225,7 +225,7 @@ func (t *treeDownload) recordError(remotePath string, err error) {
 	switch {
 	case errors.Is(err, fetch.ErrSuperseded):
 		t.results.addSuperseded(remotePath)
-	case affectsEveryFile(err):
+	case affectsEveryFile(err), errors.Is(err, fetch.ErrCutOff):
 		t.abort(err)
 	default:
 		t.results.addError(err)

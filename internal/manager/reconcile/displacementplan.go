@@ -17,13 +17,13 @@ const (
 	marginDivisor = 4
 )
 
-// roomPlanner chooses the displacements that make room for blocked copies. It does no I/O of its own.
+// displacementPlanner chooses the displacements that make room for blocked copies. It does no I/O of its own.
 //
 // It is a breadth-first search for the augmenting paths of a maximum flow. If the sites that
 // could take a copy are full, a replica there is evicted or moved to a site with free space.
 // If none can be, the search goes on to the sites to which those replicas could move. A pass
 // plans only the last step of each path, and a later pass finds the step before it possible.
-type roomPlanner struct {
+type displacementPlanner struct {
 	space *spaceMap
 	// scanDepot iterates over the extents with a replica on a depot.
 	scanDepot func(depot catalog.DepotNumber, isEssential bool) iter.Seq[*extentState]
@@ -57,7 +57,7 @@ type depotScan struct {
 	reachable map[exnode.Site]int64
 }
 
-func (p *roomPlanner) ensureScan(depot catalog.DepotNumber, isEssential bool) *depotScan {
+func (p *displacementPlanner) ensureScan(depot catalog.DepotNumber, isEssential bool) *depotScan {
 	key := scanKey{depot, isEssential}
 	if p.scans[key] == nil {
 		readNext, stop := iter.Pull(p.scanDepot(depot, isEssential))
@@ -66,7 +66,7 @@ func (p *roomPlanner) ensureScan(depot catalog.DepotNumber, isEssential bool) *d
 	return p.scans[key]
 }
 
-func (p *roomPlanner) stopScans() {
+func (p *displacementPlanner) stopScans() {
 	for _, scan := range p.scans {
 		scan.stop()
 	}
@@ -82,8 +82,8 @@ type search struct {
 	fullSites []exnode.Site
 }
 
-// planRoom serves shortages in order, and then the depots that list more than their capacity.
-func (p *roomPlanner) planRoom(shortages []shortage) {
+// planDisplacements serves shortages in order, and then the depots that list more than their capacity.
+func (p *displacementPlanner) planDisplacements(shortages []shortage) {
 	p.scans, p.reservedSites, p.evictedSites = map[scanKey]*depotScan{}, map[exnode.Site]bool{}, map[catalog.ExtentID][]exnode.Site{}
 	defer p.stopScans()
 	isShort := isRepairShort(shortages)
@@ -111,7 +111,7 @@ func (p *roomPlanner) planRoom(shortages []shortage) {
 
 // addMargin displaces more from each depot than was planned for repairs, because uploads take some of
 // the space before the repair does, and a further pass would cost seconds. Nothing moves to a reserved site for it.
-func (p *roomPlanner) addMargin() {
+func (p *displacementPlanner) addMargin() {
 	plannedBytes := map[catalog.DepotNumber]int64{}
 	for _, next := range p.planned {
 		if next.isEssential {
@@ -140,7 +140,7 @@ func startSearch(space *spaceMap, next shortage) *search {
 	return current
 }
 
-func (p *roomPlanner) runSearch(current *search, depots []*depotSpace) {
+func (p *displacementPlanner) runSearch(current *search, depots []*depotSpace) {
 	for len(depots) > 0 && current.remainingBytes > 0 {
 		if !p.vacateDepots(current, depots) {
 			depots = p.expandSearch(current, depots)
@@ -154,7 +154,7 @@ func (p *roomPlanner) runSearch(current *search, depots []*depotSpace) {
 }
 
 // vacateDepots spreads the remaining bytes over depots. It reports whether it planned anything.
-func (p *roomPlanner) vacateDepots(current *search, depots []*depotSpace) (hasPlanned bool) {
+func (p *displacementPlanner) vacateDepots(current *search, depots []*depotSpace) (hasPlanned bool) {
 	for index, depot := range depots {
 		if current.remainingBytes <= 0 {
 			break
@@ -169,7 +169,7 @@ func (p *roomPlanner) vacateDepots(current *search, depots []*depotSpace) (hasPl
 }
 
 // expandSearch returns the depots of the new sites to which the replicas on depots could move.
-func (p *roomPlanner) expandSearch(current *search, depots []*depotSpace) []*depotSpace {
+func (p *displacementPlanner) expandSearch(current *search, depots []*depotSpace) []*depotSpace {
 	current.fullSites = slices.Collect(maps.Keys(current.lengths))
 	for _, depot := range depots {
 		for site, length := range p.ensureScan(depot.number, current.isEssential).reachable {
@@ -204,7 +204,7 @@ func (s *search) claimSpace(depot *depotSpace) {
 
 // vacateDepot plans to displace targetBytes from a depot, or as much as it can. If that
 // is less than minBytes, it plans nothing: the space would be of no use to a copy.
-func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, targetBytes int64) (vacatedBytes int64) {
+func (p *displacementPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, targetBytes int64) (vacatedBytes int64) {
 	scan := p.ensureScan(depot.number, current.isEssential)
 	if scan.isExhausted || p.isAtLimit() {
 		return 0
@@ -248,11 +248,13 @@ func (p *roomPlanner) vacateDepot(current *search, depot *depotSpace, minBytes, 
 	return 0
 }
 
-func (p *roomPlanner) isAtLimit() bool { return len(p.running)+len(p.planned) >= maxDisplacements }
+func (p *displacementPlanner) isAtLimit() bool {
+	return len(p.running)+len(p.planned) >= maxDisplacements
+}
 
 // chooseDisplacement finds a way to take an extent off a depot, and charges its target, if any.
 // If the extent could move but no site has room, it adds those sites to reachable.
-func (p *roomPlanner) chooseDisplacement(current *search, extent *extentState, depot *depotSpace, reachable map[exnode.Site]int64) (_ displacement, target *depotSpace, found bool) {
+func (p *displacementPlanner) chooseDisplacement(current *search, extent *extentState, depot *depotSpace, reachable map[exnode.Site]int64) (_ displacement, target *depotSpace, found bool) {
 	policy, evictedSites := extent.content.Policy, p.evictedSites[extent.ExtentID]
 	keptSites := exnode.SubtractSites(extent.listVerifiedLastingSites(), evictedSites)
 	readableCount := len(exnode.SubtractSites(keptSites, p.space.penalizedSites))

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	roomInterval = 250 * time.Millisecond
+	displacementInterval = 250 * time.Millisecond
 	// freeDelay is how long the collector may take to free a delisted replica.
 	freeDelay = 1500 * time.Millisecond
 	// A displacement is abandoned after this part of the repair window, but no less than minDisplacementTimeout.
@@ -28,7 +28,7 @@ func (r *Reconciler) getFreeReportDelay() time.Duration {
 	return freeDelay + r.config.Resolver.Directory.GetHeartbeatInterval()
 }
 
-// shortageTable passes the latest findings of each scanner to the room maker.
+// shortageTable passes the latest findings of each scanner to the displacer.
 type shortageTable struct {
 	mutex   sync.Mutex
 	results [scannerCount]scanResult
@@ -62,33 +62,33 @@ func (t *shortageTable) readResults(sites []exnode.Site) (shortages []shortage, 
 	return shortages, hasEssentialWork, t.version
 }
 
-// roomMaker runs the [roomPlanner], and follows its displacements to their end.
-type roomMaker struct {
+// displacer runs the [displacementPlanner], and follows its displacements to their end.
+type displacer struct {
 	*dispatcher
 	purger trashPurger
-	// stuckShortages are those of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
-	stuckShortages []shortage
-	entries        map[catalog.ExtentID][]runningDisplacement
+	// unresolvedShortages are those of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
+	unresolvedShortages []shortage
+	entries             map[catalog.ExtentID][]runningDisplacement
 	// finished displacements have delisted their replica, but its depot may not have reported the space yet.
 	finished      []runningDisplacement
 	reservedSites []exnode.Site
-	// Without essential work, the planner rests until restUntil. If nothing has changed since plannedVersion, it rests until idleUntil.
-	restUntil, idleUntil time.Time
-	wasStuck             bool // the last pass avoided the penalized sites, and found nothing to displace
-	plannedVersion       int
+	// Without essential work, the planner pauses until nextPlanAt. If nothing has changed since plannedVersion, it pauses until idleUntil.
+	nextPlanAt, idleUntil time.Time
+	foundNothing          bool // the last pass avoided the penalized sites, and found nothing to displace
+	plannedVersion        int
 }
 
-// runRoomMaker makes room until ctx ends.
-func (d *dispatcher) runRoomMaker(ctx context.Context) {
-	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: d.Reconciler}}
-	for wait.Sleep(ctx, roomInterval) == nil {
-		if err := maker.runPass(ctx); err != nil && ctx.Err() == nil {
+// runDisplacer makes room until ctx ends.
+func (d *dispatcher) runDisplacer(ctx context.Context) {
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: d.Reconciler}}
+	for wait.Sleep(ctx, displacementInterval) == nil {
+		if err := runner.runPass(ctx); err != nil && ctx.Err() == nil {
 			d.config.Logger.Error("cannot make room for repair", "error", err)
 		}
 	}
 }
 
-func (m *roomMaker) runPass(ctx context.Context) error {
+func (m *displacer) runPass(ctx context.Context) error {
 	view := m.config.Catalog.OpenLocalView()
 	defer view.Close()
 	if isHeld, err := view.IsHeld(); isHeld || err != nil {
@@ -103,28 +103,28 @@ func (m *roomMaker) runPass(ctx context.Context) error {
 		return err
 	}
 	candidates := newCandidateReader(ctx, current, func() bool { return !isShort && m.shortages.isRepairShort.Load() })
-	planner := roomPlanner{space: current.space, scanDepot: candidates.scanDepot, running: map[catalog.ExtentID]bool{}}
+	planner := displacementPlanner{space: current.space, scanDepot: candidates.scanDepot, running: map[catalog.ExtentID]bool{}}
 	for id := range m.entries {
 		planner.running[id] = true
 	}
 	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
 	essential := slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return !next.isEssential })
-	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(essential, m.stuckShortages))
-	m.stuckShortages = nil // only a new plan proves that they remain
+	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(essential, m.unresolvedShortages))
+	m.unresolvedShortages = nil // only a new plan proves that they remain
 	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0
-	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.restUntil)) && (hasChanged || startedAt.After(m.idleUntil)) {
-		if m.wasStuck {
+	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.nextPlanAt)) && (hasChanged || startedAt.After(m.idleUntil)) {
+		if m.foundNothing {
 			current.space.penalizedSites = nil // a penalty is only a guess
 		}
-		planner.planRoom(shortages)
-		m.wasStuck = !m.wasStuck && len(shortages) > 0 && len(m.entries)+len(planner.planned) == 0
+		planner.planDisplacements(shortages)
+		m.foundNothing = !m.foundNothing && len(shortages) > 0 && len(m.entries)+len(planner.planned) == 0
 		duration := time.Since(startedAt)
 		if len(planner.reservedSites) > 0 && len(planner.planned) > 0 {
 			m.config.Logger.Info("making room for repair", "new_displacements", len(planner.planned), "running_displacements", len(m.entries), "duration", duration)
 		}
-		m.plannedVersion, m.restUntil, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
+		m.plannedVersion, m.nextPlanAt, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		if len(m.entries)+len(m.finished)+len(planner.planned) == 0 {
-			m.stuckShortages = append(listExcesses(current.space), shortages[len(essential):]...)
+			m.unresolvedShortages = append(listExcesses(current.space), shortages[len(essential):]...)
 		}
 	}
 
@@ -167,7 +167,7 @@ func newDisplacementTask(extent *extentState, next displacement) task {
 // snapshot's space. It returns a task for each extent, which retries failed work.
 //
 // While isShort, moves for other copies are dropped too. They take free space, and a repair must not wait for their room.
-func (m *roomMaker) updateEntries(current *snapshot, isShort bool) (tasks []task, err error) {
+func (m *displacer) updateEntries(current *snapshot, isShort bool) (tasks []task, err error) {
 	depots := map[catalog.DepotNumber]*depotSpace{}
 	for _, depot := range current.space.listDepots(current.space.sites) {
 		depots[depot.number] = depot

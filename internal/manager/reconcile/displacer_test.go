@@ -142,14 +142,14 @@ func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
 	f.SaveFile("/file", 1, 1, 2, 3)
 	move := displacement{depot: 1, target: 4, targetSite: "site-04", siteCount: 3, length: audittest.ExtentLength}
 	for isRepairShort, expectedBytes := range map[bool]int64{false: audittest.ExtentLength, true: 0} {
-		maker := &roomMaker{dispatcher: newDispatcher(f.reconciler)}
-		current := maker.newSnapshot(f.Catalog.GetView())
+		runner := &displacer{dispatcher: newDispatcher(f.reconciler)}
+		current := runner.newSnapshot(f.Catalog.GetView())
 		extent, err := current.readExtent(f.ListExtents("/file")[0].ExtentID)
 		require.NoError(t, err)
-		maker.entries = map[catalog.ExtentID][]runningDisplacement{
+		runner.entries = map[catalog.ExtentID][]runningDisplacement{
 			extent.ExtentID: {{displacement: move, policyVersion: extent.content.PolicyVersion, expiresAt: time.Now().Add(time.Hour)}},
 		}
-		_, err = maker.updateEntries(current, isRepairShort)
+		_, err = runner.updateEntries(current, isRepairShort)
 		current.Close()
 		require.NoError(t, err)
 		require.Equal(t, expectedBytes, current.space.depots["site-01"][0].vacatedBytes)
@@ -160,12 +160,12 @@ func TestReportedSpaceOfAFinishedDisplacementCountsOnce(t *testing.T) {
 	f := newFixture(t, 1)
 	release := f.fillDepot(1, 0)
 	finished := runningDisplacement{displacement: displacement{depot: 1, length: audittest.ExtentLength}, expiresAt: time.Now().Add(time.Hour)}
-	maker := &roomMaker{dispatcher: newDispatcher(f.reconciler), finished: []runningDisplacement{finished}}
+	runner := &displacer{dispatcher: newDispatcher(f.reconciler), finished: []runningDisplacement{finished}}
 	getVacatedBytes := func() int64 {
 		f.SendHeartbeat(1)
-		current := maker.newSnapshot(f.Catalog.GetView())
+		current := runner.newSnapshot(f.Catalog.GetView())
 		defer current.Close()
-		_, err := maker.updateEntries(current, true)
+		_, err := runner.updateEntries(current, true)
 		require.NoError(t, err)
 		return current.space.depots["site-01"][0].vacatedBytes
 	}
@@ -190,12 +190,12 @@ func TestEvictionsPrecedeMovesAndExceedTheNeed(t *testing.T) {
 		byteCount: 4 * audittest.ExtentLength, missingBytes: 4 * audittest.ExtentLength,
 	}}})
 	d.events = make(chan func(), 1)
-	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
 
-	require.NoError(t, maker.runPass(t.Context()))
+	require.NoError(t, runner.runPass(t.Context()))
 
-	require.Len(t, maker.entries, 5)
-	for _, displacements := range maker.entries {
+	require.Len(t, runner.entries, 5)
+	for _, displacements := range runner.entries {
 		require.Empty(t, displacements[0].targetSite)
 	}
 }
@@ -215,11 +215,11 @@ func TestShortageThatEndsWithTheReturnOfASiteCausesNoMove(t *testing.T) {
 	f.Depots[1].Restart()
 	f.SendHeartbeat(1)
 	d.events = make(chan func(), 1)
-	maker := &roomMaker{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
 
-	require.NoError(t, maker.runPass(t.Context()))
+	require.NoError(t, runner.runPass(t.Context()))
 
-	require.Empty(t, maker.entries)
+	require.Empty(t, runner.entries)
 }
 
 func TestSilentSiteIsNeitherSourceNorTarget(t *testing.T) {
