@@ -34,6 +34,8 @@ const (
 
 // testGroup runs real nodes on a simulated network and simulated disks.
 type testGroup struct {
+	raisedSiteCount atomic.Int64 // replaces k = 3 if it is higher
+
 	t       *testing.T
 	network *testNetwork
 	members []*testMember
@@ -74,10 +76,12 @@ func runGroupWithRetention(t *testing.T, memberCount, voterCount int, retainedLo
 		for i := range memberCount {
 			name := fmt.Sprintf("manager-%d", i)
 			member := &testMember{group: group, disk: newTestDisk(), config: Config{
-				Self:             Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
-				Directory:        filepath.Join(directory, name),
-				MembershipPath:   filepath.Join(directory, name+".json"),
-				GetPolicy:        func() Policy { return Policy{SiteCount: 3, RepairWindow: testRepairWindow} },
+				Self:           Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
+				Directory:      filepath.Join(directory, name),
+				MembershipPath: filepath.Join(directory, name+".json"),
+				GetPolicy: func() Policy {
+					return Policy{SiteCount: max(3, int(group.raisedSiteCount.Load())), RepairWindow: testRepairWindow}
+				},
 				voterCount:       voterCount,
 				Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 				retainedLogBytes: retainedLogBytes,

@@ -72,8 +72,8 @@ func checkRemoval(members []MemberStatus, name string) error {
 	return nil
 }
 
-// planVoterChange returns the next step toward voterCount working voters at distinct sites. A failed
-// or redundant voter is demoted after its replacement has been promoted, and it remains a standby.
+// planVoterChange returns the next step toward voterCount working voters at distinct sites. All promotions
+// come first, because a demotion waits for k working voters. A failed or redundant voter then becomes a standby.
 //
 // A failed voter without a replacement is demoted too, down to minVoterCount. A restarted voter counts
 // as failed until it has recovered, so a dead one that kept its vote would turn restarts into an outage.
@@ -93,10 +93,8 @@ func planVoterChange(members []MemberStatus, minVoterCount, voterCount int) (mem
 			vacancyCount--
 		}
 	}
-	if replaceable := slices.Concat(failedVoters, redundantVoters); len(replaceable) > vacancyCount {
-		replaceable[0].Voter = false
-		return memberChange{member: replaceable[0]}, true
-	}
+	replaceable := slices.Concat(failedVoters, redundantVoters)
+	hasSurplus := len(replaceable) > vacancyCount
 	for _, member := range members {
 		if vacancyCount == 0 || member.Voter || member.hasFailed || takenSites[member.Site] {
 			continue
@@ -109,9 +107,9 @@ func planVoterChange(members []MemberStatus, minVoterCount, voterCount int) (mem
 		takenSites[member.Site] = true
 		vacancyCount--
 	}
-	if len(failedVoters) > 0 && countVoters(members) > minVoterCount {
-		failedVoters[0].Voter = false
-		return memberChange{member: failedVoters[0]}, true
+	if hasSurplus || (len(failedVoters) > 0 && countVoters(members) > minVoterCount) {
+		replaceable[0].Voter = false
+		return memberChange{member: replaceable[0]}, true
 	}
 	return memberChange{}, false
 }

@@ -122,3 +122,16 @@ func TestMemberBehindOneWayCutIsDemotedAndPromotedAgain(t *testing.T) {
 		})
 	}
 }
+
+// Neither lost voter can be demoted before k voters work, which takes both standbys.
+func TestStandbysReplaceTwoOfKVoters(t *testing.T) {
+	runGroup(t, 7, 5, func(t *testing.T, group *testGroup) {
+		members := group.members
+		group.raisedSiteCount.Store(5)
+		group.isolateMembers(members[:2]...)
+		members[0].cutPower()
+		members[1].cutPower()
+		group.waitForVoters(members[2:]...)
+		require.NoError(t, members[2].getNode().WaitDurable(t.Context(), members[2].commitCommand("upload").Index, 5))
+	})
+}
