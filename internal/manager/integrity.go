@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,18 +43,19 @@ func (m *manager) runDigestComparison(ctx context.Context, config Config) {
 	}
 }
 
-// compareDigests returns an error if another manager's digest differs from own's at the same revision, unless own's
-// is that of as many managers as a majority of the voters. If the other one is, the error is [failstop.ErrDamaged].
+// compareDigests returns an error if a voter's digest differs from own's at the same revision, unless a majority of the
+// voters has own's. If a majority has the other one, the error is [failstop.ErrDamaged]. Standbys are not counted,
+// so a majority of the voters always keeps its logs.
 func compareDigests(own *pb.GetGroupStatusResponse, replies []survey.Reply) (err error) {
-	voters := slices.DeleteFunc(slices.Clone(own.GetMembers()), func(member *pb.RaftMember) bool { return !member.GetVoter() })
+	voters := collectVoterStatuses(own, replies)
 	for _, checkpoint := range own.GetCheckpoints() {
-		holders := listDigestHolders(own, checkpoint, replies)
-		ownCount := len(holders[checkpoint.GetDigest()])
+		holders := listDigestHolders(voters, checkpoint.GetRevision())
 		for digest, names := range holders {
-			if 2*len(names) > len(voters) && len(names) > ownCount {
+			switch {
+			case digest == checkpoint.GetDigest():
+			case 2*len(names) > len(voters):
 				return fmt.Errorf("%w: at revision %d the catalog differs from that of %v", failstop.ErrDamaged, checkpoint.GetRevision(), names)
-			}
-			if digest != checkpoint.GetDigest() && 2*ownCount <= len(voters) {
+			case 2*len(holders[checkpoint.GetDigest()]) <= len(voters):
 				err = fmt.Errorf("at revision %d the catalog differs from that of %v, and neither has a majority", checkpoint.GetRevision(), names)
 			}
 		}
@@ -63,17 +63,30 @@ func compareDigests(own *pb.GetGroupStatusResponse, replies []survey.Reply) (err
 	return err
 }
 
-// listDigestHolders groups the managers that follow own's leader by their digest at the revision of own's checkpoint.
-func listDigestHolders(own *pb.GetGroupStatusResponse, checkpoint *pb.CatalogCheckpoint, replies []survey.Reply) map[uint64][]string {
-	holders := map[uint64][]string{checkpoint.GetDigest(): {own.GetName()}}
+// collectVoterStatuses maps each voter's name to its status, which is nil unless it follows own's leader.
+func collectVoterStatuses(own *pb.GetGroupStatusResponse, replies []survey.Reply) map[string]*pb.GetGroupStatusResponse {
+	statuses, voters := map[string]*pb.GetGroupStatusResponse{}, map[string]*pb.GetGroupStatusResponse{}
 	for _, reply := range replies {
-		status := reply.Status
-		if status.GetName() == own.GetName() || status.GetLeader() == "" || status.GetLeader() != own.GetLeader() {
-			continue
+		if own.GetLeader() != "" && reply.Status.GetLeader() == own.GetLeader() {
+			statuses[reply.Status.GetName()] = reply.Status
 		}
-		for _, other := range status.GetCheckpoints() {
-			if other.GetRevision() == checkpoint.GetRevision() {
-				holders[other.GetDigest()] = append(holders[other.GetDigest()], status.GetName())
+	}
+	statuses[own.GetName()] = own
+	for _, member := range own.GetMembers() {
+		if member.GetVoter() {
+			voters[member.GetName()] = statuses[member.GetName()]
+		}
+	}
+	return voters
+}
+
+// listDigestHolders groups the names in statuses by their digest at revision.
+func listDigestHolders(statuses map[string]*pb.GetGroupStatusResponse, revision uint64) map[uint64][]string {
+	holders := map[uint64][]string{}
+	for name, status := range statuses {
+		for _, checkpoint := range status.GetCheckpoints() {
+			if checkpoint.GetRevision() == revision {
+				holders[checkpoint.GetDigest()] = append(holders[checkpoint.GetDigest()], name)
 			}
 		}
 	}

@@ -12,12 +12,15 @@ import (
 )
 
 func TestOnlyAMajorityDeclaresACatalogDamaged(t *testing.T) {
-	// Five voters, of which the first is the one that compares.
+	// Five voters and four standbys. The first voter is the one that compares.
 	newReplies := func(digests ...uint64) (replies []survey.Reply) {
-		voter := &pb.RaftMember{Voter: true}
+		var members []*pb.RaftMember
+		for index := range 9 {
+			members = append(members, &pb.RaftMember{Name: fmt.Sprint(index), Voter: index < 5})
+		}
 		for index, digest := range digests {
 			replies = append(replies, survey.Reply{Status: &pb.GetGroupStatusResponse{
-				Name: fmt.Sprint(index), Leader: "1", Members: []*pb.RaftMember{voter, voter, voter, voter, voter},
+				Name: fmt.Sprint(index), Leader: "1", Members: members,
 				Checkpoints: []*pb.CatalogCheckpoint{{Revision: 7, Digest: digest}, {Revision: uint64(8 + index), Digest: uint64(index)}},
 			}})
 		}
@@ -30,6 +33,9 @@ func TestOnlyAMajorityDeclaresACatalogDamaged(t *testing.T) {
 	err := compare(newReplies(2, 1, 1, 3))
 	require.ErrorContains(t, err, "neither has a majority")
 	require.NotErrorIs(t, err, failstop.ErrDamaged)
+	require.NoError(t, compare(newReplies(1, 1, 1, 1, 2, 2, 2, 2, 2)), "standbys must not outvote the voters")
+	withStandby := newReplies(1, 1, 1, 1, 1, 2)
+	require.ErrorIs(t, compareDigests(withStandby[5].Status, withStandby), failstop.ErrDamaged)
 
 	rebuiltSeparately := newReplies(2, 1, 1, 1)
 	rebuiltSeparately[0].Status.Leader = "0"

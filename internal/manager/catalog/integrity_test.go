@@ -142,7 +142,10 @@ func TestCheckpointsDifferOnlyIfRowsDo(t *testing.T) {
 		require.NoError(t, fixture.Store.Restore(bytes.NewReader(snapshot)))
 		fixture.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_AdvanceTime{AdvanceTime: &pb.AdvanceTimeCommand{Time: int64(time.Second)}}})
 		require.Len(t, fixture.Store.ListCheckpoints(), 1)
-		return fixture.Store.ListCheckpoints()[0].GetDigest()
+		digest := fixture.Store.ListCheckpoints()[0].GetDigest()
+		require.NoError(t, fixture.Store.Restore(bytes.NewReader(snapshot)))
+		require.Empty(t, fixture.Store.ListCheckpoints(), "a restored copy must not be compared by the digest of the replaced one")
+		return digest
 	}
 	snapshot := newSnapshotWithFile(t, "/file")
 	expected := getCheckpoint(snapshot)

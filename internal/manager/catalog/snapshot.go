@@ -64,5 +64,8 @@ func (s *Store) Restore(source io.Reader) error {
 	if err := rowstore.Restore(s.db, s.options, temporaryDirectory, source, s.stopVerification); err != nil {
 		return fmt.Errorf("restore catalog: %w", err)
 	}
+	s.mutex.Lock()
+	s.checkpoints = nil // they describe the rows that were replaced
+	s.mutex.Unlock()
 	return s.reloadState()
 }
