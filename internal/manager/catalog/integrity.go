@@ -52,8 +52,12 @@ type verification struct {
 func (v *verification) waitForResult(ctx context.Context) error {
 	select {
 	case <-v.done:
-		return v.err
 	case <-ctx.Done():
+	}
+	select {
+	case <-v.done: // also if ctx has ended
+		return v.err
+	default:
 		return fmt.Errorf("verifying this manager's copy: %w", ctx.Err())
 	}
 }
