@@ -135,3 +135,17 @@ func TestStandbysReplaceTwoOfKVoters(t *testing.T) {
 		require.NoError(t, members[2].getNode().WaitDurable(t.Context(), members[2].commitCommand("upload").Index, 5))
 	})
 }
+
+// A group that restarts as a whole does not wait for its standbys, so their copies cannot stand in for a voter's.
+func TestStandbyDoesNotCountTowardKSites(t *testing.T) {
+	runGroup(t, 4, 3, func(t *testing.T, group *testGroup) {
+		leader := group.members[0]
+		group.members[2].syncDelay.Store(int64(testOutage))
+		index := leader.commitCommand("upload").Index
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, leader.getNode().WaitDurable(ctx, index, 3), context.DeadlineExceeded)
+		group.members[2].syncDelay.Store(0)
+		require.NoError(t, leader.getNode().WaitDurable(t.Context(), index, 3))
+	})
+}
