@@ -26,12 +26,14 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/base/budget"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 	"github.com/suvela/depotfs/internal/transfer/upload"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -65,9 +67,11 @@ func New(config Config) (*Client, error) {
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
-	c := &Client{config: config, dialer: config.newManagerDialer(credentials)}
-	c.managers = managerclient.New(c.dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
-	c.depots = config.newDepotLinks(credentials)
+	managers := managerclient.ConvertManagers[managerclient.Manager](config.Managers)
+	router := relaylist.NewRouter(config.CredentialsFile, config.Site, managers)
+	c := &Client{config: config, dialer: config.newDialer(credentials, router, budget.Get().Connections/managerConnectionDivisor)}
+	c.managers = managerclient.New(c.dialer, managers, config.Site, config.Timeout)
+	c.depots = config.newDepotLinks(credentials, router)
 	c.loadHints()
 	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))
 	c.files = managerclient.NewService(c.managers, pbconnect.NewFileServiceClient, observeCalls)

@@ -20,12 +20,8 @@ const (
 	maxProbeBackoff      = 10 * time.Second
 )
 
-func (c Config) newDialer(credentials *identity.Credentials, maxConnections int) transport.Dialer {
-	return transport.Dialer{Credentials: credentials, SourceAddress: c.SourceAddress, Limit: transport.NewConnectionLimit(max(2, maxConnections))}
-}
-
-func (c Config) newManagerDialer(credentials *identity.Credentials) transport.Dialer {
-	return c.newDialer(credentials, budget.Get().Connections/managerConnectionDivisor)
+func (c Config) newDialer(credentials *identity.Credentials, router *transport.Router, maxConnections int) transport.Dialer {
+	return transport.Dialer{Credentials: credentials, Router: router, SourceAddress: c.SourceAddress, Limit: transport.NewConnectionLimit(max(2, maxConnections))}
 }
 
 // depotLinks is a client's connections to depots, and its model of the network between them.
@@ -36,9 +32,9 @@ type depotLinks struct {
 }
 
 // newDepotLinks requires c.Timeout to be set. The caller must call Close.
-func (c Config) newDepotLinks(credentials *identity.Credentials) depotLinks {
+func (c Config) newDepotLinks(credentials *identity.Credentials, router *transport.Router) depotLinks {
 	connectionCount := budget.Get().Connections - budget.Get().Connections/managerConnectionDivisor
-	dialer, affordableStreams := c.newDialer(credentials, connectionCount), max(1, connectionCount/connectionsPerStream)
+	dialer, affordableStreams := c.newDialer(credentials, router, connectionCount), max(1, connectionCount/connectionsPerStream)
 	depots := depotclient.NewMultiplexed(dialer)
 	ctx, stopProbes := context.WithCancel(context.Background())
 	return depotLinks{depots, link.NewNetwork(ctx, link.Config{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/identity"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/download"
 )
 
@@ -117,7 +118,7 @@ func GetExNode(ctx context.Context, config Config, portable *exnode.Portable, lo
 		return GetResult{}, fmt.Errorf(`invalid exNode file: "authority": %w`, err)
 	}
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	depots := config.newDepotLinks(identity.NewAnonymousCredentials(authority))
+	depots := config.newDepotLinks(identity.NewAnonymousCredentials(authority), transport.NewRouter(transport.Routes{}))
 	defer depots.Close()
 	engine := download.NewEngine(download.Config{
 		Depots: depots, Site: config.Site, Timeout: config.Timeout, Network: depots.network,

@@ -26,6 +26,7 @@ func (c *Client) loadHints() {
 	if c.config.CacheDirectory != "" {
 		h.file, h.loaded = hints.Load(c.config.CacheDirectory, string(c.dialer.Credentials.Authority.Raw), string(c.config.Site), c.config.SourceAddress.String())
 		c.managers.RestoreHistory(h.loaded.Managers)
+		c.dialer.Router.SetFirewalled(h.loaded.IsFirewalled)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	maxConnections := min(budget.Get().Connections/warmConnectionDivisor, cmp.Or(c.config.MaxStreams, math.MaxInt))
@@ -38,7 +39,7 @@ func (c *Client) saveHints() {
 	if h.file == nil {
 		return
 	}
-	learned := hints.Hints{Managers: c.managers.GetHistory(), Depots: h.loaded.Depots}
+	learned := hints.Hints{Managers: c.managers.GetHistory(), Depots: h.loaded.Depots, IsFirewalled: c.dialer.Router.IsFirewalled()}
 	if depots, isKnown := h.GetHistory(); isKnown {
 		learned.Depots = depots
 	}

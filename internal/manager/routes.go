@@ -48,7 +48,7 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	mountForUsers(pbconnect.NewMaintenanceServiceHandler(m.maintenance, batched))
 
 	mountFor(identity.RoleDepot)(pbconnect.NewDirectoryServiceHandler(&directory.Service{
-		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, GetMinLease: m.getMinLease, Stopping: stopping,
+		Directory: m.resolver.Directory, ListManagers: m.listManagerAddresses, ListDepots: m.listDepots, GetMinLease: m.getMinLease, Stopping: stopping,
 	}, small))
 	mountFor(identity.RoleDepot)(pbconnect.NewRetirementServiceHandler(m.maintenance, small))
 	mountFor(identity.RoleManager)(pbconnect.NewLeaseServiceHandler(renewal.NewLeaseService(m.leases), small))

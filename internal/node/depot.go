@@ -16,6 +16,7 @@ import (
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
@@ -71,7 +72,20 @@ func (n *runningNode) runDepot(ctx context.Context) error {
 	defer cancel()
 	sender.Go(func() { n.newHeartbeatSender(server, known, revocations).Run(ctx) })
 	sender.Go(func() { logExcess(ctx, server, n.logger) })
+	server.EnableRelay(ctx, func() (*pb.ListNodesResponse, error) { return n.listNodes(ctx) })
 	return server.Serve(ctx, n.listener)
+}
+
+func (n *runningNode) listNodes(ctx context.Context) (*pb.ListNodesResponse, error) {
+	const timeout = 5 * time.Second
+	connection, err := n.connectToManagers()
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return managerclient.NewService(connection.Managers, pbconnect.NewDirectoryServiceClient).ListNodes(ctx, &pb.ListNodesRequest{})
 }
 
 func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revocations *identity.Revocations) directory.Sender {

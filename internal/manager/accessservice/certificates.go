@@ -91,7 +91,11 @@ func (s *Service) issueCertificate(subject identity.Identity, request certificat
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	s.Logger.Info("certificate issued", "role", subject.Role, "name", subject.Name, "site", subject.Site)
-	return &pb.IssuedCertificate{Certificate: certificate.Raw, Managers: s.listEndpoints()}, nil
+	issued := &pb.IssuedCertificate{Certificate: certificate.Raw, Managers: s.listEndpoints()}
+	if !subject.Role.IsNode() {
+		issued.Relays = s.ChooseRelays()
+	}
+	return issued, nil
 }
 
 func decodeCertificateRequest(request *pb.CertificateRequest, isNode bool) (decoded certificateRequest, err error) {

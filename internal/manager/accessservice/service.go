@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/consensus"
@@ -28,6 +29,8 @@ type Service struct {
 	Authority   *identity.Authority
 	Revocations *identity.Revocations
 	Logger      *slog.Logger
+	// ChooseRelays returns a few depots of each site.
+	ChooseRelays func() []*pb.Depot
 }
 
 // Run copies the catalog's revoked names to s.Revocations until ctx ends.
@@ -65,7 +68,23 @@ func (s *Service) CreateToken(ctx context.Context, request *pb.CreateTokenReques
 	if err := s.proposeAsAdmin(ctx, &pb.Command{RequestId: request.GetSecretHash(), Operation: &pb.Command_CreateToken{CreateToken: request}}); err != nil {
 		return nil, err
 	}
-	return &pb.CreateTokenResponse{Managers: s.listEndpoints(), IsNewSite: isNewSite}, nil
+	relays, err := s.grantRelays(request.GetGrant(), time.Duration(request.GetValidityNanos()))
+	return &pb.CreateTokenResponse{Managers: s.listEndpoints(), IsNewSite: isNewSite, Relays: relays}, err
+}
+
+// grantRelays returns nil if grant is for a node, or its site has no depot.
+func (s *Service) grantRelays(grant *pb.Grant, validity time.Duration) (relays *pb.EnrollmentRelays, err error) {
+	var addresses []string
+	for _, depot := range s.ChooseRelays() {
+		if depot.GetSite() == grant.GetSite() {
+			addresses = append(addresses, depot.GetAddress())
+		}
+	}
+	if len(addresses) > 0 && !identity.Role(grant.GetRole()).IsNode() {
+		relays = &pb.EnrollmentRelays{Site: grant.GetSite(), Addresses: addresses}
+		relays.Ticket, err = s.Authority.IssueRelayTicket(exnode.Site(grant.GetSite()), validity)
+	}
+	return relays, err
 }
 
 // ListPrincipals returns every user and node.

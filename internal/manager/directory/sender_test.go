@@ -92,3 +92,7 @@ func TestManagerIsDroppedOnlyWhenAMajorityOmitsIt(t *testing.T) {
 		require.Equal(t, test.expected, mergeManagerLists(current, test.lists), name)
 	}
 }
+
+func (heartbeatFunc) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	return &pb.ListNodesResponse{}, nil
+}

@@ -24,6 +24,8 @@ type Service struct {
 	Directory *Directory
 	// ListManagers returns the address of every manager.
 	ListManagers func() []string
+	// ListDepots returns the depots in the catalog.
+	ListDepots func() []*pb.DepotInfo
 	// GetMinLease returns the lease that an upload needs (T).
 	GetMinLease func() time.Duration
 	// Stopping is closed when the manager stops, which releases the held requests.

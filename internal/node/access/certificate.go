@@ -5,14 +5,17 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/clock"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 )
 
 // Membership is what a principal needs in order to connect to its cluster.
@@ -21,6 +24,7 @@ type Membership struct {
 	Bundle      []byte
 	Credentials *identity.Credentials
 	Managers    []managerclient.Manager
+	Relays      relaylist.List
 	// AuthorityBundle is the certificate authority, private key included. Only a new manager receives it.
 	AuthorityBundle []byte
 }
@@ -41,6 +45,9 @@ type Enrollment struct {
 func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	token := enrollment.Token
 	dialer := transport.Dialer{Credentials: identity.NewAnonymousCredentials(token.authority), SourceAddress: enrollment.SourceAddress}
+	if !slices.ContainsFunc(enrollment.ExpectedRoles, identity.Role.IsNode) {
+		dialer.Router = token.newRouter()
+	}
 	managers := managerclient.New(dialer, decodeManagers(token.managers), "", enrollment.Timeout)
 	defer managers.Close()
 	service := managerclient.NewService(managers, pbconnect.NewEnrollmentServiceClient)
@@ -91,7 +98,11 @@ func obtainCertificate(authority *x509.Certificate, address string, sendRequest 
 	if err != nil {
 		return Membership{}, fmt.Errorf("parse issued certificate: %w", err)
 	}
-	membership := Membership{Managers: decodeManagers(response.GetManagers()), AuthorityBundle: response.GetAuthorityBundle()}
+	membership := Membership{Managers: decodeManagers(response.GetManagers()), AuthorityBundle: response.GetAuthorityBundle(), Relays: relaylist.List{}}
+	for _, relay := range response.GetRelays() {
+		site := exnode.Site(relay.GetSite())
+		membership.Relays[site] = append(membership.Relays[site], relay.GetAddress())
+	}
 	if membership.Bundle, err = identity.EncodeBundle(key, certificate, authority); err != nil {
 		return Membership{}, err
 	}

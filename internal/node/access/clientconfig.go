@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 )
 
 // SaveClientConfig writes a client configuration to path, and its credentials beside it.
@@ -30,7 +32,7 @@ func (m Membership) SaveClientConfig(path string) error {
 		return err
 	}
 	credentialsPath := strings.TrimSuffix(path, ".json") + ".pem"
-	if err := atomicfile.WritePrivate(credentialsPath, m.Bundle); err != nil {
+	if err := errors.Join(atomicfile.WritePrivate(credentialsPath, m.Bundle), m.Relays.Save(credentialsPath)); err != nil {
 		return err
 	}
 	return client.Config{Managers: managerclient.ConvertManagers[client.Manager](m.Managers), CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
@@ -57,7 +59,7 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 		return nil, err
 	}
 	stored.Managers = managerclient.ConvertManagers[client.Manager](membership.Managers)
-	return membership.Credentials, errors.Join(atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), stored.Save(path))
+	return membership.Credentials, errors.Join(atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), stored.Save(path), membership.Relays.Save(config.CredentialsFile))
 }
 
 // IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager
@@ -88,7 +90,11 @@ func Connect(config client.Config) (*Connection, error) {
 		return nil, err
 	}
 	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
-	c.Managers = managerclient.New(c.Dialer, managerclient.ConvertManagers[managerclient.Manager](config.Managers), config.Site, config.Timeout)
+	managers := managerclient.ConvertManagers[managerclient.Manager](config.Managers)
+	if !credentials.Identity.Role.IsNode() {
+		c.Dialer.Router = relaylist.NewRouter(config.CredentialsFile, cmp.Or(config.Site, credentials.Identity.Site), managers)
+	}
+	c.Managers = managerclient.New(c.Dialer, managers, config.Site, config.Timeout)
 	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)
 	return c, nil
 }

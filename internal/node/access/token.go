@@ -16,7 +16,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 )
 
 const (
@@ -33,6 +35,7 @@ type Token struct {
 	secret    []byte
 	authority *x509.Certificate
 	managers  []*pb.ManagerEndpoint
+	relays    *pb.EnrollmentRelays
 
 	// IsNewSite, which is not encoded, means that the token is the first at its site.
 	IsNewSite bool
@@ -46,12 +49,12 @@ func (c *Connection) CreateToken(ctx context.Context, grant *pb.Grant, validity 
 	if err != nil {
 		return Token{}, err
 	}
-	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers(), IsNewSite: response.GetIsNewSite()}, nil
+	return Token{secret: secret, authority: c.Dialer.Credentials.Authority, managers: response.GetManagers(), relays: response.GetRelays(), IsNewSite: response.GetIsNewSite()}, nil
 }
 
 // Encode returns the token as one line of text, which contains its secret.
 func (t Token) Encode() (string, error) {
-	encoded, err := proto.Marshal(&pb.JoinToken{Secret: t.secret, Authority: t.authority.Raw, Managers: t.managers})
+	encoded, err := proto.Marshal(&pb.JoinToken{Secret: t.secret, Authority: t.authority.Raw, Managers: t.managers, Relays: t.relays})
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(encoded), err
 }
 
@@ -67,7 +70,14 @@ func ParseToken(text string) (Token, error) {
 	if err != nil || len(message.GetSecret()) != secretSize || len(message.GetManagers()) == 0 {
 		return Token{}, errMalformedToken
 	}
-	return Token{secret: message.GetSecret(), authority: authority, managers: message.GetManagers()}, nil
+	return Token{secret: message.GetSecret(), authority: authority, managers: message.GetManagers(), relays: message.GetRelays()}, nil
+}
+
+func (t Token) newRouter() *transport.Router {
+	return transport.NewRouter(transport.Routes{
+		ListRelays: t.relays.GetAddresses, RelayTicket: t.relays.GetTicket(),
+		RemoteManagers: relaylist.ListRemoteManagers(decodeManagers(t.managers), exnode.Site(t.relays.GetSite())),
+	})
 }
 
 func decodeManagers(endpoints []*pb.ManagerEndpoint) []managerclient.Manager {

@@ -17,6 +17,7 @@ import (
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/relaylist"
 )
 
 // Up creates the cluster in options.Directory if there is none, starts every node, and returns when
@@ -187,6 +188,13 @@ func (c *Cluster) writeClientConfigs(sites []Site) error {
 	adminPath := GetAdminConfigPath(c.Directory())
 	config, err := client.LoadConfig(adminPath)
 	if err != nil {
+		return err
+	}
+	relays := relaylist.List{}
+	for _, depot := range c.Depots() {
+		relays[depot.Site] = append(relays[depot.Site], depot.Address)
+	}
+	if err := relays.Save(config.CredentialsFile); err != nil {
 		return err
 	}
 	config.AutoUpdate = false

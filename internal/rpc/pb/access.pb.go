@@ -79,6 +79,7 @@ type JoinToken struct {
 	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
 	Authority     []byte                 `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"` // the DER certificate that managers are verified against
 	Managers      []*ManagerEndpoint     `protobuf:"bytes,3,rep,name=managers,proto3" json:"managers,omitempty"`
+	Relays        *EnrollmentRelays      `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +135,74 @@ func (x *JoinToken) GetManagers() []*ManagerEndpoint {
 	return nil
 }
 
+func (x *JoinToken) GetRelays() *EnrollmentRelays {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// EnrollmentRelays lets a user log in on a host that reaches only the depots of its site.
+type EnrollmentRelays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ticket        string                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollmentRelays) Reset() {
+	*x = EnrollmentRelays{}
+	mi := &file_depotfs_v1_access_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollmentRelays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollmentRelays) ProtoMessage() {}
+
+func (x *EnrollmentRelays) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_access_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollmentRelays.ProtoReflect.Descriptor instead.
+func (*EnrollmentRelays) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EnrollmentRelays) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *EnrollmentRelays) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *EnrollmentRelays) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
 // Grant is what a token entitles its holder to.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +216,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[2]
+	mi := &file_depotfs_v1_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +228,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[2]
+	mi := &file_depotfs_v1_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +241,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetRole() string {
@@ -213,7 +282,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[3]
+	mi := &file_depotfs_v1_access_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +294,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[3]
+	mi := &file_depotfs_v1_access_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +307,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{3}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CertificateRequest) GetPublicKey() []byte {
@@ -260,13 +329,14 @@ type IssuedCertificate struct {
 	Certificate     []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"` // DER
 	Managers        []*ManagerEndpoint     `protobuf:"bytes,2,rep,name=managers,proto3" json:"managers,omitempty"`
 	AuthorityBundle []byte                 `protobuf:"bytes,3,opt,name=authority_bundle,json=authorityBundle,proto3" json:"authority_bundle,omitempty"` // for a new manager: the authority's certificate and key, as PEM
+	Relays          []*Depot               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`                                          // for a user: a few depots of each site, without their IDs
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IssuedCertificate) Reset() {
 	*x = IssuedCertificate{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[4]
+	mi := &file_depotfs_v1_access_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +348,7 @@ func (x *IssuedCertificate) String() string {
 func (*IssuedCertificate) ProtoMessage() {}
 
 func (x *IssuedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[4]
+	mi := &file_depotfs_v1_access_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +361,7 @@ func (x *IssuedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedCertificate.ProtoReflect.Descriptor instead.
 func (*IssuedCertificate) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{4}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IssuedCertificate) GetCertificate() []byte {
@@ -315,6 +385,13 @@ func (x *IssuedCertificate) GetAuthorityBundle() []byte {
 	return nil
 }
 
+func (x *IssuedCertificate) GetRelays() []*Depot {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 type EnrollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -328,7 +405,7 @@ type EnrollRequest struct {
 
 func (x *EnrollRequest) Reset() {
 	*x = EnrollRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[5]
+	mi := &file_depotfs_v1_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +417,7 @@ func (x *EnrollRequest) String() string {
 func (*EnrollRequest) ProtoMessage() {}
 
 func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[5]
+	mi := &file_depotfs_v1_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +430,7 @@ func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
 func (*EnrollRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{5}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EnrollRequest) GetSecret() []byte {
@@ -402,7 +479,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[6]
+	mi := &file_depotfs_v1_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +491,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[6]
+	mi := &file_depotfs_v1_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +504,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{6}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateTokenRequest) GetSecretHash() []byte {
@@ -455,13 +532,14 @@ type CreateTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Managers      []*ManagerEndpoint     `protobuf:"bytes,1,rep,name=managers,proto3" json:"managers,omitempty"`
 	IsNewSite     bool                   `protobuf:"varint,2,opt,name=is_new_site,json=isNewSite,proto3" json:"is_new_site,omitempty"` // no node or user has joined at the token's site
+	Relays        *EnrollmentRelays      `protobuf:"bytes,3,opt,name=relays,proto3" json:"relays,omitempty"`                           // unset for a node, and at a site without depots
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[7]
+	mi := &file_depotfs_v1_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +551,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[7]
+	mi := &file_depotfs_v1_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +564,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{7}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTokenResponse) GetManagers() []*ManagerEndpoint {
@@ -501,6 +579,13 @@ func (x *CreateTokenResponse) GetIsNewSite() bool {
 		return x.IsNewSite
 	}
 	return false
+}
+
+func (x *CreateTokenResponse) GetRelays() *EnrollmentRelays {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 type Principal struct {
@@ -519,7 +604,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[8]
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +616,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[8]
+	mi := &file_depotfs_v1_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +629,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{8}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Principal) GetName() string {
@@ -616,7 +701,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +713,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[9]
+	mi := &file_depotfs_v1_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +726,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{9}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Device) GetName() string {
@@ -680,7 +765,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +777,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[10]
+	mi := &file_depotfs_v1_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +790,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{10}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
 }
 
 type ListPrincipalsResponse struct {
@@ -717,7 +802,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +814,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[11]
+	mi := &file_depotfs_v1_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +827,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPrincipalsResponse) GetEntries() []*ListPrincipalsResponse_Entry {
@@ -763,7 +848,7 @@ type RevokePrincipalRequest struct {
 
 func (x *RevokePrincipalRequest) Reset() {
 	*x = RevokePrincipalRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +860,7 @@ func (x *RevokePrincipalRequest) String() string {
 func (*RevokePrincipalRequest) ProtoMessage() {}
 
 func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[12]
+	mi := &file_depotfs_v1_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +873,7 @@ func (x *RevokePrincipalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalRequest.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokePrincipalRequest) GetName() string {
@@ -820,7 +905,7 @@ type RevokePrincipalResponse struct {
 
 func (x *RevokePrincipalResponse) Reset() {
 	*x = RevokePrincipalResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +917,7 @@ func (x *RevokePrincipalResponse) String() string {
 func (*RevokePrincipalResponse) ProtoMessage() {}
 
 func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[13]
+	mi := &file_depotfs_v1_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +930,7 @@ func (x *RevokePrincipalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePrincipalResponse.ProtoReflect.Descriptor instead.
 func (*RevokePrincipalResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{13}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
 }
 
 type SetQuotaRequest struct {
@@ -859,7 +944,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +956,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[14]
+	mi := &file_depotfs_v1_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +969,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{14}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetQuotaRequest) GetRequestId() []byte {
@@ -916,7 +1001,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1013,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[15]
+	mi := &file_depotfs_v1_access_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1026,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{15}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
 }
 
 // ChangeUserGroupRequest adds all the users to a group, or removes them all. A group exists while it has a member.
@@ -957,7 +1042,7 @@ type ChangeUserGroupRequest struct {
 
 func (x *ChangeUserGroupRequest) Reset() {
 	*x = ChangeUserGroupRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1054,7 @@ func (x *ChangeUserGroupRequest) String() string {
 func (*ChangeUserGroupRequest) ProtoMessage() {}
 
 func (x *ChangeUserGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[16]
+	mi := &file_depotfs_v1_access_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1067,7 @@ func (x *ChangeUserGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeUserGroupRequest.ProtoReflect.Descriptor instead.
 func (*ChangeUserGroupRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{16}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeUserGroupRequest) GetRequestId() []byte {
@@ -1021,7 +1106,7 @@ type ChangeUserGroupResponse struct {
 
 func (x *ChangeUserGroupResponse) Reset() {
 	*x = ChangeUserGroupResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1118,7 @@ func (x *ChangeUserGroupResponse) String() string {
 func (*ChangeUserGroupResponse) ProtoMessage() {}
 
 func (x *ChangeUserGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[17]
+	mi := &file_depotfs_v1_access_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1131,7 @@ func (x *ChangeUserGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeUserGroupResponse.ProtoReflect.Descriptor instead.
 func (*ChangeUserGroupResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{17}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
 }
 
 type ListUserGroupsRequest struct {
@@ -1057,7 +1142,7 @@ type ListUserGroupsRequest struct {
 
 func (x *ListUserGroupsRequest) Reset() {
 	*x = ListUserGroupsRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1154,7 @@ func (x *ListUserGroupsRequest) String() string {
 func (*ListUserGroupsRequest) ProtoMessage() {}
 
 func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[18]
+	mi := &file_depotfs_v1_access_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1167,7 @@ func (x *ListUserGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{18}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
 }
 
 type ListUserGroupsResponse struct {
@@ -1094,7 +1179,7 @@ type ListUserGroupsResponse struct {
 
 func (x *ListUserGroupsResponse) Reset() {
 	*x = ListUserGroupsResponse{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1191,7 @@ func (x *ListUserGroupsResponse) String() string {
 func (*ListUserGroupsResponse) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[19]
+	mi := &file_depotfs_v1_access_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1204,7 @@ func (x *ListUserGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListUserGroupsResponse) GetGroups() []*ListUserGroupsResponse_Group {
@@ -1137,7 +1222,7 @@ type GetCallerRequest struct {
 
 func (x *GetCallerRequest) Reset() {
 	*x = GetCallerRequest{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1234,7 @@ func (x *GetCallerRequest) String() string {
 func (*GetCallerRequest) ProtoMessage() {}
 
 func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[20]
+	mi := &file_depotfs_v1_access_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1247,7 @@ func (x *GetCallerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCallerRequest.ProtoReflect.Descriptor instead.
 func (*GetCallerRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
 }
 
 // TokenRecord is the catalog's record of a token.
@@ -1178,7 +1263,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1275,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[21]
+	mi := &file_depotfs_v1_access_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1288,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{21}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenRecord) GetGrant() *Grant {
@@ -1247,7 +1332,7 @@ type EnrollCommand struct {
 
 func (x *EnrollCommand) Reset() {
 	*x = EnrollCommand{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1344,7 @@ func (x *EnrollCommand) String() string {
 func (*EnrollCommand) ProtoMessage() {}
 
 func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[22]
+	mi := &file_depotfs_v1_access_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1357,7 @@ func (x *EnrollCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollCommand.ProtoReflect.Descriptor instead.
 func (*EnrollCommand) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{22}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EnrollCommand) GetSecretHash() []byte {
@@ -1313,7 +1398,7 @@ type ListPrincipalsResponse_Entry struct {
 
 func (x *ListPrincipalsResponse_Entry) Reset() {
 	*x = ListPrincipalsResponse_Entry{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1410,7 @@ func (x *ListPrincipalsResponse_Entry) String() string {
 func (*ListPrincipalsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[23]
+	mi := &file_depotfs_v1_access_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1423,7 @@ func (x *ListPrincipalsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{11, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ListPrincipalsResponse_Entry) GetPrincipal() *Principal {
@@ -1365,7 +1450,7 @@ type ListUserGroupsResponse_Group struct {
 
 func (x *ListUserGroupsResponse_Group) Reset() {
 	*x = ListUserGroupsResponse_Group{}
-	mi := &file_depotfs_v1_access_proto_msgTypes[24]
+	mi := &file_depotfs_v1_access_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1462,7 @@ func (x *ListUserGroupsResponse_Group) String() string {
 func (*ListUserGroupsResponse_Group) ProtoMessage() {}
 
 func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_access_proto_msgTypes[24]
+	mi := &file_depotfs_v1_access_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1475,7 @@ func (x *ListUserGroupsResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserGroupsResponse_Group.ProtoReflect.Descriptor instead.
 func (*ListUserGroupsResponse_Group) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{19, 0}
+	return file_depotfs_v1_access_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ListUserGroupsResponse_Group) GetName() string {
@@ -1412,14 +1497,19 @@ var File_depotfs_v1_access_proto protoreflect.FileDescriptor
 const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\n" +
 	"\x17depotfs/v1/access.proto\x12\n" +
-	"depotfs.v1\"?\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"?\n" +
 	"\x0fManagerEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"z\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"\xb0\x01\n" +
 	"\tJoinToken\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x127\n" +
-	"\bmanagers\x18\x03 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\"`\n" +
+	"\bmanagers\x18\x03 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x124\n" +
+	"\x06relays\x18\x04 \x01(\v2\x1c.depotfs.v1.EnrollmentRelaysR\x06relays\"\\\n" +
+	"\x10EnrollmentRelays\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"`\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1428,11 +1518,12 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x99\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc4\x01\n" +
 	"\x11IssuedCertificate\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x127\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12)\n" +
-	"\x10authority_bundle\x18\x03 \x01(\fR\x0fauthorityBundle\"\xc3\x01\n" +
+	"\x10authority_bundle\x18\x03 \x01(\fR\x0fauthorityBundle\x12)\n" +
+	"\x06relays\x18\x04 \x03(\v2\x11.depotfs.v1.DepotR\x06relays\"\xc3\x01\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12%\n" +
 	"\x0eexpected_roles\x18\x02 \x03(\tR\rexpectedRoles\x12\x12\n" +
@@ -1444,10 +1535,11 @@ const file_depotfs_v1_access_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.depotfs.v1.GrantR\x05grant\x12%\n" +
-	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"n\n" +
+	"\x0evalidity_nanos\x18\x03 \x01(\x03R\rvalidityNanos\"\xa4\x01\n" +
 	"\x13CreateTokenResponse\x127\n" +
 	"\bmanagers\x18\x01 \x03(\v2\x1b.depotfs.v1.ManagerEndpointR\bmanagers\x12\x1e\n" +
-	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\"\xe4\x01\n" +
+	"\vis_new_site\x18\x02 \x01(\bR\tisNewSite\x124\n" +
+	"\x06relays\x18\x03 \x01(\v2\x1c.depotfs.v1.EnrollmentRelaysR\x06relays\"\xe4\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1531,68 +1623,73 @@ func file_depotfs_v1_access_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_access_proto_rawDescData
 }
 
-var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_depotfs_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_depotfs_v1_access_proto_goTypes = []any{
 	(*ManagerEndpoint)(nil),              // 0: depotfs.v1.ManagerEndpoint
 	(*JoinToken)(nil),                    // 1: depotfs.v1.JoinToken
-	(*Grant)(nil),                        // 2: depotfs.v1.Grant
-	(*CertificateRequest)(nil),           // 3: depotfs.v1.CertificateRequest
-	(*IssuedCertificate)(nil),            // 4: depotfs.v1.IssuedCertificate
-	(*EnrollRequest)(nil),                // 5: depotfs.v1.EnrollRequest
-	(*CreateTokenRequest)(nil),           // 6: depotfs.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),          // 7: depotfs.v1.CreateTokenResponse
-	(*Principal)(nil),                    // 8: depotfs.v1.Principal
-	(*Device)(nil),                       // 9: depotfs.v1.Device
-	(*ListPrincipalsRequest)(nil),        // 10: depotfs.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil),       // 11: depotfs.v1.ListPrincipalsResponse
-	(*RevokePrincipalRequest)(nil),       // 12: depotfs.v1.RevokePrincipalRequest
-	(*RevokePrincipalResponse)(nil),      // 13: depotfs.v1.RevokePrincipalResponse
-	(*SetQuotaRequest)(nil),              // 14: depotfs.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),             // 15: depotfs.v1.SetQuotaResponse
-	(*ChangeUserGroupRequest)(nil),       // 16: depotfs.v1.ChangeUserGroupRequest
-	(*ChangeUserGroupResponse)(nil),      // 17: depotfs.v1.ChangeUserGroupResponse
-	(*ListUserGroupsRequest)(nil),        // 18: depotfs.v1.ListUserGroupsRequest
-	(*ListUserGroupsResponse)(nil),       // 19: depotfs.v1.ListUserGroupsResponse
-	(*GetCallerRequest)(nil),             // 20: depotfs.v1.GetCallerRequest
-	(*TokenRecord)(nil),                  // 21: depotfs.v1.TokenRecord
-	(*EnrollCommand)(nil),                // 22: depotfs.v1.EnrollCommand
-	(*ListPrincipalsResponse_Entry)(nil), // 23: depotfs.v1.ListPrincipalsResponse.Entry
-	(*ListUserGroupsResponse_Group)(nil), // 24: depotfs.v1.ListUserGroupsResponse.Group
+	(*EnrollmentRelays)(nil),             // 2: depotfs.v1.EnrollmentRelays
+	(*Grant)(nil),                        // 3: depotfs.v1.Grant
+	(*CertificateRequest)(nil),           // 4: depotfs.v1.CertificateRequest
+	(*IssuedCertificate)(nil),            // 5: depotfs.v1.IssuedCertificate
+	(*EnrollRequest)(nil),                // 6: depotfs.v1.EnrollRequest
+	(*CreateTokenRequest)(nil),           // 7: depotfs.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),          // 8: depotfs.v1.CreateTokenResponse
+	(*Principal)(nil),                    // 9: depotfs.v1.Principal
+	(*Device)(nil),                       // 10: depotfs.v1.Device
+	(*ListPrincipalsRequest)(nil),        // 11: depotfs.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil),       // 12: depotfs.v1.ListPrincipalsResponse
+	(*RevokePrincipalRequest)(nil),       // 13: depotfs.v1.RevokePrincipalRequest
+	(*RevokePrincipalResponse)(nil),      // 14: depotfs.v1.RevokePrincipalResponse
+	(*SetQuotaRequest)(nil),              // 15: depotfs.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),             // 16: depotfs.v1.SetQuotaResponse
+	(*ChangeUserGroupRequest)(nil),       // 17: depotfs.v1.ChangeUserGroupRequest
+	(*ChangeUserGroupResponse)(nil),      // 18: depotfs.v1.ChangeUserGroupResponse
+	(*ListUserGroupsRequest)(nil),        // 19: depotfs.v1.ListUserGroupsRequest
+	(*ListUserGroupsResponse)(nil),       // 20: depotfs.v1.ListUserGroupsResponse
+	(*GetCallerRequest)(nil),             // 21: depotfs.v1.GetCallerRequest
+	(*TokenRecord)(nil),                  // 22: depotfs.v1.TokenRecord
+	(*EnrollCommand)(nil),                // 23: depotfs.v1.EnrollCommand
+	(*ListPrincipalsResponse_Entry)(nil), // 24: depotfs.v1.ListPrincipalsResponse.Entry
+	(*ListUserGroupsResponse_Group)(nil), // 25: depotfs.v1.ListUserGroupsResponse.Group
+	(*Depot)(nil),                        // 26: depotfs.v1.Depot
 }
 var file_depotfs_v1_access_proto_depIdxs = []int32{
 	0,  // 0: depotfs.v1.JoinToken.managers:type_name -> depotfs.v1.ManagerEndpoint
-	0,  // 1: depotfs.v1.IssuedCertificate.managers:type_name -> depotfs.v1.ManagerEndpoint
-	3,  // 2: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
-	2,  // 3: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
-	0,  // 4: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
-	9,  // 5: depotfs.v1.Principal.devices:type_name -> depotfs.v1.Device
-	23, // 6: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
-	24, // 7: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
-	2,  // 8: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
-	8,  // 9: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
-	5,  // 10: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
-	3,  // 11: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
-	6,  // 12: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
-	10, // 13: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
-	12, // 14: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
-	14, // 15: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
-	16, // 16: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
-	18, // 17: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
-	20, // 18: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
-	4,  // 19: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
-	4,  // 20: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
-	7,  // 21: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
-	11, // 22: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
-	13, // 23: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
-	15, // 24: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
-	17, // 25: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
-	19, // 26: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
-	23, // 27: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 1: depotfs.v1.JoinToken.relays:type_name -> depotfs.v1.EnrollmentRelays
+	0,  // 2: depotfs.v1.IssuedCertificate.managers:type_name -> depotfs.v1.ManagerEndpoint
+	26, // 3: depotfs.v1.IssuedCertificate.relays:type_name -> depotfs.v1.Depot
+	4,  // 4: depotfs.v1.EnrollRequest.certificate:type_name -> depotfs.v1.CertificateRequest
+	3,  // 5: depotfs.v1.CreateTokenRequest.grant:type_name -> depotfs.v1.Grant
+	0,  // 6: depotfs.v1.CreateTokenResponse.managers:type_name -> depotfs.v1.ManagerEndpoint
+	2,  // 7: depotfs.v1.CreateTokenResponse.relays:type_name -> depotfs.v1.EnrollmentRelays
+	10, // 8: depotfs.v1.Principal.devices:type_name -> depotfs.v1.Device
+	24, // 9: depotfs.v1.ListPrincipalsResponse.entries:type_name -> depotfs.v1.ListPrincipalsResponse.Entry
+	25, // 10: depotfs.v1.ListUserGroupsResponse.groups:type_name -> depotfs.v1.ListUserGroupsResponse.Group
+	3,  // 11: depotfs.v1.TokenRecord.grant:type_name -> depotfs.v1.Grant
+	9,  // 12: depotfs.v1.ListPrincipalsResponse.Entry.principal:type_name -> depotfs.v1.Principal
+	6,  // 13: depotfs.v1.EnrollmentService.Enroll:input_type -> depotfs.v1.EnrollRequest
+	4,  // 14: depotfs.v1.AccessService.RenewCertificate:input_type -> depotfs.v1.CertificateRequest
+	7,  // 15: depotfs.v1.AccessService.CreateToken:input_type -> depotfs.v1.CreateTokenRequest
+	11, // 16: depotfs.v1.AccessService.ListPrincipals:input_type -> depotfs.v1.ListPrincipalsRequest
+	13, // 17: depotfs.v1.AccessService.RevokePrincipal:input_type -> depotfs.v1.RevokePrincipalRequest
+	15, // 18: depotfs.v1.AccessService.SetQuota:input_type -> depotfs.v1.SetQuotaRequest
+	17, // 19: depotfs.v1.AccessService.ChangeUserGroup:input_type -> depotfs.v1.ChangeUserGroupRequest
+	19, // 20: depotfs.v1.AccessService.ListUserGroups:input_type -> depotfs.v1.ListUserGroupsRequest
+	21, // 21: depotfs.v1.AccessService.GetCaller:input_type -> depotfs.v1.GetCallerRequest
+	5,  // 22: depotfs.v1.EnrollmentService.Enroll:output_type -> depotfs.v1.IssuedCertificate
+	5,  // 23: depotfs.v1.AccessService.RenewCertificate:output_type -> depotfs.v1.IssuedCertificate
+	8,  // 24: depotfs.v1.AccessService.CreateToken:output_type -> depotfs.v1.CreateTokenResponse
+	12, // 25: depotfs.v1.AccessService.ListPrincipals:output_type -> depotfs.v1.ListPrincipalsResponse
+	14, // 26: depotfs.v1.AccessService.RevokePrincipal:output_type -> depotfs.v1.RevokePrincipalResponse
+	16, // 27: depotfs.v1.AccessService.SetQuota:output_type -> depotfs.v1.SetQuotaResponse
+	18, // 28: depotfs.v1.AccessService.ChangeUserGroup:output_type -> depotfs.v1.ChangeUserGroupResponse
+	20, // 29: depotfs.v1.AccessService.ListUserGroups:output_type -> depotfs.v1.ListUserGroupsResponse
+	24, // 30: depotfs.v1.AccessService.GetCaller:output_type -> depotfs.v1.ListPrincipalsResponse.Entry
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_access_proto_init() }
@@ -1600,13 +1697,14 @@ func file_depotfs_v1_access_proto_init() {
 	if File_depotfs_v1_access_proto != nil {
 		return
 	}
+	file_depotfs_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_access_proto_rawDesc), len(file_depotfs_v1_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

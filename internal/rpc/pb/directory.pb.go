@@ -21,6 +21,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ListNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesRequest) Reset() {
+	*x = ListNodesRequest{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesRequest) ProtoMessage() {}
+
+func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
+func (*ListNodesRequest) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
+type ListNodesResponse struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Nodes         []*ListNodesResponse_Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesResponse) Reset() {
+	*x = ListNodesResponse{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesResponse) ProtoMessage() {}
+
+func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
+func (*ListNodesResponse) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // HeartbeatRequest has no site: that comes from the depot's certificate.
 type HeartbeatRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -47,7 +127,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -59,7 +139,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[0]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -72,7 +152,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HeartbeatRequest) GetDepotSecret() []byte {
@@ -197,7 +277,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +289,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[1]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +302,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HeartbeatResponse) GetCluster() *ClusterInfo {
@@ -251,7 +331,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +343,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_depotfs_v1_directory_proto_msgTypes[2]
+	mi := &file_depotfs_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +356,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterInfo) GetDigest() []byte {
@@ -300,12 +380,71 @@ func (x *ClusterInfo) GetRevokedNames() []string {
 	return nil
 }
 
+type ListNodesResponse_Node struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	IsManager     bool                   `protobuf:"varint,2,opt,name=is_manager,json=isManager,proto3" json:"is_manager,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesResponse_Node) Reset() {
+	*x = ListNodesResponse_Node{}
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesResponse_Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesResponse_Node) ProtoMessage() {}
+
+func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
+	mi := &file_depotfs_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
+func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
+	return file_depotfs_v1_directory_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ListNodesResponse_Node) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ListNodesResponse_Node) GetIsManager() bool {
+	if x != nil {
+		return x.IsManager
+	}
+	return false
+}
+
 var File_depotfs_v1_directory_proto protoreflect.FileDescriptor
 
 const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1adepotfs/v1/directory.proto\x12\n" +
-	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\xe8\x04\n" +
+	"depotfs.v1\x1a\x16depotfs/v1/types.proto\"\x12\n" +
+	"\x10ListNodesRequest\"\x8e\x01\n" +
+	"\x11ListNodesResponse\x128\n" +
+	"\x05nodes\x18\x01 \x03(\v2\".depotfs.v1.ListNodesResponse.NodeR\x05nodes\x1a?\n" +
+	"\x04Node\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\xe8\x04\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -332,9 +471,10 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\vClusterInfo\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12+\n" +
 	"\x11manager_addresses\x18\x02 \x03(\tR\x10managerAddresses\x12#\n" +
-	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames2\\\n" +
+	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames2\xa6\x01\n" +
 	"\x10DirectoryService\x12H\n" +
-	"\tHeartbeat\x12\x1c.depotfs.v1.HeartbeatRequest\x1a\x1d.depotfs.v1.HeartbeatResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
+	"\tHeartbeat\x12\x1c.depotfs.v1.HeartbeatRequest\x1a\x1d.depotfs.v1.HeartbeatResponse\x12H\n" +
+	"\tListNodes\x12\x1c.depotfs.v1.ListNodesRequest\x1a\x1d.depotfs.v1.ListNodesResponseB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_depotfs_v1_directory_proto_rawDescOnce sync.Once
@@ -348,23 +488,29 @@ func file_depotfs_v1_directory_proto_rawDescGZIP() []byte {
 	return file_depotfs_v1_directory_proto_rawDescData
 }
 
-var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_depotfs_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_depotfs_v1_directory_proto_goTypes = []any{
-	(*HeartbeatRequest)(nil),  // 0: depotfs.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil), // 1: depotfs.v1.HeartbeatResponse
-	(*ClusterInfo)(nil),       // 2: depotfs.v1.ClusterInfo
-	(*CacheStatus)(nil),       // 3: depotfs.v1.CacheStatus
+	(*ListNodesRequest)(nil),       // 0: depotfs.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 1: depotfs.v1.ListNodesResponse
+	(*HeartbeatRequest)(nil),       // 2: depotfs.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),      // 3: depotfs.v1.HeartbeatResponse
+	(*ClusterInfo)(nil),            // 4: depotfs.v1.ClusterInfo
+	(*ListNodesResponse_Node)(nil), // 5: depotfs.v1.ListNodesResponse.Node
+	(*CacheStatus)(nil),            // 6: depotfs.v1.CacheStatus
 }
 var file_depotfs_v1_directory_proto_depIdxs = []int32{
-	3, // 0: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
-	2, // 1: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
-	0, // 2: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
-	1, // 3: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: depotfs.v1.ListNodesResponse.nodes:type_name -> depotfs.v1.ListNodesResponse.Node
+	6, // 1: depotfs.v1.HeartbeatRequest.cache:type_name -> depotfs.v1.CacheStatus
+	4, // 2: depotfs.v1.HeartbeatResponse.cluster:type_name -> depotfs.v1.ClusterInfo
+	2, // 3: depotfs.v1.DirectoryService.Heartbeat:input_type -> depotfs.v1.HeartbeatRequest
+	0, // 4: depotfs.v1.DirectoryService.ListNodes:input_type -> depotfs.v1.ListNodesRequest
+	3, // 5: depotfs.v1.DirectoryService.Heartbeat:output_type -> depotfs.v1.HeartbeatResponse
+	1, // 6: depotfs.v1.DirectoryService.ListNodes:output_type -> depotfs.v1.ListNodesResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_depotfs_v1_directory_proto_init() }
@@ -379,7 +525,7 @@ func file_depotfs_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_depotfs_v1_directory_proto_rawDesc), len(file_depotfs_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

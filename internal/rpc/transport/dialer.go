@@ -35,6 +35,8 @@ type Dialer struct {
 	SourceAddress netip.Addr
 	// Limit, if set, bounds the connections.
 	Limit *ConnectionLimit
+	// Router, if set, adds a proxy and relays. Nodes have none.
+	Router *Router
 	// HidesPaths makes InspectPath report every path as unknown. Tests set it to compress over loopback.
 	HidesPaths bool
 
@@ -44,15 +46,9 @@ type Dialer struct {
 // NewTransport returns an HTTP/1.1 transport, with a connection pool of its
 // own, that connects only to this cluster's nodes of the given role.
 func (d Dialer) NewTransport(serverRole identity.Role) *http.Transport {
-	config := newTLSConfig()
-	config.RootCAs = newCertificatePool(d.Credentials)
-	config.ServerName = serverRole.ServerName()
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return d.Credentials.Certificate(), nil
-	}
 	transport := &http.Transport{
 		DialContext:         d.newDialFunc(),
-		TLSClientConfig:     config,
+		TLSClientConfig:     d.newClientTLSConfig(serverRole),
 		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     clientIdleTimeout,
 		MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
@@ -94,12 +90,28 @@ func (d Dialer) newNetDialer() *net.Dialer {
 }
 
 func (d Dialer) newDialFunc() func(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer, hedgeBudget := d.newNetDialer(), newHedgeBudget()
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
+	hedgeBudget := newHedgeBudget()
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		return wrapBulkConn(dialHedged(ctx, hedgeBudget, func(ctx context.Context) (net.Conn, error) {
-			return d.Limit.dialWithinLimit(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
+			return d.Limit.dialWithinLimit(ctx, func() (net.Conn, error) { return d.dialRouted(ctx, address) })
 		}))
 	}
+}
+
+// DialSocket returns a TCP connection that does not count toward d.Limit. With isMultiplexed, it has the timeouts of NewMultiplexedTransport.
+func (d Dialer) DialSocket(ctx context.Context, address string, isMultiplexed bool) (net.Conn, error) {
+	d.isMultiplexed = isMultiplexed
+	return d.dialDirectly(ctx, address)
+}
+
+func (d Dialer) newClientTLSConfig(serverRole identity.Role) *tls.Config {
+	config := newTLSConfig()
+	config.RootCAs = newCertificatePool(d.Credentials)
+	config.ServerName = serverRole.ServerName()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return d.Credentials.Certificate(), nil
+	}
+	return config
 }
 
 func newTLSConfig() *tls.Config {

@@ -25,6 +25,8 @@ const (
 type Hints struct {
 	Managers managerclient.History `json:"managers,omitzero"`
 	Depots   DepotHistory          `json:"depots,omitzero"`
+	// IsFirewalled means that direct connections to other sites were dropped.
+	IsFirewalled bool `json:"is_firewalled,omitempty"`
 }
 
 type storedHints struct {

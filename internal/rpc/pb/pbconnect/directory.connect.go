@@ -36,6 +36,9 @@ const (
 	// DirectoryServiceHeartbeatProcedure is the fully-qualified name of the DirectoryService's
 	// Heartbeat RPC.
 	DirectoryServiceHeartbeatProcedure = "/depotfs.v1.DirectoryService/Heartbeat"
+	// DirectoryServiceListNodesProcedure is the fully-qualified name of the DirectoryService's
+	// ListNodes RPC.
+	DirectoryServiceListNodesProcedure = "/depotfs.v1.DirectoryService/ListNodes"
 )
 
 // DirectoryServiceClient is a client for the depotfs.v1.DirectoryService service.
@@ -44,6 +47,8 @@ type DirectoryServiceClient interface {
 	// date, the manager holds the request until the next heartbeat is due. It
 	// takes a closed connection during that time to mean that the depot is down.
 	Heartbeat(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error)
+	// ListNodes returns the managers and depots, to which a depot may relay.
+	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
 }
 
 // NewDirectoryServiceClient constructs a client for the depotfs.v1.DirectoryService service. By
@@ -63,17 +68,33 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(directoryServiceMethods.ByName("Heartbeat")),
 			connect.WithClientOptions(opts...),
 		),
+		listNodes: connect.NewClient[pb.ListNodesRequest, pb.ListNodesResponse](
+			httpClient,
+			baseURL+DirectoryServiceListNodesProcedure,
+			connect.WithSchema(directoryServiceMethods.ByName("ListNodes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // directoryServiceClient implements DirectoryServiceClient.
 type directoryServiceClient struct {
 	heartbeat *connect.Client[pb.HeartbeatRequest, pb.HeartbeatResponse]
+	listNodes *connect.Client[pb.ListNodesRequest, pb.ListNodesResponse]
 }
 
 // Heartbeat calls depotfs.v1.DirectoryService.Heartbeat.
 func (c *directoryServiceClient) Heartbeat(ctx context.Context, req *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	response, err := c.heartbeat.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNodes calls depotfs.v1.DirectoryService.ListNodes.
+func (c *directoryServiceClient) ListNodes(ctx context.Context, req *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -86,6 +107,8 @@ type DirectoryServiceHandler interface {
 	// date, the manager holds the request until the next heartbeat is due. It
 	// takes a closed connection during that time to mean that the depot is down.
 	Heartbeat(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error)
+	// ListNodes returns the managers and depots, to which a depot may relay.
+	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
 }
 
 // NewDirectoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -101,10 +124,18 @@ func NewDirectoryServiceHandler(svc DirectoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(directoryServiceMethods.ByName("Heartbeat")),
 		connect.WithHandlerOptions(opts...),
 	)
+	directoryServiceListNodesHandler := connect.NewUnaryHandlerSimple(
+		DirectoryServiceListNodesProcedure,
+		svc.ListNodes,
+		connect.WithSchema(directoryServiceMethods.ByName("ListNodes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/depotfs.v1.DirectoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DirectoryServiceHeartbeatProcedure:
 			directoryServiceHeartbeatHandler.ServeHTTP(w, r)
+		case DirectoryServiceListNodesProcedure:
+			directoryServiceListNodesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -116,4 +147,8 @@ type UnimplementedDirectoryServiceHandler struct{}
 
 func (UnimplementedDirectoryServiceHandler) Heartbeat(context.Context, *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DirectoryService.Heartbeat is not implemented"))
+}
+
+func (UnimplementedDirectoryServiceHandler) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("depotfs.v1.DirectoryService.ListNodes is not implemented"))
 }

@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpproxy"
+	"golang.org/x/time/rate"
+
+	"github.com/suvela/depotfs/internal/base/wait"
+)
+
+const (
+	// proxyFallbackDelay lets a working proxy repeat a lost SYN before it is bypassed.
+	proxyFallbackDelay = 2 * time.Second
+	// A host counts as firewalled while no manager at another site has accepted a connection. Dials wait firewallProbeDelay for that.
+	firewallProbeDelay, firewallProbeInterval = time.Second, time.Minute
+)
+
+// Routes describes the relays of a client's site. The zero value has none.
+type Routes struct {
+	// ListRelays returns addresses of depots at the site. It is called only if the host seems firewalled.
+	ListRelays func() []string
+	// RemoteManagers are the addresses of the managers at other sites.
+	RemoteManagers []string
+	// RelayTicket authorizes a client that has no certificate yet.
+	RelayTicket string
+}
+
+// Router chooses how a client reaches a node: through the environment's proxy, else directly, else through a relay.
+// A nil Router always connects directly. It is safe for concurrent use, and all Dialers of a client share one.
+type Router struct {
+	routes    Routes
+	findProxy func(*url.URL) (*url.URL, error)
+
+	// Once a route has been silent while its fallback connected, later dials start both at once.
+	isProxySilent, isDirectSilent atomic.Bool
+	// hasDirectRoute is set for good by a direct connection to a remote manager, so neither load nor a dead node causes relaying.
+	hasDirectRoute atomic.Bool
+	firewallProbe  rate.Sometimes
+	relays         atomic.Pointer[[]string]
+	tunnelCount    atomic.Uint32
+}
+
+// NewRouter reads the proxy variables, of which the lower-case ones take precedence, as in curl.
+func NewRouter(routes Routes) *Router {
+	proxies := httpproxy.Config{
+		HTTPSProxy: cmp.Or(os.Getenv("https_proxy"), os.Getenv("HTTPS_PROXY")), NoProxy: cmp.Or(os.Getenv("no_proxy"), os.Getenv("NO_PROXY")),
+	}
+	return &Router{routes: routes, findProxy: proxies.ProxyFunc(), firewallProbe: rate.Sometimes{Interval: firewallProbeInterval}}
+}
+
+// IsFirewalled reports whether direct connections to other sites seem to be dropped.
+func (r *Router) IsFirewalled() bool { return r.isDirectSilent.Load() && !r.hasDirectRoute.Load() }
+
+// SetFirewalled takes an earlier process's result of IsFirewalled, which saves the wait for direct connections.
+func (r *Router) SetFirewalled(isFirewalled bool) { r.isDirectSilent.Store(isFirewalled) }
+
+// dialRouted returns a socket or a tunnel to address.
+func (d Dialer) dialRouted(ctx context.Context, address string) (net.Conn, error) {
+	dial := func(ctx context.Context) (net.Conn, error) { return d.dialDirectly(ctx, address) }
+	r := d.Router
+	if r == nil {
+		return dial(ctx)
+	}
+	if r.routes.ListRelays != nil && !r.hasDirectRoute.Load() {
+		dial = addFallback(dial, dialHedgeDelay, &r.isDirectSilent, func(ctx context.Context) (net.Conn, error) { return d.dialIfFirewalled(ctx, address) })
+	}
+	if proxy, _ := r.findProxy(&url.URL{Scheme: "https", Host: address}); proxy != nil { // only the scheme http can fail
+		dial = addFallback(func(ctx context.Context) (net.Conn, error) { return d.dialProxy(ctx, proxy, address) }, proxyFallbackDelay, &r.isProxySilent, dial)
+	}
+	return dial(ctx)
+}
+
+// addFallback returns a dialWithFallback that skips delay once fallback has overtaken primary, which it records in isPrimarySilent.
+func addFallback(primary dialFunc, delay time.Duration, isPrimarySilent *atomic.Bool, fallback dialFunc) dialFunc {
+	if isPrimarySilent.Load() {
+		delay = 0
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		return dialWithFallback(ctx, delay, primary, func(ctx context.Context, isPrimaryPending bool) (net.Conn, error) {
+			conn, err := fallback(ctx)
+			if err == nil && isPrimaryPending {
+				isPrimarySilent.Store(true)
+			}
+			return conn, err
+		})
+	}
+}
+
+func (d Dialer) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := d.newNetDialer().DialContext(ctx, "tcp", address)
+	if err == nil && d.Router != nil && slices.Contains(d.Router.routes.RemoteManagers, address) {
+		d.Router.hasDirectRoute.Store(true)
+	}
+	return conn, err
+}
+
+// dialIfFirewalled uses the relays in rotation, so that a stalled one does not hold the connections to all managers.
+func (d Dialer) dialIfFirewalled(ctx context.Context, address string) (net.Conn, error) {
+	r := d.Router
+	r.firewallProbe.Do(func() {
+		if d.probeRemoteManagers(); !r.hasDirectRoute.Load() {
+			r.relays.Store(new(r.routes.ListRelays()))
+		}
+	})
+	if r.hasDirectRoute.Load() {
+		return nil, errNoFallback
+	}
+	relays := *r.relays.Load()
+	if len(relays) == 0 || slices.Contains(relays, address) {
+		return nil, errNoFallback
+	}
+	firstIndex := r.tunnelCount.Add(1) % uint32(len(relays))
+	return d.dialAnyRelay(ctx, slices.Concat(relays[firstIndex:], relays[:firstIndex]), address)
+}
+
+// probeRemoteManagers waits for one connection, or for all to fail. The probes continue after firewallProbeDelay.
+func (d Dialer) probeRemoteManagers() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var probes sync.WaitGroup
+	for _, address := range d.Router.routes.RemoteManagers {
+		probes.Go(func() {
+			if conn, err := d.dialDirectly(ctx, address); err == nil {
+				_ = conn.Close()
+				cancel()
+			}
+		})
+	}
+	go func() {
+		probes.Wait()
+		cancel()
+	}()
+	if !d.Router.IsFirewalled() {
+		_ = wait.Sleep(ctx, firewallProbeDelay) // ctx ends when the result is known
+	}
+}
+
+func (d Dialer) dialAnyRelay(ctx context.Context, relays []string, address string) (net.Conn, error) {
+	if len(relays) == 0 {
+		return nil, errNoFallback
+	}
+	return dialWithFallback(ctx, dialHedgeDelay,
+		func(ctx context.Context) (net.Conn, error) { return d.dialRelay(ctx, relays[0], address) },
+		func(ctx context.Context, _ bool) (net.Conn, error) { return d.dialAnyRelay(ctx, relays[1:], address) })
+}
