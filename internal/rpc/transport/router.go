@@ -40,6 +40,7 @@ type Router struct {
 	routes    Routes
 	findProxy func(*url.URL) (*url.URL, error)
 
+	proxyWarning sync.Once
 	// Once a route has been silent while its fallback connected, later dials start both at once.
 	isProxySilent, isDirectSilent atomic.Bool
 	// hasDirectRoute is set for good by a direct connection to a remote manager, so neither load nor a dead node causes relaying.

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -52,6 +53,9 @@ func (d Dialer) dialProxy(ctx context.Context, proxy *url.URL, address string) (
 	}
 	conn, err := d.openTunnel(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), defaultPort)), config, request)
 	if err != nil {
+		if ctx.Err() == nil { // the fallback may succeed, or outlast the command's timeout
+			d.Router.proxyWarning.Do(func() { slog.Warn("HTTPS_PROXY failed; trying without it", "proxy", proxy.Host, "error", err) })
+		}
 		return nil, fmt.Errorf("HTTPS_PROXY %s: %w", proxy.Host, err)
 	}
 	return conn, nil
