@@ -147,6 +147,8 @@ type DepotStatus struct {
 	CacheBytes int64
 	// Since the depot started, CacheMissBytes were fetched for a reader, and CacheHitBytes were served without that.
 	CacheHitBytes, CacheMissBytes int64
+	// InboundRate and OutboundRate are the recent bytes per second from and to other sites.
+	InboundRate, OutboundRate int64
 }
 
 // DepotState summarizes a DepotStatus.
@@ -201,6 +203,8 @@ func (c *Client) ListDepots(ctx context.Context) ([]DepotStatus, error) {
 			CacheBytes:         info.GetCache().GetSizeBytes(),
 			CacheHitBytes:      info.GetCache().GetHitBytes(),
 			CacheMissBytes:     info.GetCache().GetMissBytes(),
+			InboundRate:        info.GetInboundRate(),
+			OutboundRate:       info.GetOutboundRate(),
 		}
 	}
 	return depots, nil

@@ -21,6 +21,8 @@ type Upload struct {
 	RemainingBytes int64
 	// Age is the time since the upload was first opened, and Idle the time since its last request.
 	Age, Idle time.Duration
+	// SentBytes is what the upload has stored so far, before replication. It is zero once it has ended.
+	SentBytes int64
 }
 
 // ListUploads returns the uploads whose root is at or below remotePath, or that have left something unfinished there.
@@ -49,7 +51,7 @@ func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {
 	for _, info := range messages {
 		uploads = append(uploads, Upload{
 			ID: exnode.UploadID(info.GetId()), Owner: info.GetOwner(), Root: string(info.GetRoot()), State: pbconv.DecodeUploadState(info.GetState()),
-			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(),
+			Site: exnode.Site(info.GetWriterSite()), RemainingBytes: info.GetRemainingBytes(), SentBytes: info.GetRegisteredBytes(),
 			Age: time.Duration(info.GetAgeNanos()), Idle: time.Duration(info.GetIdleNanos()),
 		})
 	}

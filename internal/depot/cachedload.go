@@ -50,6 +50,7 @@ func (s *Server) fetchForCache(ctx context.Context, ranges []*fetch.Range) {
 	for _, requested := range ranges {
 		addBlock := requested.OnBlock
 		requested.OnBlock = func(offset int64, block []byte, hashes exnode.BlockHashes) error {
+			s.load.inboundBytes.Add(int64(len(block)))
 			return cmp.Or(s.traffic.inbound.waitForBytes(ctx, len(block), func() {}), addBlock(offset, block, hashes))
 		}
 	}
@@ -83,6 +84,7 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 		transfer: s.traffic.beginTransfer(request.Context(), false, s.metrics.readBytes),
 	}
 	defer response.close()
+	defer s.countIfRemote(request, response.transfer, &s.load.outboundBytes)
 	_ = s.cache.Serve(request.Context(), load, isV1, response) // a response that ends early sends the reader to another source
 	return nil
 }

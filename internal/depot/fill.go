@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ import (
 type loadTracker struct {
 	mutex sync.Mutex
 	meter *placement.LoadMeter
+	// The totals of the file bytes from and to other sites.
+	inboundBytes, outboundBytes atomic.Int64
 }
 
 func (t *loadTracker) getLoad() *pb.DepotLoad {
@@ -43,6 +46,7 @@ func (t *loadTracker) addWaits(waitCount int) {
 }
 
 func (t *loadTracker) recordSent(byteCount int) {
+	t.outboundBytes.Add(int64(byteCount))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.meter.RecordSent(time.Now(), int64(byteCount))
@@ -116,6 +120,9 @@ func (c *fillCall) removeMissingBytes(byteCount, receivedBytes int64) {
 	c.server.load.mutex.Lock()
 	defer c.server.load.mutex.Unlock()
 	c.updateLoadLocked(-byteCount, receivedBytes, 0)
+	if !c.request.Local {
+		c.server.load.inboundBytes.Add(receivedBytes)
+	}
 	if c.missingBytes -= byteCount; c.missingBytes == 0 {
 		close(c.isComplete)
 	}

@@ -38,6 +38,7 @@ func (s *Server) serveStore(writer http.ResponseWriter, request *http.Request) e
 		transfer: s.traffic.beginTransfer(request.Context(), options.Background, s.metrics.receivedBytes),
 	}
 	defer hop.transfer.end()
+	defer s.countIfRemote(request, hop.transfer, &s.load.inboundBytes)
 	if err := hop.exchange.controller.EnableFullDuplex(); err != nil {
 		return err
 	}

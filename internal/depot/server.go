@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -172,6 +173,8 @@ type Status struct {
 	MaxLease        time.Duration
 	ActiveTransfers int   // peak number of user transfers in the last few seconds
 	LinkRate        int64 // peak bytes per second of the fills from other sites; zero if unknown
+	InboundBytes    int64 // file bytes from other sites since the start
+	OutboundBytes   int64
 	Damage          store.Damage
 	Cache           cache.Status
 }
@@ -188,8 +191,17 @@ func (s *Server) GetStatus() Status {
 		MaxLease:        s.config.MaxLease,
 		ActiveTransfers: s.traffic.getRecentUserCount(),
 		LinkRate:        s.load.getLoad().GetLinkRate(),
+		InboundBytes:    s.load.inboundBytes.Load(),
+		OutboundBytes:   s.load.outboundBytes.Load(),
 		Damage:          usage.Damage,
 		Cache:           s.cache.GetStatus(),
+	}
+}
+
+// countIfRemote adds the bytes of ended to total if the caller of request is at another site.
+func (s *Server) countIfRemote(request *http.Request, ended *transfer, total *atomic.Int64) {
+	if transport.GetPeer(request.Context()).Site != s.config.Dialer.Credentials.Identity.Site {
+		total.Add(ended.processedBytes.Load())
 	}
 }
 

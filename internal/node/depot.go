@@ -103,7 +103,7 @@ func (n *runningNode) newHeartbeatSender(server *depot.Server, known peers, revo
 				CapacityBytes: status.CapacityBytes, UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, AllocationCount: status.AllocationCount,
 				MaxLease: status.MaxLease, ActiveTransfers: status.ActiveTransfers, LinkRate: status.LinkRate,
 				DamagedAllocations: status.Damage.Count, LastDamageAt: status.Damage.LastAt,
-				Cache: n.advertiseCache(status.Cache),
+				Cache: n.advertiseCache(status.Cache), InboundBytes: status.InboundBytes, OutboundBytes: status.OutboundBytes,
 			}
 		},
 		OnManagersChanged: func(addresses []string) {

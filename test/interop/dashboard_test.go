@@ -140,3 +140,29 @@ func TestDashboardInChromium(t *testing.T) {
 	command.Wait().RequireExitCode(0)
 	b.waitUntilVisible("#outdated")
 }
+
+func TestDashboardShowsArrivingRunsThatTheViewerMayList(t *testing.T) {
+	c := harness.StartCluster(t, localcluster.Options{Sites: 5, Managers: 3, DepotsPerSite: 2, MaxLease: time.Hour})
+	source := t.TempDir()
+	for index := range 100 {
+		harness.WriteRandomFile(t, filepath.Join(source, fmt.Sprintf("plt%03d", index)), 1<<20)
+	}
+	c.MustRun("put", filepath.Join(source, "plt000"), "/private/notes")
+	c.MustRun("chmod", "700", "/private")
+	viewer := c.LogInNewUser("ana")
+	c.Command("put", source, "/private/secret", "--bwlimit", "100K").Start()
+	c.Command("put", source, "/sn42", "--bwlimit", "4M").Start()
+	killed := viewer.Command("put", source, "/sn43", "--bwlimit", "4M").Start()
+	_, url := startDashboard(t, viewer)
+	b := startBrowser(t)
+	b.openURL(url)
+	harness.WaitUntil(t, "the page shows rates", func() bool {
+		return evaluateScript[bool](b, `["#uploads", "#sites"].every(id => document.querySelector(id).textContent.includes("iB/s"))`)
+	})
+	require.Contains(t, c.MustRun("uploads", "ls").Stdout, "secret")
+	require.NoError(t, killed.Process.Kill())
+	b.waitUntilVisible("#uploads .warning")
+	require.Contains(t, b.getText("#uploads tr:has(.warning)"), "/sn43ana at site-01")
+	require.Contains(t, b.getText("#uploads"), "/sn42")
+	require.NotContains(t, b.getText("#uploads"), "secret")
+}

@@ -59,6 +59,7 @@ type siteSummary struct {
 	Depots                              []depotSummary
 	OnlineCount                         int
 	CapacityBytes, UsedBytes, FreeBytes int64
+	InboundRate, OutboundRate           int64
 	MinLeaseRemaining                   time.Duration // zero if no lease is known
 	HasLowLease                         bool
 }
@@ -72,6 +73,8 @@ func (s *siteSummary) addDepot(depot client.DepotStatus) {
 		return
 	}
 	s.OnlineCount++
+	s.InboundRate += depot.InboundRate
+	s.OutboundRate += depot.OutboundRate
 	if state != depotUnusable {
 		s.FreeBytes += depot.FreeBytes
 	}
@@ -121,6 +124,7 @@ type overviewModel struct {
 	Sites                           []*siteSummary
 	SitesError                      error
 	Group                           client.ManagerGroup
+	Uploads                         uploadList
 }
 
 // loadOverview succeeds if any manager answers. Without a leader it shows only the managers, at once, because nothing else is known to be current.
@@ -137,6 +141,12 @@ func (h *pageHandler) loadOverview(request *http.Request) (page, error) {
 	requests.Go(func() (err error) {
 		model.ClusterStatus, err = h.cluster.GetStatus(ctx)
 		return err
+	})
+	requests.Go(func() error {
+		uploads, err := h.cluster.ListUploads(ctx, "/") // the managers omit what the viewer may not list
+		model.Uploads = h.uploads.recordUploads(uploads)
+		model.Uploads.Error = err
+		return nil
 	})
 	group, groupErr := h.cluster.GetManagerGroup(ctx)
 	if groupErr != nil || !group.HasLeader {

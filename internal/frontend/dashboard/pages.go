@@ -41,6 +41,7 @@ type pageHandler struct {
 	cluster   Cluster
 	templates *template.Template
 	repair    repairTracker
+	uploads   uploadTracker
 }
 
 func newPageHandler(cluster Cluster) http.Handler {

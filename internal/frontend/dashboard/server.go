@@ -33,6 +33,7 @@ type Cluster interface {
 	ListDamagedFiles(ctx context.Context, after client.DamagedFile, limit int) (client.DamagedFilePage, error)
 	GetManagerGroup(context.Context) (client.ManagerGroup, error)
 	ListDepots(context.Context) ([]client.DepotStatus, error)
+	ListUploads(ctx context.Context, remotePath string) ([]client.Upload, error)
 	Stat(ctx context.Context, remotePath string) (client.Entry, error)
 	List(ctx context.Context, remotePath string, options client.ListOptions) iter.Seq2[client.Entry, error]
 	ExtentsFrom(ctx context.Context, entry client.Entry, offset int64) iter.Seq2[exnode.Extent, error]

@@ -145,6 +145,9 @@ func (t *transaction) consumeReservation(upload Upload) error {
 	if err := t.admitChange(t.space, admission.SumDemands(t.charges.space.live, admission.NewDemand(upload.Policy, -consumedBytes))); err != nil {
 		return err
 	}
+	if !t.predatesFormat(3) {
+		upload.RegisteredBytes += t.insertedBytes
+	}
 	t.recordHeartbeat(upload, upload.getReservedBytes()-consumedBytes)
 	return nil
 }

@@ -38,6 +38,7 @@ type Upload struct {
 	Source            []byte // identifies the local data; empty if the upload cannot be resumed
 	Policy            exnode.Policy
 	RemainingBytes    int64
+	RegisteredBytes   int64
 	Kind              pb.UploadKind
 	IsSelection       bool // only without SendsDeclarations
 	SendsDeclarations bool
@@ -94,6 +95,7 @@ func decodeUpload(suffix, value []byte) (Upload, error) {
 		Source:            record.GetSource(),
 		Policy:            pbconv.DecodePolicy(record.GetPolicy()),
 		RemainingBytes:    record.GetRemainingBytes(),
+		RegisteredBytes:   record.GetRegisteredBytes(),
 		LastHeartbeat:     Time(record.GetHeartbeatTime()),
 		Interrupted:       record.GetInterrupted(),
 		Kind:              record.GetKind(),
@@ -120,6 +122,7 @@ func (t *transaction) writeUpload(upload Upload) {
 		Source:            upload.Source,
 		Policy:            pbconv.EncodePolicy(upload.Policy),
 		RemainingBytes:    upload.RemainingBytes,
+		RegisteredBytes:   upload.RegisteredBytes,
 		HeartbeatTime:     int64(upload.LastHeartbeat),
 		Interrupted:       upload.Interrupted,
 		Kind:              upload.Kind,

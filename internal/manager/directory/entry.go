@@ -22,6 +22,8 @@ type Status struct {
 	LastDamageAt       time.Time
 	// Cache is nil if the depot has no site cache. It is never modified.
 	Cache *pb.CacheStatus
+	// InboundBytes and OutboundBytes count the traffic with other sites since the depot started.
+	InboundBytes, OutboundBytes int64
 }
 
 // GetLastDamageAge returns the time since LastDamageAt, or zero if there is no recent damage.
@@ -40,6 +42,8 @@ type Entry struct {
 	Status
 	NodeName  string
 	StartedAt time.Time
+	// InboundRate and OutboundRate are in bytes per second, between the last two heartbeats.
+	InboundRate, OutboundRate int64
 
 	Online bool
 	// OfflineSince is zero unless the depot is offline.

@@ -49,6 +49,10 @@ func (d *Directory) recordHeartbeat(beat heartbeat) (receipt, error) {
 	if (!record.Online && record.getBlocker() == "") || record.Depot != beat.depot || record.MaxLease != beat.status.MaxLease {
 		wait.Notify(d.arrivals)
 	}
+	if seconds := (beat.uptime - record.uptime).Seconds(); record.incarnation == beat.incarnation && seconds > 0 {
+		record.InboundRate = int64(float64(beat.status.InboundBytes-record.InboundBytes) / seconds)
+		record.OutboundRate = int64(float64(beat.status.OutboundBytes-record.OutboundBytes) / seconds)
+	}
 	record.Depot, record.NodeName, record.Status, record.heardAt = beat.depot, beat.nodeName, beat.status, d.listeningTime
 	record.heartbeatCount++
 	result.number, record.isRelayed = record.heartbeatCount, beat.direct == nil

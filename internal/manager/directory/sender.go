@@ -188,5 +188,7 @@ func (s *senderSession) buildRequest(clusterDigest []byte) *pb.HeartbeatRequest 
 		DamagedAllocations: status.DamagedAllocations,
 		LastDamageAgeNanos: int64(status.GetLastDamageAge()),
 		Cache:              status.Cache,
+		InboundBytes:       status.InboundBytes,
+		OutboundBytes:      status.OutboundBytes,
 	}
 }

@@ -121,6 +121,8 @@ func decodeHeartbeat(request *pb.HeartbeatRequest, peer identity.Identity) (hear
 		LinkRate:        request.GetLinkRate(),
 		Version:         request.GetVersion(),
 		Cache:           request.GetCache(),
+		InboundBytes:    request.GetInboundBytes(),
+		OutboundBytes:   request.GetOutboundBytes(),
 	}
 	if count := request.GetDamagedAllocations(); count > 0 {
 		status.DamagedAllocations, status.LastDamageAt = count, time.Now().Add(-time.Duration(request.GetLastDamageAgeNanos()))

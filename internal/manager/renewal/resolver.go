@@ -116,6 +116,8 @@ func (r *Resolver) ListDepots(view *catalog.View) []*pb.DepotInfo {
 			DamagedAllocations: entry.DamagedAllocations,
 			LastDamageAgeNanos: int64(entry.GetLastDamageAge()),
 			Cache:              entry.Cache,
+			InboundRate:        entry.InboundRate,
+			OutboundRate:       entry.OutboundRate,
 		}
 		if remaining, known := getLeaseRemaining(r.Leases, view, depot); known {
 			infos[index].MinLeaseRemainingNanos = new(int64(remaining))

@@ -3071,7 +3071,8 @@ type UploadRecord struct {
 	IsRepeated        bool                   `protobuf:"varint,15,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	SendsDeclarations bool                   `protobuf:"varint,16,opt,name=sends_declarations,json=sendsDeclarations,proto3" json:"sends_declarations,omitempty"`
 	Selection         []byte                 `protobuf:"bytes,17,opt,name=selection,proto3" json:"selection,omitempty"`
-	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"` // the private directories that were above root when one was moved or removed
+	RegisteredBytes   int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since open_time, before replication
+	Ancestors         []*Ancestor            `protobuf:"bytes,20,rep,name=ancestors,proto3" json:"ancestors,omitempty"`                                     // the private directories that were above root when one was moved or removed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3216,6 +3217,13 @@ func (x *UploadRecord) GetSelection() []byte {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *UploadRecord) GetRegisteredBytes() int64 {
+	if x != nil {
+		return x.RegisteredBytes
+	}
+	return 0
 }
 
 func (x *UploadRecord) GetAncestors() []*Ancestor {
@@ -3913,7 +3921,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x04name\x18\v \x01(\fR\x04name\x12!\n" +
 	"\fpending_mode\x18\f \x01(\rR\vpendingMode\x123\n" +
 	"\tchecksums\x18\r \x01(\v2\x15.depotfs.v1.ChecksumsR\tchecksums\x129\n" +
-	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xf5\x04\n" +
+	"\tadditions\x18\x14 \x03(\v2\x1b.depotfs.v1.ReplicaAdditionR\tadditions\"\xa0\x05\n" +
 	"\fUploadRecord\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.depotfs.v1.UploadTokenR\x05token\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
@@ -3932,7 +3940,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\vis_repeated\x18\x0f \x01(\bR\n" +
 	"isRepeated\x12-\n" +
 	"\x12sends_declarations\x18\x10 \x01(\bR\x11sendsDeclarations\x12\x1c\n" +
-	"\tselection\x18\x11 \x01(\fR\tselection\x122\n" +
+	"\tselection\x18\x11 \x01(\fR\tselection\x12)\n" +
+	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\x122\n" +
 	"\tancestors\x18\x14 \x03(\v2\x14.depotfs.v1.AncestorR\tancestorsJ\x04\b\n" +
 	"\x10\vB+Z)github.com/suvela/depotfs/internal/rpc/pbb\x06proto3"
 

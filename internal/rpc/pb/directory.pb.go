@@ -121,8 +121,11 @@ type HeartbeatRequest struct {
 	Version            string       `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"` // of the depot's program
 	Cache              *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	LinkRate           int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // the most bytes per second that stores from a distance have lately brought; zero if unknown
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// File bytes from and to other sites since the process started, before compression.
+	InboundBytes  int64 `protobuf:"varint,40,opt,name=inbound_bytes,json=inboundBytes,proto3" json:"inbound_bytes,omitempty"`
+	OutboundBytes int64 `protobuf:"varint,41,opt,name=outbound_bytes,json=outboundBytes,proto3" json:"outbound_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -263,6 +266,20 @@ func (x *HeartbeatRequest) GetCache() *CacheStatus {
 func (x *HeartbeatRequest) GetLinkRate() int64 {
 	if x != nil {
 		return x.LinkRate
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetInboundBytes() int64 {
+	if x != nil {
+		return x.InboundBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetOutboundBytes() int64 {
+	if x != nil {
+		return x.OutboundBytes
 	}
 	return 0
 }
@@ -444,7 +461,7 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x04Node\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_manager\x18\x02 \x01(\bR\tisManager\"\xe8\x04\n" +
+	"is_manager\x18\x02 \x01(\bR\tisManager\"\xb4\x05\n" +
 	"\x10HeartbeatRequest\x12!\n" +
 	"\fdepot_secret\x18\x01 \x01(\fR\vdepotSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12 \n" +
@@ -464,7 +481,9 @@ const file_depotfs_v1_directory_proto_rawDesc = "" +
 	"\x15last_damage_age_nanos\x18\r \x01(\x03R\x12lastDamageAgeNanos\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x12-\n" +
 	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
-	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\"`\n" +
+	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\x12#\n" +
+	"\rinbound_bytes\x18( \x01(\x03R\finboundBytes\x12%\n" +
+	"\x0eoutbound_bytes\x18) \x01(\x03R\routboundBytes\"`\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.depotfs.v1.ClusterInfoR\acluster\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"w\n" +

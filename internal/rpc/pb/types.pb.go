@@ -330,8 +330,11 @@ type DepotInfo struct {
 	Problem                string       `protobuf:"bytes,22,opt,name=problem,proto3" json:"problem,omitempty"`                    // why a running depot cannot take uploads; empty if it can
 	Cache                  *CacheStatus `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`                        // unset if the depot has no site cache
 	LinkRate               int64        `protobuf:"varint,31,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"` // as in HeartbeatRequest
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Bytes per second from and to other sites, between the last two heartbeats.
+	InboundRate   int64 `protobuf:"varint,40,opt,name=inbound_rate,json=inboundRate,proto3" json:"inbound_rate,omitempty"`
+	OutboundRate  int64 `protobuf:"varint,41,opt,name=outbound_rate,json=outboundRate,proto3" json:"outbound_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotInfo) Reset() {
@@ -479,6 +482,20 @@ func (x *DepotInfo) GetCache() *CacheStatus {
 func (x *DepotInfo) GetLinkRate() int64 {
 	if x != nil {
 		return x.LinkRate
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetInboundRate() int64 {
+	if x != nil {
+		return x.InboundRate
+	}
+	return 0
+}
+
+func (x *DepotInfo) GetOutboundRate() int64 {
+	if x != nil {
+		return x.OutboundRate
 	}
 	return 0
 }
@@ -1290,7 +1307,7 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xaa\x05\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xf2\x05\n" +
 	"\tDepotInfo\x12'\n" +
 	"\x05depot\x18\x01 \x01(\v2\x11.depotfs.v1.DepotR\x05depot\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1a\n" +
@@ -1311,7 +1328,9 @@ const file_depotfs_v1_types_proto_rawDesc = "" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12\x18\n" +
 	"\aproblem\x18\x16 \x01(\tR\aproblem\x12-\n" +
 	"\x05cache\x18\x1e \x01(\v2\x17.depotfs.v1.CacheStatusR\x05cache\x12\x1b\n" +
-	"\tlink_rate\x18\x1f \x01(\x03R\blinkRateB\x1c\n" +
+	"\tlink_rate\x18\x1f \x01(\x03R\blinkRate\x12!\n" +
+	"\finbound_rate\x18( \x01(\x03R\vinboundRate\x12#\n" +
+	"\routbound_rate\x18) \x01(\x03R\foutboundRateB\x1c\n" +
 	"\x1a_min_lease_remaining_nanos\"h\n" +
 	"\vCacheStatus\x12\x1d\n" +
 	"\n" +

@@ -1561,17 +1561,18 @@ func (x *ListUploadsResponse) GetMissingPaths() [][]byte {
 }
 
 type UploadInfo struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Owner          string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Root           []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // for an ended upload, the current path of its topmost mark
-	State          UploadState            `protobuf:"varint,4,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
-	WriterSite     string                 `protobuf:"bytes,5,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
-	RemainingBytes int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	AgeNanos       int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`    // since it was first opened
-	IdleNanos      int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"` // since its last request; zero if it has ended
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owner           string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Root            []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // for an ended upload, the current path of its topmost mark
+	State           UploadState            `protobuf:"varint,4,opt,name=state,proto3,enum=depotfs.v1.UploadState" json:"state,omitempty"`
+	WriterSite      string                 `protobuf:"bytes,5,opt,name=writer_site,json=writerSite,proto3" json:"writer_site,omitempty"`
+	RemainingBytes  int64                  `protobuf:"varint,6,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	AgeNanos        int64                  `protobuf:"varint,7,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`                       // since it was first opened
+	IdleNanos       int64                  `protobuf:"varint,8,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`                    // since its last request; zero if it has ended
+	RegisteredBytes int64                  `protobuf:"varint,30,opt,name=registered_bytes,json=registeredBytes,proto3" json:"registered_bytes,omitempty"` // since it was first opened; zero if it has ended
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadInfo) Reset() {
@@ -1656,6 +1657,13 @@ func (x *UploadInfo) GetAgeNanos() int64 {
 func (x *UploadInfo) GetIdleNanos() int64 {
 	if x != nil {
 		return x.IdleNanos
+	}
+	return 0
+}
+
+func (x *UploadInfo) GetRegisteredBytes() int64 {
+	if x != nil {
+		return x.RegisteredBytes
 	}
 	return 0
 }
@@ -2055,7 +2063,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0finclude_missing\x18\x02 \x01(\bR\x0eincludeMissing\"l\n" +
 	"\x13ListUploadsResponse\x120\n" +
 	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12#\n" +
-	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xfb\x01\n" +
+	"\rmissing_paths\x18\x02 \x03(\fR\fmissingPaths\"\xa6\x02\n" +
 	"\n" +
 	"UploadInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2067,7 +2075,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x06 \x01(\x03R\x0eremainingBytes\x12\x1b\n" +
 	"\tage_nanos\x18\a \x01(\x03R\bageNanos\x12\x1d\n" +
 	"\n" +
-	"idle_nanos\x18\b \x01(\x03R\tidleNanos\"H\n" +
+	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
+	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\"H\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
