@@ -60,6 +60,7 @@ type hop struct {
 
 	startedAt, answeredAt, progressedAt time.Time
 	receivedBytes                       int64
+	stalledTime                         time.Duration     // since progressedAt, without the waits for the client, the upstream or the disk
 	samples                             [2]progressSample // the older one first
 	// isReadable means that the depot has admitted the fill, so that its allocations can be written and pulled from.
 	isReadable bool

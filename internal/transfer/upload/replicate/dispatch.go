@@ -80,6 +80,11 @@ func (s *Scheduler) startHops(b *batch, now time.Time) {
 		}
 		var err error
 		if h.target, err = s.chooseTarget(b, now); err == nil {
+			if b.hasData() && now.Before(s.lacksFillUntil[h.target.ID]) {
+				if h = (&hop{method: methodStore, target: h.target}); !s.hasFreeStream() {
+					return
+				}
+			}
 			s.startHop(b, h, now)
 		} else if b.lastErr = cmp.Or(b.lastErr, err); len(b.listSites()) < s.config.Policy.MinReplicas {
 			_, b.blockedErr = s.chooseTarget(b, now) // fewer sites may now be required

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
@@ -39,6 +40,8 @@ type fault struct {
 	itemErr  error
 	// blocksOutbound makes every connection that the depot opens time out, as a firewall does.
 	blocksOutbound bool
+	dropsWrites    bool // the connection of each write is dead
+	lacksFill      bool // as in an earlier release
 }
 
 var paused = fault{silence: 1000 * time.Hour}
@@ -255,6 +258,8 @@ func (c fakeClient) Write(ctx context.Context, request depotclient.WriteRequest)
 	c.mutex.Unlock()
 	if fill == nil {
 		return depotclient.ErrAbsent
+	} else if c.getFault(request.Target).dropsWrites {
+		return sleep(ctx, paused.silence)
 	}
 	flow := c.newFlow(c.site, request.Target, fill, request.Length)
 	defer c.network.startFlow(flow)()
@@ -361,6 +366,8 @@ func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (
 	current, err := c.sendRequest(ctx, request.Target, request.StallTimeout)
 	if err != nil {
 		return nil, err
+	} else if current.lacksFill {
+		return nil, connect.NewError(connect.CodeUnimplemented, depotclient.ErrUnreachable)
 	} else if current.itemErr != nil {
 		return slices.Repeat([]depotclient.FillResult{{Err: current.itemErr}}, len(request.Items)), nil
 	}

@@ -36,8 +36,7 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 	}
 	s.leases.startRefreshing(h.replicas)
 	s.pool.StartTransfer(h.target.ID, b.byteCount)
-	// A silent hop is replaced long before this timeout, which can therefore allow for a busy path.
-	stallTimeout := wait.ComputeBackoff(max(s.health.GetStallTimeout(), depotclient.DefaultStallTimeout), b.failureCount, link.MaxStallTimeout)
+	stallTimeout := s.computeStallTimeout(b)
 	var run func() []outcome
 	if h.method == methodStore {
 		h.isDuplicate = b.byteCount <= maxDirectBytes && len(b.listSites()) > 0
@@ -50,6 +49,11 @@ func (s *Scheduler) startHop(b *batch, h *hop, now time.Time) {
 		outcomes := run()
 		s.update(func() { s.finishHop(b, h, outcomes) })
 	})
+}
+
+// computeStallTimeout can allow for a busy path, because a silent hop is replaced long before it. It requires s.mutex.
+func (s *Scheduler) computeStallTimeout(b *batch) time.Duration {
+	return wait.ComputeBackoff(max(s.health.GetStallTimeout(), depotclient.DefaultStallTimeout), b.failureCount, link.MaxStallTimeout)
 }
 
 // prepareStore requires s.mutex, and returns a function that must run without it.
@@ -154,7 +158,7 @@ func (s *Scheduler) recordProgress(b *batch, h *hop, receivedBytes int64) {
 	if h.method == methodPull {
 		s.flow.RecordPulledBytes(h.target.Site, receivedBytes-h.receivedBytes)
 	}
-	h.receivedBytes, h.progressedAt = receivedBytes, h.answeredAt
+	h.receivedBytes, h.progressedAt, h.stalledTime = receivedBytes, h.answeredAt, 0
 	if (!h.isLocal || s.countRequiredSites(b) == 1) && receivedBytes > b.sentBytes {
 		s.goodput.Record(h.answeredAt, receivedBytes-b.sentBytes, 0)
 		b.sentBytes = receivedBytes

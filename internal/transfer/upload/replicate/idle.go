@@ -9,9 +9,13 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/link"
 	"github.com/suvela/depotfs/internal/placement"
 )
+
+// minAttemptCount is how many stalled fills, one after another, fit in Config.Timeout.
+const minAttemptCount = maxFailedPulls + 1
 
 var errNoBytes = errors.New("no bytes reach the depots")
 
@@ -22,6 +26,7 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 	s.blockedErr = nil
 	isIdle := len(s.batches) > 0
 	for _, b := range s.batches {
+		s.cancelStalledFills(b, now)
 		isMoving := b.isHashing || slices.ContainsFunc(b.hops, func(h *hop) bool {
 			return (h.receivedBytes > 0 || b.lastErr == nil) && now.Sub(h.progressedAt) < link.BaseStallTimeout
 		})
@@ -37,6 +42,21 @@ func (s *Scheduler) checkIdleBatches(now time.Time) {
 	}
 	if isIdle {
 		s.idleTime += tickInterval
+	}
+}
+
+// cancelStalledFills ends the fills whose depots answer but receive nothing. A late hop
+// is replaced only at another depot, and there may be none.
+func (s *Scheduler) cancelStalledFills(b *batch, now time.Time) {
+	for _, h := range b.hops {
+		if !h.isReadable || !h.isCounted() || h.upstream != nil || h.isWaitingForStream() || h.receivedBytes == b.byteCount || s.pool.IsSaturated(now, h.target.ID) {
+			continue
+		}
+		h.stalledTime += tickInterval
+		if h.stalledTime > max(s.config.Timeout/minAttemptCount, link.BaseStallTimeout) || h.method == methodPull && h.stalledTime > s.computeStallTimeout(b) {
+			h.cancel()
+			s.recordFailure(b, h, depotclient.ErrIncomplete)
+		}
 	}
 }
 

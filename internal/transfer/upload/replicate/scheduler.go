@@ -60,13 +60,14 @@ type Scheduler struct {
 	health     *link.Health
 
 	// mutex guards the fields below.
-	mutex       sync.Mutex
-	queue       []*Extent // in no batch yet, oldest first
-	batches     []*batch  // open, oldest first
-	streamCount int
-	pool        *placement.Pool
-	known       map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
-	isSurveying map[exnode.DepotID]bool
+	mutex          sync.Mutex
+	queue          []*Extent // in no batch yet, oldest first
+	batches        []*batch  // open, oldest first
+	streamCount    int
+	pool           *placement.Pool
+	known          map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
+	isSurveying    map[exnode.DepotID]bool
+	lacksFillUntil map[exnode.DepotID]time.Time
 	// goodput measures the bytes that leave the writer's site.
 	goodput placement.RateMeter
 	// Moving averages of the time until a depot admits a fill, and until a hop to another site ends.
@@ -83,7 +84,7 @@ func Start(ctx context.Context, config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, flow: config.Network.Send, health: config.Network.Health, leases: newLeaseRefresher(config.Depots, config.Network.Health),
 		pool: placement.NewPool(nil, rand.New(rand.NewPCG(config.Epoch, uint64(time.Now().UnixNano())))), goodput: placement.RateMeter{TimeConstant: goodputTimeConstant},
-		known: map[exnode.DepotID]*placement.Candidate{}, isSurveying: map[exnode.DepotID]bool{},
+		known: map[exnode.DepotID]*placement.Candidate{}, isSurveying: map[exnode.DepotID]bool{}, lacksFillUntil: map[exnode.DepotID]time.Time{},
 	}
 	s.UpdateCandidates(config.Candidates)
 	s.ctx, s.cancel = context.WithCancel(ctx)

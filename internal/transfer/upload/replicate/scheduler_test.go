@@ -280,3 +280,34 @@ func TestDepotIsNotAvoidedOnTheClientsOwnWord(t *testing.T) {
 		require.Equal(t, link.Avoided, scheduler.health.GetCondition(unconfirmed.Depot))
 	})
 }
+
+func TestClientSendsToAnIrreplaceableDepotThatReachesNoSource(t *testing.T) {
+	for _, extentSize := range []int64{2 * maxDirectBytes, 2 * MaxBatchBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			depots := newFakeDepots(3, 1)
+			depots.setFault(fault{blocksOutbound: true}, 1, 2)
+			require.Less(t, depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(1, extentSize)), testTimeout/3)
+		})
+	}
+}
+
+func TestWriteOnADeadConnectionIsRepeatedAtAnIrreplaceableDepot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(3, 1)
+		depots.setFault(fault{dropsWrites: true}, 0)
+		time.AfterFunc(time.Second, func() { depots.setFault(fault{}, 0) })
+		depots.mustRunJob(t, depots.startScheduler(t), newRandomJob(1, 2*MaxBatchBytes))
+	})
+}
+
+func TestDepotsWithoutFillTakeDataButNoCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depots := newFakeDepots(3, 1)
+		depots.setFault(fault{lacksFill: true}, 0, 1)
+		scheduler, job := depots.startScheduler(t), newRandomJob(2, 2*MaxBatchBytes)
+		require.Less(t, depots.mustRunJob(t, scheduler, job), time.Second)
+		stored := job.Extents[0]
+		_, err := runJob(t, scheduler, &Job{Path: "/copy", Extents: []*Extent{{Length: stored.Length, Digest: stored.Digest, Sources: stored.Sources}}})
+		require.ErrorContains(t, err, "must be upgraded")
+	})
+}
