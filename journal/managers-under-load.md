@@ -77,3 +77,9 @@ Deleting the spacing of bulk commands was considered. A queue cannot replace it,
 
 The scans were only two thirds of it: each directory above an interrupted upload also held a count for it. Packing the counts would have changed the bytes that a replayed command writes, and so the digest.
 The tick of the catalog's clock and a follower's poll still visit every upload.
+
+## Memory
+
+`go run ./bench/scale storm -files 1000000 -duration 40s` on tmpfs, built without cgo: 5 million allocations on 1,000 depots, on a quiet 32-core machine, three alternating runs.
+A manager peaked at 1,442, 1,440 and 1,444 MiB in 19b02c2, and at 1,082, 1,073 and 1,075 MiB in 4a63b2a, whose soft limit is 1,088 MiB instead of 1,792.
+Loading took 46 to 48 s, and then 57 to 59 s. The limit, the queue and the digest may each cause that; they were not separated. 50 million allocations were not measured.
