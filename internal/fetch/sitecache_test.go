@@ -227,6 +227,16 @@ func TestPeerIsPreferredToTheWritersSite(t *testing.T) {
 	})
 }
 
+func TestEveryPartOfASplitRangePrefersThePeer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// The rate limit splits the range, and starts its parts one after another.
+		f.fetcher = New(Config{Loader: f.Network, Timeout: testTimeout, Network: link.NewNetwork(t.Context(), link.Config{MaxRate: 4e6})})
+		f.useCacheLoader(f.Depots[1:3], f.newWorkingCache(wideArea))
+		f.fillAsCache()
+		require.Zero(t, f.GetTraffic(f.Depots...))
+	})
+}
+
 func TestFailedPeerFailsNoFillAndIsNotReported(t *testing.T) {
 	for name, peer := range failingCaches {
 		t.Run(name, func(t *testing.T) {

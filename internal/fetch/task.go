@@ -52,7 +52,7 @@ func (t *task) splitOff(length int64) *task {
 	if t.isStarted || length <= 0 || length >= t.Length {
 		return nil
 	}
-	rest := &task{Range: t.Range, origin: t.origin}
+	rest := &task{Range: t.Range, origin: t.origin, announcement: t.announcement}
 	rest.Offset, rest.Length, t.Length = t.Offset+length, t.Length-length, length
 	if t.Buffer != nil {
 		rest.Buffer, t.Buffer = t.Buffer[length:], t.Buffer[:length]

@@ -155,7 +155,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	logger := slog.Default()
 	reconciler := reconcile.New(reconcile.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Auditor: m.auditor, Depots: m.depots, Logger: logger, Registerer: m.registry,
-		ListSilentSites: m.prober.SilentSites.List, MeasureRoundTrip: config.Dialer.MeasureRoundTrip,
+		ListSilentSites: m.prober.SilentSites.List,
 	})
 	peerClient := config.Dialer.NewClient(identity.RoleManager)
 	monitor := reachability.Monitor{

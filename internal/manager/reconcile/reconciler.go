@@ -44,8 +44,6 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// ListSilentSites returns the sites that did not answer this manager's last probe.
 	ListSilentSites func() []exnode.Site
-	// MeasureRoundTrip is unused.
-	MeasureRoundTrip func(ctx context.Context, address string) (time.Duration, error)
 }
 
 // Reconciler is one manager's reconciler.
