@@ -45,8 +45,9 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 	if err != nil {
 		return err
 	}
+	controlGroups, _ := os.ReadFile("/proc/self/cgroup") // only Linux has them
 	// Each batch job has its own $TMPDIR, which can also be longer than a socket's path may be.
-	listener, socketPath, err := agent.Listen("/tmp", name)
+	listener, socketPath, err := agent.Listen("/tmp", name, string(controlGroups))
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,6 @@ func (a *app) identifyAgent() (name string, clusterID uint64, err error) {
 	if err != nil {
 		return "", 0, err
 	}
-	nameHash := sha256.Sum256(fmt.Append(nil, getBuildInfo(), config, credentials.Certificate().Certificate))
 	authorityHash := sha256.Sum256(credentials.Authority.Raw)
-	return fmt.Sprintf("%x", nameHash[:16]), binary.BigEndian.Uint64(authorityHash[:]), nil
+	return fmt.Sprint(getBuildInfo(), config, credentials.Certificate().Certificate), binary.BigEndian.Uint64(authorityHash[:]), nil
 }

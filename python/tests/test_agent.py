@@ -64,6 +64,31 @@ def test_processes_share_one_private_agent_until_the_last_is_killed(config: Path
     assert not socket_path.exists()
 
 
+def test_suspended_process_group_does_not_stop_its_agent(config: Path) -> None:
+    command = [sys.executable, "-c", HOLDER, config]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, process_group=0) as holder:
+        assert holder.stdout.readline() == b"\n"
+        os.killpg(holder.pid, signal.SIGSTOP)
+        try:
+            subprocess.run(command, input=b"", check=True, timeout=60)
+        finally:
+            holder.kill()
+
+
+def test_file_that_is_garbage_collected_during_a_request_is_saved(run_url: str) -> None:
+    program = """import depotfs, gc, sys
+gc.disable()
+filesystem = depotfs.DepotFileSystem()
+output = filesystem.open(sys.argv[1], "wb")
+output.write(b"data")
+output.cycle = output
+del output
+sys.addaudithook(lambda event, _: event == "socket.connect" and gc.collect())
+filesystem.ls("/")"""
+    subprocess.run([sys.executable, "-c", program, f"{run_url}/data"], check=True, timeout=60)
+    assert DepotFileSystem().cat_file(f"{run_url}/data") == b"data"
+
+
 def test_transfers_continue_when_the_agent_is_killed(config: Path, run_url: str, tmp_path: Path) -> None:
     filesystem, expected = DepotFileSystem(config=config), os.urandom(8 << 20)
     (tmp_path / "source").write_bytes(expected)

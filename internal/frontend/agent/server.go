@@ -1,5 +1,5 @@
 // Package agent serves the file operations of package client to the Python package, as HTTP on a Unix socket.
-// All processes of one user and configuration on a host share one agent, and so its connections and its read cache.
+// All processes of one user, configuration and job share one agent, and so its connections and its read cache.
 //
 // A request is POST /v1/OPERATION, with its arguments in the query. No request depends on an earlier
 // one, so a new agent can continue where a killed one stopped. A failure is status 500 and an [errorReply].

@@ -1,30 +1,38 @@
 package agent
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 
 	"github.com/gofrs/flock"
 )
 
-// Listen opens the socket called name in this user's directory below parentDirectory.
-// If another agent is already serving that socket, listener is nil.
-func Listen(parentDirectory, name string) (listener net.Listener, socketPath string, err error) {
+// slurmTaskPattern matches the control group of one task of a job step. Slurm suspends those only together.
+var slurmTaskPattern = regexp.MustCompile(`(?m)/task_\d+$`)
+
+// Listen opens a socket in this user's directory below parentDirectory. If an agent with the same identity and
+// controlGroups (the text of /proc/self/cgroup) is already serving it, listener is nil. A scheduler suspends, limits
+// and kills a job by its control group, so an agent in another job's could not be relied on.
+func Listen(parentDirectory, identity, controlGroups string) (listener net.Listener, socketPath string, err error) {
 	directory, err := makePrivateDirectory(parentDirectory)
 	if err != nil {
 		return nil, "", err
 	}
-	lock := flock.New(filepath.Join(directory, "lock"))
+	nameHash := sha256.Sum256([]byte(identity + slurmTaskPattern.ReplaceAllString(controlGroups, "")))
+	socketPath = fmt.Sprintf("%s/%x", directory, nameHash[:16])
+	lock := flock.New(socketPath + ".lock")
 	if err := lock.Lock(); err != nil {
 		return nil, "", err
 	}
 	defer lock.Close()
-	socketPath = filepath.Join(directory, name)
+	defer os.Remove(lock.Path()) // by then the socket accepts connections, so later callers need no exclusion
 	if connection, err := net.Dial("unix", socketPath); err == nil {
 		return nil, socketPath, connection.Close()
 	}

@@ -34,6 +34,7 @@ type node struct {
 	fs.Inode
 	fileSystem *fileSystem
 	entry      atomic.Pointer[client.Entry]
+	fillPlan   fillPlan // shared by the open files, as the page cache is
 	firstOpen  sync.Once
 }
 
@@ -50,7 +51,7 @@ var _ interface {
 } = (*node)(nil)
 
 func newNode(fileSystem *fileSystem, entry client.Entry) *node {
-	n := &node{fileSystem: fileSystem}
+	n := &node{fileSystem: fileSystem, fillPlan: fillPlan{fileSize: entry.Size}}
 	n.entry.Store(&entry)
 	return n
 }

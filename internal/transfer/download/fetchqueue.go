@@ -71,6 +71,8 @@ func (c *readCache) startFetch(batch ...*segment) {
 	}
 	if len(batch) == 1 { // otherwise the other segments still need the fetch
 		batch[0].cancel = cancel
+	} else { // the files that have arrived must not wait for one that is unreachable
+		ctx = fetch.WithWaitHandler(ctx, func(error) { cancel() })
 	}
 	c.queue.runningCount++
 	go func() {

@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/suvela/depotfs/exnode"
@@ -16,6 +17,9 @@ const (
 	windowRate     = 4 << 30
 	// firstSegmentSize starts a long read, because a segment is delivered only once it is whole.
 	firstSegmentSize = 256 << 10
+	// A run of adjacent reads may be one read that the kernel has divided. Whatever its credit, it is
+	// read ahead only by its own length, or by minRunReadAheadBytes.
+	minRunReadAheadBytes = 1 << 20
 	// A read of more than maxRetainedReadBytes would only flush the cache, so it leaves nothing in it.
 	maxRetainedReadBytes = 128 << 20
 )
@@ -64,6 +68,9 @@ func (r *rangeRead) deliverSegment(deliver func([]byte) error) error {
 		}
 	}
 	r.offset += int64(len(data))
+	if errors.Is(err, context.Canceled) && r.cache.ctx.Err() == nil {
+		return r.ctx.Err() // if only the segment's batch was cancelled, the read continues with a miss
+	}
 	return err
 }
 
@@ -94,7 +101,7 @@ func (r *rangeRead) acquireSegment() (s *segment, isMiss bool) {
 	windowEnd := r.offset + r.window
 	r.queueSegments(s.end, min(windowEnd, r.end), alignUp(r.end), nil)
 	if windowEnd >= r.end && (isMiss || isClaim || r.offset > r.start) {
-		r.readAhead()
+		r.readAhead(s)
 	}
 	c.dispatchQueue()
 	return s, isMiss
@@ -115,13 +122,15 @@ func (r *rangeRead) addMissedSegment() *segment {
 }
 
 // readAhead spends the credit that earlier reads near this one have earned.
-func (r *rangeRead) readAhead() {
+func (r *rangeRead) readAhead(current *segment) {
 	credit, isDescending := r.file.ledger.withdraw(r.start, r.end)
-	next := alignUp(r.end)
-	if s, _ := r.file.findSegment(r.start - 1); isDescending && s == nil {
+	next, distance := alignUp(r.end), int64(maxCredit)
+	if runStart := r.file.findRunStart(current); runStart < current.offset {
+		distance = max(minRunReadAheadBytes, min(r.end-runStart, maxCredit))
+	} else if isDescending {
 		next = alignDown(max(0, r.start-credit/2))
 	}
-	r.queueSegments(next, min(next+maxCredit, r.file.size), r.file.size, &credit)
+	r.queueSegments(next, min(next+distance, r.file.size), r.file.size, &credit)
 	r.file.ledger.deposit(r.end, credit)
 }
 

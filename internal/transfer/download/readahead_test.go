@@ -179,3 +179,55 @@ func TestCancelledReadsDisturbNoOthersAndLeakNoMemory(t *testing.T) {
 		require.Equal(t, initialAllowance, f.engine.buffers.GetAllowance(0))
 	})
 }
+
+func TestShortReadInPartsFetchesAboutTwiceItsLength(t *testing.T) {
+	runFarFromDepots(t, func(t *testing.T, f *fixture) {
+		const start, length, kernelReadSize = 2 << 20, 1 << 20, 128 << 10
+		file := f.saveFile("/run/a", getLargeData(), 16<<20)
+		for offset := start; offset < start+length; offset += kernelReadSize {
+			f.requireBytes(file, offset, getLargeData()[offset:][:kernelReadSize])
+		}
+		require.LessOrEqual(t, f.countFetchedBytes(), length*5/2)
+	})
+}
+
+func TestDescendingUnalignedReadsTakeFewRoundTrips(t *testing.T) {
+	runFarFromDepots(t, func(t *testing.T, f *fixture) {
+		const stride = 256 << 10
+		data := getLargeData()
+		file, startedAt := f.saveFile("/a", data, 16<<20), time.Now()
+		for offset := len(data)/stride*stride - 5000; offset > 0; offset -= stride {
+			f.requireBytes(file, offset, data[offset:][:2000])
+		}
+		require.Less(t, int(time.Since(startedAt)/wideAreaRoundTrip), len(data)/stride/3)
+	})
+}
+
+func TestUnreachableFileDoesNotDelayItsBatchUntilTheTimeout(t *testing.T) {
+	for _, behavior := range []fetchtest.Behavior{{IsUnreachable: true}, {IsPaused: true}} {
+		runFarFromDepots(t, func(t *testing.T, f *fixture) {
+			const fileSize, unreachableIndex = 16 << 10, 30
+			files := f.saveSmallFiles(60, fileSize)
+			for index, file := range files {
+				if extent := &file.extents[0]; index == unreachableIndex {
+					extent.Replicas = extent.Replicas[:1]
+				} else {
+					extent.Replicas = extent.Replicas[1:]
+				}
+			}
+			f.SetBehavior(behavior, f.Depots[0])
+			startedAt, failure := time.Now(), make(chan error)
+			time.AfterFunc(4*wideAreaRoundTrip, func() { // while the batch is running
+				_, err := f.openReader(files[unreachableIndex]).ReadAt(t.Context(), make([]byte, 1), 0)
+				failure <- err
+			})
+			for index, file := range files {
+				if index != unreachableIndex {
+					f.requireBytes(file, 0, getLargeData()[index:][:fileSize])
+				}
+			}
+			assert.Less(t, time.Since(startedAt), testTimeout/4)
+			require.ErrorAs(t, <-failure, new(*exnode.MissingExtentsError))
+		})
+	}
+}

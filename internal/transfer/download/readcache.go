@@ -104,6 +104,15 @@ func (f *cachedFile) findSegment(offset int64) (*segment, int) {
 	return nil, index
 }
 
+// findRunStart returns the offset of the first of the adjacent segments that end with last.
+func (f *cachedFile) findRunStart(last *segment) int64 {
+	_, index := f.findSegment(last.offset)
+	for index > 0 && f.segments[index-1].end == f.segments[index].offset {
+		index--
+	}
+	return f.segments[index].offset
+}
+
 // getGapEnd returns where the uncached range that contains offset ends.
 func (f *cachedFile) getGapEnd(offset int64) int64 {
 	if _, index := f.findSegment(offset); index < len(f.segments) {

@@ -11,19 +11,20 @@ import threading
 
 MAX_START_ATTEMPTS = 3
 
-_start_lock = threading.Lock()
+# Reentrant, because the garbage collector can close, and so save, a file in the thread that holds it.
+_start_lock = threading.RLock()
 
 
 def _reset_start_lock() -> None:
     global _start_lock
-    _start_lock = threading.Lock()
+    _start_lock = threading.RLock()
 
 
 os.register_at_fork(after_in_child=_reset_start_lock)
 
 
 class Agent:
-    """The Go process that all processes of this user and configuration on the host share.
+    """The Go process that all processes of this user, configuration and job share.
 
     It runs while any connection to it is open, so this object holds one on which nothing is sent. Each request has a
     connection of its own, which makes requests safe in threads and in forked children.
