@@ -72,15 +72,32 @@ func requireBoundedMemory(t *testing.T, processID int) {
 func TestManyReadersShareOneMemoryBudget(t *testing.T) {
 	t.Parallel()
 	cluster, source := harness.StartCluster(t, localcluster.Options{}), t.TempDir()
-	expected := harness.WriteRandomFile(t, source+"/large", 24<<20)
-	cluster.MustRun("put", source, "/run")
+	// Readers of the same bytes share their memory, so each starts in a region of its own.
+	const regionSize, regionCount = 6 << 20, 300
+	expected := bytes.Repeat(sampledata.GenerateBytes("region", regionSize), 4)
+	large, err := os.Create(source + "/large")
+	require.NoError(t, err)
+	for range regionCount/4 + 1 {
+		_, err := large.Write(expected)
+		require.NoError(t, err)
+	}
+	require.NoError(t, large.Close())
+	cluster.MustRun("put", "--replicas", "1", source, "/run")
+	requestRegion := func(address string, index int) (*http.Response, error) {
+		request, err := http.NewRequest(http.MethodGet, address, nil)
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", index*regionSize, index*regionSize+len(expected)-1))
+		return (&http.Client{Timeout: 3 * time.Minute}).Do(request)
+	}
 
 	t.Run("slow S3 readers", func(t *testing.T) {
 		gateway := cluster.ForTest(t).StartGateway("--timeout", "3m")
 		address := gateway.PresignGet("run/large")
 		var bodies []io.Reader
-		for range 300 {
-			response, err := http.Get(address)
+		for index := range regionCount {
+			response, err := requestRegion(address, index)
 			require.NoError(t, err)
 			defer response.Body.Close()
 			_, err = io.CopyN(io.Discard, response.Body, 1<<20)
@@ -97,13 +114,13 @@ func TestManyReadersShareOneMemoryBudget(t *testing.T) {
 
 	t.Run("open files of a mount", func(t *testing.T) {
 		mount := startMount(t, cluster.ForTest(t))
-		buffer := make([]byte, 6<<20)
-		for range 500 {
+		buffer := make([]byte, regionSize)
+		for index := range 500 {
 			// Direct reads bypass the page cache, so that each descriptor reads like a file of its own.
 			file, err := os.OpenFile(mount.directory+"/large", os.O_RDONLY|syscall.O_DIRECT, 0)
 			require.NoError(t, err)
 			defer file.Close()
-			_, err = io.ReadFull(file, buffer)
+			_, err = file.ReadAt(buffer, int64(index%regionCount)*regionSize)
 			require.NoError(t, err)
 			require.True(t, bytes.HasPrefix(expected, buffer))
 		}
@@ -114,9 +131,9 @@ func TestManyReadersShareOneMemoryBudget(t *testing.T) {
 	t.Run("more S3 readers than descriptors", func(t *testing.T) {
 		address := cluster.ForTest(t).StartGatewayAfter("ulimit -n 128 -d 262144").PresignGet("run/large")
 		var readers errgroup.Group
-		for range 200 {
+		for index := range 200 {
 			readers.Go(func() error {
-				response, err := (&http.Client{Timeout: 3 * time.Minute}).Get(address)
+				response, err := requestRegion(address, index)
 				if err != nil {
 					return err
 				}
