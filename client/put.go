@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"io"
+	"io/fs"
+	"path"
 	"strings"
 
 	"github.com/suvela/depotfs/exnode"
@@ -46,6 +48,18 @@ func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, opti
 		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, listing.Entry(source)))
 		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
 	})
+}
+
+// GetCopyMode returns the mode with which a copy of source at remotePath is readable by no more users than
+// source is. That is source's own, without the bits of the group and others if the copy leaves a private directory.
+func (c *Client) GetCopyMode(ctx context.Context, source Entry, remotePath string) (fs.FileMode, error) {
+	for parent := path.Dir(source.Path); len(parent) > 1 && !exnode.IsWithin(path.Clean(remotePath), parent); parent = path.Dir(parent) {
+		directory, err := c.Stat(ctx, parent)
+		if err != nil || directory.Mode&0o001 == 0 || directory.Group != "" && directory.Mode&0o010 == 0 {
+			return source.Mode &^ 0o077, err
+		}
+	}
+	return source.Mode, nil
 }
 
 // Import is [Client.Put] for the contents of a portable exNode of this cluster.

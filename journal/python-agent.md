@@ -20,6 +20,8 @@ a file onto another spelling of its name removed it, and a refused removal raise
 - **A response that fails midway is cut short,** and Python asks for the rest. That gets the error, or continues on a new agent.
 - **One connection for each request,** so threads and children share nothing. One idle connection for each file system keeps the agent alive.
 - **The socket is in `/tmp`.** `$XDG_RUNTIME_DIR` ends with the login, and each batch job has its own `$TMPDIR`.
+- **Each control group has its own agent,** because a scheduler freezes and kills a job's whole group. A timeout could not tell a frozen agent from a slow one,
+  and a write that it had received would be committed on resumption, after its repetition.
 - **A thread for each asynchronous call.** Python's executors refuse work once the main thread has ended.
 - **Results keep the argument's leading slash.** The released names had none, and pyarrow requires the one that it gave.
 - **Listings are cached only while many files are being opened,** because [leases](read-leases.md) delay writers. [The gain](read-cache.md#each-parts-own-effect) is up to fourfold.

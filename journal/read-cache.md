@@ -69,9 +69,12 @@ it still paid a catalog read for each.
 - **Memory.** On loopback, a gateway that served 1 GiB to s5cmd peaked at 415 to 733 MiB while the cache could keep 256 MiB, against 228 MiB in 19b02c2, in the
   same time. So it keeps only 160 MiB. A mount that read 2 GiB then peaked at 319 to 340 MiB, and once at 595, against 252 to 321.
 - **Bytes.** One read of up to 200 kB through a mount at 80 ms fetches only its blocks. The kernel divides a read of 1 MiB, so that fetched 11 MB.
-- **A very fast link.** The [page-cache filler](mount.md#filling-the-page-cache) is gone, with 140 lines. `dd` of 2 GiB on loopback took 1.54, 2.09, 1.85 and
-  1.60 s without it, 1.33, 1.92, 1.17 and 0.87 s with it on the new cache, and 1.36, 1.46, 1.19 and 0.92 s in 19b02c2. It helped only above 1 GB/s.
-- **Shared fate.** Small files that are read ahead arrive in batches, so one with no reachable replica delays its batch until the timeout.
+  A run of adjacent reads is therefore now read ahead only by its own length, or 1 MiB. The table above predates that.
+- **A very fast link.** The [page-cache filler](mount.md#filling-the-page-cache) was removed, with 140 lines. `dd` of 2 GiB on loopback took 1.54, 2.09, 1.85 and
+  1.60 s without it, 1.33, 1.92, 1.17 and 0.87 s with it on the new cache, and 1.36, 1.46, 1.19 and 0.92 s in 19b02c2. It helps only above 1 GB/s, but
+  that is a regression, so it is back.
+- **Shared fate.** Small files that are read ahead arrive in batches, so one with no reachable replica delayed its batch until the timeout.
+  A batch that starts to wait is now cancelled, and a reader of a file that has not arrived fetches it alone.
 
 ## Tiny files through the mount
 

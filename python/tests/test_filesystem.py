@@ -206,6 +206,37 @@ def test_missing_aws_profile_has_no_effect(run_url: str, monkeypatch: pytest.Mon
     assert not DepotFileSystem(skip_instance_cache=True).exists(f"{run_url}/absent")
 
 
+def test_copy_out_of_a_private_directory_is_private(run_url: str) -> None:
+    filesystem, path = DepotFileSystem(), run_url.removeprefix("depotfs://")
+    filesystem.pipe({f"{path}/private/a": b"private", f"{path}/existing": b"public"})
+    run_depotfs("chmod", "700", f"{path}/private")
+    for name, expected_mode in {"private/b": 0o644, "new": 0o600, "existing": 0o600}.items():
+        filesystem.copy(f"{path}/private/a", f"{path}/{name}")
+        assert filesystem.info(f"{path}/{name}")["mode"] == expected_mode
+
+
+def test_chmod_applies_to_cached_files(run_url: str, tmp_path: Path) -> None:
+    path, config = run_url.removeprefix("depotfs://"), tmp_path / "config.json"
+    expected = {f"{path}/c/{index}": b"data" for index in range(40)}
+    DepotFileSystem().pipe(expected)
+    token = json.loads(run_depotfs("user", "add", "reader", "--site", "site-01", "--json"))["token"]
+    run_depotfs("login", token, "--config", config)
+    reader = DepotFileSystem(config=config)
+    for restricted_path in (f"{path}/c/7", f"{path}/c", path):
+        run_depotfs("chmod", "-R", "755", path)
+        for _ in range(3):
+            assert reader.cat(list(expected)) == expected
+        run_depotfs("chmod", "700", restricted_path)
+        with pytest.raises(PermissionError):
+            reader.cat_file(f"{path}/c/7")
+
+
+def test_file_that_is_still_open_at_exit_is_saved(run_url: str) -> None:
+    program = "import depotfs, sys; output = depotfs.DepotFileSystem().open(sys.argv[1], 'wb'); output.write(b'data')"
+    subprocess.run([sys.executable, "-c", program, f"{run_url}/data"], check=True, timeout=60)
+    assert DepotFileSystem().cat_file(f"{run_url}/data") == b"data"
+
+
 def test_misspelled_option_is_refused() -> None:
     with pytest.raises(TypeError, match="confg"):
         DepotFileSystem(confg="other.json")

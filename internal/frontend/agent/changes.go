@@ -105,7 +105,10 @@ func (c *call) copyFile() error {
 		_, err = c.Client.MakeDirectory(c.ctx, destination, nil)
 	} else if err = c.checkReadable(source); err == nil {
 		source.ModTime, source.SourceFingerprint = time.Now(), nil
-		_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: true})
+		if source.Mode, err = c.Client.GetCopyMode(c.ctx, source, destination); err == nil {
+			isPublic := source.Mode&0o004 != 0
+			_, err = c.Client.Copy(c.ctx, source, destination, client.PutOptions{KeepMode: isPublic})
+		}
 	}
 	return c.explainTypeConflict(err, destination)
 }

@@ -76,7 +76,7 @@ func (s Store) concatenateParts(ctx context.Context, completion Completion) (Pro
 		attributes.Mode &= part.getPermittedMode()
 	}
 	err = s.writeObject(ctx, completion.Destination, 0, func(ifVersion *exnode.Version) error {
-		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath(), KeepMode: true})
+		_, err := s.Client.Concatenate(ctx, sources, upload.getPath(), attributes, client.ConcatenateOptions{IfVersion: ifVersion, RequiredDirectory: upload.getBucketPath(), KeepMode: isPublic(attributes.Mode)})
 		return err
 	})
 	if err == nil {

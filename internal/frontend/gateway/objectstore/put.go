@@ -20,6 +20,8 @@ const maxUncheckedBytes = 1 << 20
 
 const defaultObjectMode = 0o644
 
+func isPublic(mode fs.FileMode) bool { return mode&0o004 != 0 }
+
 // Precondition decides whether a change may replace current, which is nil if the key does not
 // exist. The change then fails if the key changes first. A nil Precondition allows everything.
 type Precondition func(current *Object) error
@@ -72,21 +74,21 @@ func (s Store) PutObject(ctx context.Context, destination Destination, content *
 	return s.putObjectWithMode(ctx, destination, content, headers, defaultObjectMode)
 }
 
-// putObjectWithMode uses mode only for a new key. An existing one keeps its own.
+// putObjectWithMode uses a public mode only for a new key. An existing one keeps its own.
 func (s Store) putObjectWithMode(ctx context.Context, destination Destination, content *payload.Reader, headers Headers, mode fs.FileMode) (saved Properties, err error) {
 	err = s.writeObject(ctx, destination, content.Size(), func(ifVersion *exnode.Version) (err error) {
 		if destination.isDirectoryMarker() {
 			saved, err = s.saveDirectoryMarker(ctx, destination.Name, content, headers)
 		} else {
-			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, mode, s.newObjectOptions(destination.Name, ifVersion))
+			saved, err = s.saveFile(ctx, destination.getPath(), content, headers, mode, s.newObjectOptions(destination.Name, ifVersion, mode))
 		}
 		return err
 	})
 	return saved, err
 }
 
-func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version) client.PutOptions {
-	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: name.getBucketPath(), KeepMode: true}
+func (s Store) newObjectOptions(name Name, ifVersion *exnode.Version, mode fs.FileMode) client.PutOptions {
+	return client.PutOptions{Replicas: s.Replicas, IfVersion: ifVersion, RequiredDirectory: name.getBucketPath(), KeepMode: isPublic(mode)}
 }
 
 func describeContent(content *payload.Reader, headers Headers) Properties {
@@ -123,20 +125,24 @@ func newMarkerContentError(name Name) error {
 // CopyObject saves the bytes of source with new headers. The bytes go from depot to depot,
 // unless algorithm asks for a checksum that source does not have.
 func (s Store) CopyObject(ctx context.Context, destination Destination, source Object, headers Headers, algorithm checksum.Algorithm) (Properties, error) {
+	mode, err := s.Client.GetCopyMode(ctx, source.entry, destination.getPath())
+	if err != nil {
+		return Properties{}, err
+	}
 	if algorithm != "" && algorithm != source.Checksum.Algorithm || source.Size == 0 || destination.isDirectoryMarker() {
 		return s.pipeRange(ctx, source, Range{Length: source.Size}, algorithm, func(content *payload.Reader) (Properties, error) {
-			return s.putObjectWithMode(ctx, destination, content, headers, source.entry.Mode)
+			return s.putObjectWithMode(ctx, destination, content, headers, mode)
 		})
 	}
 	saved := newProperties(source.ETag, source.Checksum, headers)
 	entry := source.entry
 	entry.Attributes = saved.encodeAttributes()
-	entry.Mode = source.entry.Mode
+	entry.Mode = mode
 	return saved, s.writeObject(ctx, destination, source.Size, func(ifVersion *exnode.Version) (err error) {
 		if entry.Path == destination.getPath() { // only the headers change, so the replicas are kept
 			_, err = s.Client.Concatenate(ctx, []exnode.File{entry.File}, entry.Path, entry.Attributes, client.ConcatenateOptions{IfVersion: ifVersion})
 		} else {
-			_, err = s.Client.Copy(ctx, entry, destination.getPath(), s.newObjectOptions(destination.Name, ifVersion))
+			_, err = s.Client.Copy(ctx, entry, destination.getPath(), s.newObjectOptions(destination.Name, ifVersion, mode))
 		}
 		return err
 	})

@@ -163,8 +163,12 @@ func choosePartExtentSize(number int, partSize int64) int64 {
 
 // CopyPart saves a range of source as a part. The bytes pass through the gateway, which must compute their MD5.
 func (s Store) CopyPart(ctx context.Context, upload Upload, number int, source Object, byteRange Range) (Properties, error) {
+	mode, err := s.Client.GetCopyMode(ctx, source.entry, upload.getPath())
+	if err != nil {
+		return Properties{}, err
+	}
 	return s.pipeRange(ctx, source, byteRange, upload.ChecksumAlgorithm, func(content *payload.Reader) (Properties, error) {
-		return s.savePart(ctx, upload, number, content, Headers{sourceModeHeader: strconv.FormatUint(uint64(source.entry.Mode.Perm()), 8)})
+		return s.savePart(ctx, upload, number, content, Headers{sourceModeHeader: strconv.FormatUint(uint64(mode.Perm()), 8)})
 	})
 }
 
