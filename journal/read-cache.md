@@ -68,11 +68,12 @@ it still paid a catalog read for each.
 
 - **Memory.** On loopback, a gateway that served 1 GiB to s5cmd peaked at 415 to 733 MiB while the cache could keep 256 MiB, against 228 MiB in 19b02c2, in the
   same time. So it keeps only 160 MiB. A mount that read 2 GiB then peaked at 319 to 340 MiB, and once at 595, against 252 to 321.
+  A gateway with 300 stalled readers of different bytes peaked at 648 MiB, and at 502 to 516 once the buffer pools held weak pointers.
 - **Bytes.** One read of up to 200 kB through a mount at 80 ms fetches only its blocks. The kernel divides a read of 1 MiB, so that fetched 11 MB.
   A run of adjacent reads is therefore now read ahead only by its own length, or 1 MiB. The table above predates that.
 - **A very fast link.** The [page-cache filler](mount.md#filling-the-page-cache) was removed, with 140 lines. `dd` of 2 GiB on loopback took 1.54, 2.09, 1.85 and
   1.60 s without it, 1.33, 1.92, 1.17 and 0.87 s with it on the new cache, and 1.36, 1.46, 1.19 and 0.92 s in 19b02c2. It helps only above 1 GB/s, but
-  that is a regression, so it is back.
+  that is a regression, so it is back: 0.50 to 0.67 s, against 1.05 to 1.15 without it and 0.57 to 0.64 in 19b02c2 (four alternating runs, load 13).
 - **Shared fate.** Small files that are read ahead arrive in batches, so one with no reachable replica delayed its batch until the timeout.
   A batch that starts to wait is now cancelled, and a reader of a file that has not arrived fetches it alone.
 
