@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -256,4 +257,31 @@ func testRepeatedPutReportsClosedModes(t *testing.T, user harness.User) {
 	require.Contains(t, user.MustRun("put", run.source, run.remotePath).Stderr, "keep a stricter mode")
 	require.Contains(t, run.startWatch().Wait().RequireExitCode(0).Stderr, "keep a stricter mode")
 	require.NotRegexp(t, `(?m)^[d-].{6}r`, user.MustRun("ls", "-lr", run.remotePath).Stdout)
+}
+
+func testPartialPutIntoDirectory(t *testing.T, user harness.User) {
+	source := t.TempDir() + "/run-42"
+	harness.WriteRandomFile(t, source+"/plt1", 10)
+	runPut(user, source, "/partial-runs/", "--partial")
+	user.Run("get", "/partial-runs/run-42", t.TempDir()).RequireExitCode(6)
+	runPut(user, source, "/partial-runs/")
+	user.Run("get", "/partial-runs", t.TempDir()).RequireExitCode(0)
+}
+
+func testMergedDirectoriesGetTheStrictestMode(t *testing.T, user harness.User) {
+	private, public := t.TempDir(), t.TempDir()
+	harness.WriteRandomFile(t, private+"/shared/secret", 10)
+	harness.WriteRandomFile(t, public+"/shared/notes", 10)
+	require.NoError(t, errors.Join(os.Chmod(private, 0o700), os.Chmod(private+"/shared", 0o750), os.Chmod(public, 0o755), os.Chmod(public+"/shared", 0o755)))
+	runPut(user, private+"/", public+"/", "/merged-1/")
+	runPut(user, public+"/", private+"/", "/merged-2/")
+	for _, root := range []string{"/merged-1", "/merged-2"} {
+		destination := t.TempDir() + "/copy"
+		user.MustRun("get", root, destination)
+		for name, expected := range map[string]os.FileMode{"": 0o700, "/shared": 0o750} {
+			info, err := os.Stat(destination + name)
+			require.NoError(t, err)
+			require.Equal(t, expected, info.Mode().Perm(), root+name)
+		}
+	}
 }

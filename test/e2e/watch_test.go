@@ -78,6 +78,11 @@ func TestWatch(t *testing.T) {
 		"partial put":                                       testPartialPut,
 		"killed job is continued elsewhere":                 testKilledJobIsContinuedElsewhere,
 		"closed modes stay closed":                          testRepeatedPutReportsClosedModes,
+		"rename never publishes a part":                     testPartOfFileNeverGetsItsFinalName,
+		"rename of a file leaves its directory":             testMovedFileDoesNotRenameItsDirectory,
+		"hard link is no rename":                            testHardLinkIsNoRename,
+		"partial put into a directory":                      testPartialPutIntoDirectory,
+		"merged directories stay private":                   testMergedDirectoriesGetTheStrictestMode,
 		"model":                                             testRunsAgainstModel,
 		"job chain of the guide":                            testJobChainOfTheGuide,
 	} {

@@ -27,7 +27,11 @@ const (
 )
 
 // covers reports whether the upload saves all that the upload of a mark would have found in the same source.
+// A mark of format 2 does not say what is missing, so no other source covers it.
 func (u Upload) covers(mark *pb.MarkRecord) bool {
+	if !mark.GetIsDeclared() && len(mark.GetSourceId()) > 0 {
+		return bytes.Equal(mark.GetSourceId(), u.encodeMark().GetSourceId())
+	}
 	return len(u.Selection) == 0 || bytes.Equal(u.Selection, mark.GetSelection())
 }
 

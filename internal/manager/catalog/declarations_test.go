@@ -83,6 +83,16 @@ func TestOnlyACoveringUploadOntoTheSameRootClosesARun(t *testing.T) {
 	require.Empty(t, s.listUnfinished())
 }
 
+func TestOnlyItsOwnSourceFinishesAnUploadWithoutDeclarations(t *testing.T) {
+	s := startSession(t).startTree("/run", "killed")
+	s.mustSaveFile(catalogtest.NewFile("/run/plt1/a", 1))
+	s.AdvanceTime(30 * 24 * time.Hour)
+	s.startDeclaredTree("/run", "another directory", "").completeUpload()
+	require.Equal(t, []string{"/run", "/run/plt1"}, s.listUnfinished())
+	s.startDeclaredTree("/run", "killed", "two files").completeUpload()
+	require.Empty(t, s.listUnfinished())
+}
+
 func TestCompletionClosesAnActiveRunOnlyIfItsClientStaysSilent(t *testing.T) {
 	watch := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened)
 	watch.startDeclaredTree("/run", "by hand", "").completeUpload()

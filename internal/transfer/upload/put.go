@@ -82,15 +82,15 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 		return nil, err
 	}
 	state, openTree := &put{}, localsource.OpenTree
-	if options.Partial && destination.IsDirectory { // that directory is the one to leave unfinished
+	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
-	} else if len(localPaths) == 1 {
-		state.ownName = localsource.GetOwnName(localPaths[0])
 	}
 	if state.tree, err = openTree(localPaths, options.Include, options.Exclude); err != nil {
 		return nil, err
 	} else if options.Partial && !state.tree.IsDirectory() {
 		return nil, newInvalidArgumentError("a partial upload leaves a directory unfinished, but %s is a file and %q does not end in a slash", localPaths[0], destination.Path)
+	} else if len(localPaths) == 1 && state.tree.HasRootEntry() {
+		state.ownName = localsource.GetOwnName(localPaths[0])
 	}
 	state.upload = session.Options{Source: identifySources(localPaths, options), Kind: getUploadKind(state.tree.IsDirectory())}
 	if len(options.Include)+len(options.Exclude) > 0 || len(localPaths) > 1 || !state.tree.HasRootEntry() {

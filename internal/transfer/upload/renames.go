@@ -7,22 +7,43 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/listing"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 )
 
 // repeatRename makes a local rename a remote one. If the catalog rejects that, the new path is simply saved anew.
 func (p *pipeline) repeatRename(rename localsource.Rename) error {
 	oldPath, newPath := p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath)
-	p.renameLock.Lock()
-	err := p.session.Rename(p.ctx, oldPath, newPath)
-	p.renameLock.Unlock()
-	if err == nil {
+	if err := p.renameSavedEntry(rename); err == nil {
 		p.sendNotice(fmt.Sprintf("renamed %s to %s", oldPath, newPath))
 	} else if connect.CodeOf(err) != connect.CodeNotFound && p.session.Err() == nil {
 		p.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: %v", oldPath, err))
 	}
 	return p.session.Err()
+}
+
+// renameSavedEntry never gives the new name to an earlier version of a file, which readers would take for the whole. That goes to the trash.
+func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
+	p.renameLock.Lock()
+	defer p.renameLock.Unlock()
+	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath}, false)
+	if err != nil {
+		return err
+	}
+	remote := remotes[0]
+	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
+	switch entry, err := p.tree.Lookup(rename.NewPath); {
+	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
+		return connect.NewError(connect.CodeNotFound, nil)
+	case !isFile || err == nil && entry.GetIdentity() == saved:
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath))
+	case err != nil || entry.GetIdentity().Inode != saved.Inode:
+		return localsource.ErrChanged
+	}
+	_, err = p.cluster.Files.Remove(p.ctx, &pb.RemoveRequest{RequestId: managerclient.NewRequestID(), Path: []byte(p.getRemotePath(rename.OldPath)), IfVersion: uint64(remote.Version)})
+	return err
 }
 
 // repeatEarlierRenames finds the unfinished directories whose sources were renamed while no upload was looking.
@@ -32,10 +53,8 @@ func (p *pipeline) repeatEarlierRenames() error {
 		return err
 	}
 	for entry, err := range p.tree.Entries() {
-		if err == nil && entry.IsDir() { // the catalog has no inode numbers of directories, so their names alone decide
-			finder.AddNew(entry.RelativePath, fingerprint.Identity{}, true)
-		} else if err == nil {
-			finder.AddNew(entry.RelativePath, entry.GetIdentity(), false)
+		if err == nil {
+			finder.AddNew(entry)
 		}
 	}
 	for _, rename := range finder.TakeRenames() {

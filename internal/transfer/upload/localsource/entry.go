@@ -53,13 +53,14 @@ type Entry struct {
 	// RelativePath is the slash-separated path below the root of the tree; empty for the root.
 	RelativePath string
 
-	source      *source
-	version     fileVersion
-	modTime     time.Time
-	readableAt  time.Time
-	mode        fs.FileMode
-	protectOnce sync.Once
-	isRecent    bool // an older file has no dirty pages left
+	source       *source
+	version      fileVersion
+	modTime      time.Time
+	readableAt   time.Time
+	mode         fs.FileMode
+	protectOnce  sync.Once
+	isRecent     bool // an older file has no dirty pages left
+	isHardLinked bool
 }
 
 func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entry {
@@ -68,8 +69,9 @@ func newEntry(source *source, path, relativePath string, info fs.FileInfo) *Entr
 	if strings.HasSuffix(path, relativePath) {
 		relativePath = path[len(path)-len(relativePath):] // shares its memory
 	}
+	status, hasStatus := info.Sys().(*syscall.Stat_t)
 	return &Entry{
-		Path: path, RelativePath: relativePath, source: source, version: version,
+		Path: path, RelativePath: relativePath, source: source, version: version, isHardLinked: hasStatus && status.Nlink > 1,
 		mode: info.Mode(), modTime: info.ModTime(), readableAt: time.Now().Add(delay), isRecent: delay > 0,
 	}
 }

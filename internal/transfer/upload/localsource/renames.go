@@ -3,35 +3,39 @@ package localsource
 import (
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
+
+// unknownInode is that of a directory in the catalog, which has the inode numbers of files only.
+const unknownInode = 0
 
 // Rename says that a file or a directory has got another relative path.
 type Rename struct{ OldPath, NewPath string }
 
 // RenameFinder infers renames from what has left one path and appeared at another. An inode number alone is no evidence,
 // because a filesystem may give it to the next entry at once. It takes either a file with the same size and modification
-// time too, or a name that has only lost a word, as "plt10.temp" has in "plt10".
+// time too and no other hard link, or a name that has only lost a word, as "plt10.temp" has in "plt10".
 type RenameFinder struct {
-	goneFiles       map[fingerprint.Identity]string
-	goneByInode     map[uint64][]string
-	goneDirectories map[string]bool
-	renames         map[string]string // the new path by the old
-	order           []string          // of the old paths
+	goneFiles                       map[fingerprint.Identity]string
+	goneByInode                     map[uint64][]string
+	goneDirectories, newDirectories map[string]uint64 // the inode by the path
+	renames                         map[string]string // the new path by the old
+	order                           []string          // of the old paths
 }
 
 // NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
 func NewRenameFinder() *RenameFinder {
-	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]string{}, goneDirectories: map[string]bool{}, renames: map[string]string{}}
+	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]string{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
 }
 
 // AddGone records that an entry has left relativePath. Of a directory's identity only the inode counts.
 func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
 	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], relativePath)
 	if isDirectory {
-		f.goneDirectories[relativePath] = true
+		f.goneDirectories[relativePath] = identity.Inode
 	} else {
 		f.goneFiles[identity] = relativePath
 	}
@@ -40,21 +44,29 @@ func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identit
 // IsEmpty reports whether nothing is gone.
 func (f *RenameFinder) IsEmpty() bool { return len(f.goneByInode) == 0 }
 
-// AddNew records that an entry is at relativePath.
-func (f *RenameFinder) AddNew(relativePath string, identity fingerprint.Identity, isDirectory bool) {
-	if oldPath, isMoved := f.goneFiles[identity]; isMoved && !isDirectory {
-		// The file has moved with the outermost directory that is gone.
-		for path.Base(oldPath) == path.Base(relativePath) && f.goneDirectories[GetParent(oldPath)] && GetParent(relativePath) != "" {
-			oldPath, relativePath = GetParent(oldPath), GetParent(relativePath)
+// AddNew takes each directory before its contents.
+func (f *RenameFinder) AddNew(entry *Entry) {
+	newPath, inode := entry.RelativePath, entry.version.Inode
+	if entry.IsDir() {
+		f.newDirectories[newPath] = inode
+	} else if oldPath, isMoved := f.goneFiles[entry.GetIdentity()]; isMoved && !entry.isHardLinked {
+		for path.Base(oldPath) == path.Base(newPath) && f.mayBeSameDirectory(GetParent(oldPath), GetParent(newPath)) {
+			oldPath, newPath = GetParent(oldPath), GetParent(newPath)
 		}
-		f.addRename(oldPath, relativePath)
+		f.addRename(oldPath, newPath)
 		return
 	}
-	for _, oldPath := range f.goneByInode[identity.Inode] {
-		if f.goneDirectories[oldPath] == isDirectory && isTemporaryName(oldPath, relativePath) {
-			f.addRename(oldPath, relativePath)
+	for _, oldPath := range slices.Concat(f.goneByInode[inode], f.goneByInode[unknownInode]) {
+		if _, isDirectory := f.goneDirectories[oldPath]; isDirectory == entry.IsDir() && isTemporaryName(oldPath, newPath) {
+			f.addRename(oldPath, newPath)
 		}
 	}
+}
+
+func (f *RenameFinder) mayBeSameDirectory(oldPath, newPath string) bool {
+	oldInode, isGone := f.goneDirectories[oldPath]
+	newInode, isNew := f.newDirectories[newPath]
+	return isGone && isNew && newPath != "" && (oldInode == newInode || oldInode == unknownInode)
 }
 
 // affixesPattern matches what a temporary name has before and after the final one, joined by a slash.

@@ -49,9 +49,9 @@ type Scanner struct {
 	pending            []*scanItem // in order of discovery
 	isFirstScanDone    bool
 	cost               int // of all checks so far
-	// renames and newItems have what is gone and what is new since the last Scan.
-	renames  *RenameFinder
-	newItems []*scanItem
+	// renames and newEntries have what is gone and what is new since the last Scan.
+	renames    *RenameFinder
+	newEntries []*Entry
 }
 
 // ScanOptions are the options of a [Scanner].
@@ -154,13 +154,11 @@ func (s *Scanner) Scan() []Rename {
 
 // takeRenames makes the files that were renamed ready at once, since a writer renames what it has finished.
 func (s *Scanner) takeRenames() []Rename {
-	for _, item := range s.newItems {
-		if !s.renames.IsEmpty() && !item.isGone {
-			s.renames.AddNew(item.getRelativePath(), item.version.getIdentity(), item.directory != nil)
-		}
+	for _, entry := range s.newEntries {
+		s.renames.AddNew(entry)
 	}
 	renames := s.renames.TakeRenames()
-	s.renames, s.newItems = NewRenameFinder(), nil
+	s.renames, s.newEntries = NewRenameFinder(), nil
 	for _, rename := range renames {
 		for item := range s.walkItems(rename.NewPath) {
 			if item.pending != nil {
@@ -290,7 +288,9 @@ func (s *Scanner) addItem(parent *scanItem, entry *Entry) *scanItem {
 	if entry.IsDir() {
 		item.directory, set = &directoryState{relativePath: entry.RelativePath, children: map[string]*scanItem{}}, &s.directories
 	}
-	set.all, s.newItems = append(set.all, item), append(s.newItems, item)
+	if set.all = append(set.all, item); s.isFirstScanDone {
+		s.newEntries = append(s.newEntries, entry)
+	}
 	if parent != nil {
 		parent.directory.children[item.name] = item
 	}

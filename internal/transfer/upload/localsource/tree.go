@@ -19,6 +19,8 @@ import (
 // Tree is what one upload saves: a regular file, a directory, or several of them as the contents of a
 // directory. Its methods are safe for concurrent use.
 type Tree struct {
+	DirectoryModes // as they were last seen
+
 	sources []*source
 	byName  map[string][]*source
 	filter  *pattern.Filter
@@ -33,21 +35,20 @@ type source struct {
 	path        string
 	name        string // its relative path in the tree; empty if it is the root
 	isDirectory bool
-	modes       DirectoryModes
 }
 
 // OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below
 // the root under its [GetOwnName].
 func OpenTree(paths, includes, excludes []string) (*Tree, error) {
-	return openTree(paths, includes, excludes, len(paths) > 1)
+	return openTree(paths, includes, excludes, false)
 }
 
-// OpenContents is like [OpenTree], but even a single path goes below the root.
+// OpenContents is like [OpenTree], but even a single regular file goes below the root.
 func OpenContents(paths, includes, excludes []string) (*Tree, error) {
 	return openTree(paths, includes, excludes, true)
 }
 
-func openTree(paths, includes, excludes []string, keepsNames bool) (*Tree, error) {
+func openTree(paths, includes, excludes []string, requiresDirectory bool) (*Tree, error) {
 	t := &Tree{byName: map[string][]*source{}}
 	var rootPaths []string
 	for _, localPath := range paths {
@@ -59,7 +60,7 @@ func openTree(paths, includes, excludes []string, keepsNames bool) (*Tree, error
 			return nil, fmt.Errorf(`%s is neither a regular file nor a directory; to save a pipe, make it standard input and pass "-"`, localPath)
 		}
 		added := &source{tree: t, path: localPath, isDirectory: info.IsDir()}
-		if keepsNames {
+		if len(paths) > 1 || requiresDirectory && !info.IsDir() {
 			added.name = GetOwnName(localPath)
 		}
 		isRepeated := func(other *source) bool {
@@ -171,18 +172,18 @@ func (s *source) statEntry(relativePath string) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.IsDir() {
-		s.modes.SetDirectory(relativePath, info.Mode())
+	entry := newEntry(s, localPath, relativePath, info)
+	if entry.IsDir() {
+		for _, other := range s.tree.findSources(relativePath) { // directories that are merged get the strictest of their modes
+			if other == s {
+				continue
+			} else if _, otherInfo, err := other.readStatus(relativePath); err == nil && otherInfo.IsDir() {
+				entry.mode &^= ^otherInfo.Mode() & 0o077
+			}
+		}
+		s.tree.SetDirectory(relativePath, entry.mode)
 	}
-	return newEntry(s, localPath, relativePath, info), nil
-}
-
-// GetClosedBits is [DirectoryModes.GetClosedBits] for the directories as they were last seen.
-func (t *Tree) GetClosedBits(relativePath string) (bits fs.FileMode) {
-	for _, source := range t.findSources(relativePath) {
-		bits |= source.modes.GetClosedBits(relativePath)
-	}
-	return bits
+	return entry, nil
 }
 
 func (s *source) readStatus(relativePath string) (localPath string, info fs.FileInfo, err error) {
