@@ -12,17 +12,24 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/store"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/placement"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 )
+
+// maxFillSlots bounds what fills hold until they are sealed. A slot is one open file, or chunk.Size bytes of small allocations in memory.
+const maxFillSlots = 2048
 
 // loadTracker is a [placement.LoadMeter] for concurrent use.
 type loadTracker struct {
-	mutex sync.Mutex
-	meter *placement.LoadMeter
+	mutex         sync.Mutex
+	meter         *placement.LoadMeter
+	freeSlots     int // negative after callers without a slot were admitted beyond the limit
+	slotsByCaller map[string]int
 	// The totals of the file bytes from and to other sites.
 	inboundBytes, outboundBytes atomic.Int64
 }
@@ -61,6 +68,9 @@ type fillCall struct {
 	batch     *store.Batch
 	transfer  *transfer
 	ranges    []fetch.Range // by item; zero unless it is pulled
+	caller    string
+	// storingCount is the number of pulled blocks that wait for this depot's disk or rate limits.
+	storingCount atomic.Int32
 	// missingBytes is guarded by the mutex of the server's loadTracker.
 	missingBytes int64
 	isComplete   chan struct{} // closed once missingBytes is zero
@@ -76,6 +86,7 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		return err
 	}
 	call := &fillCall{server: s.Server, request: request, items: items, byteCount: byteCount, missingBytes: byteCount, isComplete: make(chan struct{})}
+	call.caller = transport.GetPeer(ctx).Name
 	if !call.enterQueue() {
 		return stream.Send(&pb.FillResponse{Refused: true, Load: s.getLoad()})
 	}
@@ -92,7 +103,10 @@ func (s controlService) Fill(ctx context.Context, request *pb.FillRequest, strea
 		sendProgress(&pb.DepotProgress{})
 	}
 	stopReports := call.transfer.reportProgress(func(progress *pb.DepotProgress) {
-		progress.ProcessedBytes = call.countReceivedBytes()
+		if progress.ProcessedBytes = call.countReceivedBytes(); call.storingCount.Load() > 0 {
+			progress.Activity = depotclient.ActivityDisk
+			reportBlock() // the sources are not the cause of this wait
+		}
 		sendProgress(progress)
 	})
 	if hasFill {
@@ -108,11 +122,28 @@ func (c *fillCall) enterQueue() bool {
 	load := &c.server.load
 	load.mutex.Lock()
 	defer load.mutex.Unlock()
-	if !load.meter.Admits(time.Now(), c.describe(), c.request.MaxQueuedBytes) {
+	slotCount := c.countSlots()
+	hasSlots := slotCount <= max(0, load.freeSlots) || load.slotsByCaller[c.caller] == 0
+	if !hasSlots || !load.meter.Admits(time.Now(), c.describe(), c.request.MaxQueuedBytes) {
 		return false
 	}
+	c.addSlotsLocked(slotCount)
 	c.updateLoadLocked(c.byteCount, 0, 1)
 	return true
+}
+
+// countSlots omits the first slot, which the limit on requests allows for.
+func (c *fillCall) countSlots() int {
+	var byteCount int64
+	for _, item := range c.items {
+		byteCount += min(item.Length, chunk.Size)
+	}
+	return int((byteCount - 1) / chunk.Size)
+}
+
+func (c *fillCall) addSlotsLocked(slotCount int) {
+	c.server.load.freeSlots -= slotCount
+	c.server.load.slotsByCaller[c.caller] += slotCount
 }
 
 // removeMissingBytes takes byteCount bytes out of the queue, of which receivedBytes have arrived.
@@ -133,6 +164,7 @@ func (c *fillCall) leaveQueue() {
 	c.server.load.mutex.Lock()
 	defer c.server.load.mutex.Unlock()
 	c.updateLoadLocked(-c.missingBytes, 0, -1)
+	c.addSlotsLocked(-c.countSlots())
 }
 
 func (c *fillCall) updateLoadLocked(queuedBytes, receivedBytes int64, transferCount int) {
@@ -167,6 +199,8 @@ func (c *fillCall) addFills(reportBlock func()) (pulled []*fetch.Range, hasFill 
 				Extent: exnode.Extent{Length: item.Length, Digest: item.Digest, Replicas: item.Sources}, Length: item.Length, Timeout: peerIdleTimeout,
 				SharesSources: !c.request.Background,
 				OnBlock: func(offset int64, block []byte, hashes exnode.BlockHashes) error {
+					c.storingCount.Add(1)
+					defer c.storingCount.Add(-1)
 					return c.server.storeBlocks(c.transfer, len(block), func() error { return fill.WriteVerified(offset, block, hashes) })
 				},
 			}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,8 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/depot/chunk"
 	"github.com/suvela/depotfs/internal/depot/depotclient"
 	"github.com/suvela/depotfs/internal/depot/depottest"
+	"github.com/suvela/depotfs/internal/depot/disk"
+	"github.com/suvela/depotfs/internal/depot/wire"
 )
 
 // buildFillRequest has the depot at targetIndex pull from those at sourceIndexes, or wait for writes if there are none.
@@ -170,4 +175,64 @@ func TestInvalidFillIsRejected(t *testing.T) {
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestFillsOfOneCallerHoldBoundedMemoryAndFiles(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	request := f.buildFillRequest(f.generateExtents(chunk.Size), 0)
+	request.Items = slices.Repeat(request.Items, wire.MaxFillBytes/chunk.Size)
+	ctx, cancel := context.WithCancel(t.Context())
+	for range 12 {
+		f.startFill(ctx, request)
+	}
+	require.LessOrEqual(t, f.depots[0].GetStatus().UsedBytes, int64(512<<20))
+	request.IdleTimeout = time.Millisecond
+	require.ErrorIs(t, <-f.startFill(t.Context(), request), depotclient.ErrBusy)
+	cancel()
+	require.Eventually(t, func() bool { return errors.Is(<-f.startFill(t.Context(), request), depotclient.ErrIncomplete) }, longTimeout, time.Millisecond)
+}
+
+// gatedFileSystem blocks the writes to allocations until isOpen is closed.
+type gatedFileSystem struct {
+	disk.FileSystem
+	isOpen chan struct{}
+}
+
+type gatedFile struct {
+	disk.File
+	isOpen chan struct{}
+}
+
+func (s gatedFileSystem) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := s.FileSystem.OpenFile(path, flags)
+	if err == nil && filepath.Base(filepath.Dir(path)) == "allocations" {
+		file = gatedFile{file, s.isOpen}
+	}
+	return file, err
+}
+
+func (f gatedFile) WriteAt(data []byte, offset int64) (int, error) {
+	<-f.isOpen
+	return f.File.WriteAt(data, offset)
+}
+
+func TestStalledDiskIsChargedToTheTargetOfAPull(t *testing.T) {
+	t.Parallel()
+	f, isOpen := newFixture(t, 1), make(chan struct{})
+	extents := f.storeExtents(largeLength, largeLength)
+	f.addDepot(depottest.Options{FileSystem: gatedFileSystem{disk.OS, isOpen}})
+	resumeDisk := sync.OnceFunc(func() { close(isOpen) })
+	defer resumeDisk()
+	for index := range extents {
+		extents[index].keys = append(extents[index].keys, exnode.NewManageKey())
+	}
+	outlasting, expiring := f.buildFillRequest(extents[:1], 1, 0), f.buildFillRequest(extents[1:], 1, 0)
+	outlasting.IdleTimeout, expiring.StallTimeout = 2*time.Second, 300*time.Millisecond
+	done := f.startFill(t.Context(), outlasting)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*expiring.StallTimeout)
+	defer cancel()
+	require.ErrorIs(t, <-f.startFill(ctx, expiring), depotclient.ErrStalled)
+	resumeDisk()
+	require.NoError(t, <-done, "the idle timeout counts only waits for sources")
 }

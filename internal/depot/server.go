@@ -88,7 +88,7 @@ func Open(config Config) (*Server, error) {
 	s.id, s.store = allocations.GetSecret().DepotID(), allocations
 	s.stopCache = s.startCache()
 	s.traffic.inbound, s.traffic.outbound = newBandwidthLimit(config.MaxRate), newBandwidthLimit(config.MaxRate)
-	s.load.meter = placement.NewLoadMeter()
+	s.load = loadTracker{meter: placement.NewLoadMeter(), freeSlots: min(maxFillSlots, transport.GetDescriptorShare()), slotsByCaller: map[string]int{}}
 	s.registerMetrics()
 	s.registerRoutes()
 	return s, nil

@@ -31,6 +31,7 @@ type Options struct {
 	MaxLease time.Duration
 	// HidesPaths makes the depot treat its paths to other depots as wide-area paths.
 	HidesPaths bool
+	FileSystem disk.FileSystem // defaults to disk.OS
 }
 
 // Depot is a running depot. It keeps its address until the test ends. Stop,
@@ -68,7 +69,7 @@ func Start(t testing.TB, authority *identity.Authority, options Options) *Depot 
 		Dialer:      transport.Dialer{Credentials: identitytest.Issue(t, authority, identity.RoleDepot, name, d.Site), HidesPaths: options.HidesPaths},
 		Revocations: d.Revocations,
 		Logger:      slog.New(slog.DiscardHandler),
-		FileSystem:  readFaultFileSystem{disk.OS, &d.failingReads},
+		FileSystem:  readFaultFileSystem{cmp.Or(options.FileSystem, disk.OS), &d.failingReads},
 	}
 	d.client = depotclient.New(d.config.Dialer)
 	t.Cleanup(func() {
