@@ -98,7 +98,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 	a.job.mutex.Lock()
 	defer a.job.mutex.Unlock()
 	if a.receivedBytes == 0 {
-		a.job.timeouts.times.Delete(a.source.Depot.ID)
+		a.job.timeouts.Remove(a.source.Depot)
 	}
 	a.receivedBytes, a.lastBlockAt, a.isSilent = a.receivedBytes+int64(len(block)), time.Now(), false
 	a.stream.Advance(a.receivedBytes)

@@ -120,11 +120,13 @@ func (r *Range) recordFailure(source exnode.DepotID, err error) {
 
 // Fetcher reads ranges. It is safe for concurrent use.
 type Fetcher struct {
-	config   Config
-	flow     *link.Flow
-	health   *link.Health
-	hashes   *hashCache
-	timeouts timeoutTable
+	config Config
+	flow   *link.Flow
+	health *link.Health
+	hashes *hashCache
+	// timeouts has the time at which a job last gave up on each depot that has not answered since.
+	// Its key includes the address, because one caller's may be outdated.
+	timeouts *lru.Cache[exnode.Depot, time.Time]
 	// unstartedBytes are those of all jobs that no request has been sent for.
 	unstartedBytes atomic.Int64
 	queue          jobQueue
@@ -136,7 +138,8 @@ type Fetcher struct {
 // New returns a Fetcher. It needs no closing.
 func New(config Config) *Fetcher {
 	announcements, _ := lru.New[exnode.ReadKey, *announcement](recentExtentCount) // fails only for a size below 1
-	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(), announcements: announcements}
+	timeouts, _ := lru.New[exnode.Depot, time.Time](maxTimedOutDepots)
+	return &Fetcher{config: config, flow: config.Network.Receive, health: config.Network.Health, hashes: newHashCache(), timeouts: timeouts, announcements: announcements}
 }
 
 // Fetch fills the buffer of each range or sets its Err. The failure of one

@@ -396,3 +396,28 @@ func TestEachBlockIsDeliveredOnceAndABadOneNamesItsSource(t *testing.T) {
 		require.ErrorIs(t, requested.Err, depotclient.ErrNoSpace)
 	})
 }
+
+// addressCheckingLoader gets no answer from the address "outdated".
+type addressCheckingLoader struct{ Loader }
+
+func (l addressCheckingLoader) Load(ctx context.Context, depot exnode.Depot, items []depotclient.LoadItem, deliver depotclient.DeliverFunc) ([]depotclient.LoadResult, error) {
+	if depot.Address == "outdated" {
+		return []depotclient.LoadResult{{Err: depotclient.ErrUnreachable}}, depotclient.ErrUnreachable
+	}
+	return l.Loader.Load(ctx, depot, items, deliver)
+}
+
+func TestTimeoutAtAnOutdatedAddressDoesNotFailOtherReads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		network := link.NewNetwork(t.Context(), link.Config{MaxStreams: 1, ProbeDepot: func(context.Context, exnode.Depot) error { return nil }})
+		fetcher := New(Config{Loader: addressCheckingLoader{f.Network}, Timeout: testTimeout, Network: network})
+		ctx, current := StartOperation(t.Context()), Range{Extent: f.StoreExtent(0, f.data[:100], f.Depots[1]), Buffer: make([]byte, 100)}
+		outdated := current
+		outdated.Extent.Replicas = []exnode.Replica{current.Extent.Replicas[0]}
+		outdated.Extent.Replicas[0].Depot.Address = "outdated"
+		fetcher.Fetch(t.Context(), []*Range{&outdated})
+		require.ErrorIs(t, outdated.Err, ErrMissing)
+		fetcher.Fetch(ctx, []*Range{&current})
+		require.NoError(t, current.Err)
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +24,7 @@ const (
 	maxSilenceAfterTimeout = 5 * time.Second
 	// minTimeoutRetention is the least time for which the timeout of a depot is remembered.
 	minTimeoutRetention = 20 * time.Second
+	maxTimedOutDepots   = 4096
 )
 
 var errSilent = fmt.Errorf("%w: %w", depotclient.ErrUnreachable, depotclient.ErrStalled)
@@ -91,18 +91,9 @@ func (j *job) isUnrecoverable(task *task, now time.Time) bool {
 	return len(j.listUntriedReplicas(task, now)) == 0 && !slices.ContainsFunc(task.requests, isWorthWaitingFor)
 }
 
-// timeoutTable has the time at which a job last gave up on each depot that has not answered since.
-type timeoutTable struct{ times sync.Map }
-
-func (t *timeoutTable) getLastTimeout(id exnode.DepotID) time.Time {
-	value, _ := t.times.Load(id)
-	timedOutAt, _ := value.(time.Time)
-	return timedOutAt
-}
-
 // hasTimedOutSince ignores a timeout that is too old to say anything about the depot.
 func (j *job) hasTimedOutSince(depot exnode.Depot, since, now time.Time) bool {
-	timedOutAt := j.timeouts.getLastTimeout(depot.ID)
+	timedOutAt, _ := j.timeouts.Peek(depot)
 	return timedOutAt.After(since) && now.Sub(timedOutAt) < max(j.config.Timeout, minTimeoutRetention)
 }
 
@@ -113,7 +104,7 @@ func (j *job) failTask(task *task, now time.Time) {
 			continue
 		}
 		if !request.hasFailedPermanently() {
-			j.timeouts.times.Store(request.source.Depot.ID, now)
+			j.timeouts.Add(request.source.Depot, now)
 		}
 		if request.err == nil {
 			task.origin.recordFailure(request.source.Depot.ID, errSilent)
