@@ -42,6 +42,9 @@ func (m *manager) newHandler(stopping <-chan struct{}) http.Handler {
 	}
 	filesPath, files := pbconnect.NewFileServiceHandler(&fileservice.Service{Catalog: m.catalog, Resolver: m.resolver, Stopping: stopping}, batched)
 	mountForUsers(filesPath, files)
+	mux.HandleFunc(filesPath+"ListChanges", func(writer http.ResponseWriter, request *http.Request) {
+		transport.WriteError(writer, request, connect.NewError(connect.CodeUnimplemented, errors.New("this client is too old for get --follow; upgrade it to the managers' release")))
+	})
 	mountForUsers(pbconnect.NewUploadServiceHandler(uploadservice.New(uploadservice.Config{
 		Catalog: m.catalog, Resolver: m.resolver, Depots: m.depots, Registerer: m.registry,
 	}), batched))
