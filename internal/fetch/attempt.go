@@ -27,8 +27,12 @@ type attempt struct {
 	stream   *link.Stream
 	cancel   context.CancelCauseFunc
 
-	lastBlockAt, lastKeepaliveAt time.Time
-	expectedBytes, receivedBytes int64
+	// isInOnBlock and onBlockTime are the receiver's waits, which are not the source's fault.
+	isInOnBlock bool
+	onBlockTime time.Duration
+
+	startedAt, lastBlockAt, lastKeepaliveAt time.Time
+	expectedBytes, receivedBytes            int64
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
 	isLate, isSilent, isCancelled bool
@@ -66,7 +70,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 	} else {
 		a.stream = a.job.flow.StartStream(a.source.Depot, a.expectedBytes)
 	}
-	a.lastBlockAt = now
+	a.startedAt, a.lastBlockAt = now, now
 	a.job.flow.Charge(a.expectedBytes)
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	go func() {
@@ -88,7 +92,11 @@ func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error 
 	if request.hashes == nil { // the only block of an extent arrives without a list
 		request.hashes = request.hashes.AppendBlocks(block)
 	}
-	if err := request.task.OnBlock(offset, block, request.hashes); err != nil {
+	err := request.task.OnBlock(offset, block, request.hashes)
+	a.job.mutex.Lock()
+	defer a.job.mutex.Unlock()
+	a.isInOnBlock, a.onBlockTime = false, a.onBlockTime+time.Since(a.lastBlockAt)
+	if err != nil {
 		a.job.failRange(request.task.origin, err)
 	}
 	return nil
@@ -105,6 +113,7 @@ func (a *attempt) recordBlock(target *task, offset int64, block []byte) (isNew b
 	if isNew = target.acceptBlock(offset, block); isNew {
 		a.job.idleTime, a.job.hasReachedCatalog = 0, false
 		a.job.operation.recordBytes()
+		a.isInOnBlock = target.OnBlock != nil
 	}
 	return isNew
 }
@@ -114,6 +123,8 @@ func (a *attempt) checkProgress() {
 	delay := a.stream.AssessDelay()
 	if a.source.kind == kindSiteCache {
 		delay = a.assessSiteCacheDelay()
+	} else if a.isInOnBlock || 2*a.onBlockTime > time.Since(a.startedAt) {
+		delay = link.Delay{}
 	}
 	// Only a block ends a silence, or the lateness that it caused.
 	a.isLate = a.isLate && a.isSilent || delay.Lateness >= float64(uint64(1)<<min(a.replacedCount, 32))

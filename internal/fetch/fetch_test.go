@@ -421,3 +421,15 @@ func TestTimeoutAtAnOutdatedAddressDoesNotFailOtherReads(t *testing.T) {
 		require.NoError(t, current.Err)
 	})
 }
+
+func TestSlowReceiverMakesNoSourceLate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requested := &Range{Extent: f.extent, Length: 8 * exnode.BlockSize, OnBlock: func(int64, []byte, exnode.BlockHashes) error {
+			time.Sleep(3 * time.Second)
+			return nil
+		}}
+		f.fetcher.Fetch(t.Context(), []*Range{requested})
+		require.NoError(t, requested.Err)
+		require.Equal(t, 1, f.GetTraffic(f.Depots...).RequestCount)
+	})
+}

@@ -126,10 +126,8 @@ func (j *job) removeFinishedTasks(err error) {
 	})
 }
 
-// failRange ends all tasks of a range. It takes the job's mutex.
+// failRange ends all tasks of a range.
 func (j *job) failRange(failed *Range, err error) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
 	failed.Err = cmp.Or(failed.Err, err)
 	for _, t := range j.tasks {
 		if t.origin == failed {
