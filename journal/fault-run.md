@@ -172,3 +172,10 @@ listings, downloads and followers. Each listing and download is also compared wi
 - **Wrong checks.** The first runs failed most projects, and the model was wrong each time. A directory merges into another if no file
   clashes, which unfinished trees allow. `rm -r` succeeds with no entries if it finds only an upload. An upload that has saved every file
   finishes even after a move. A download by a client behind a partition names missing extents, and says nothing of the namespace.
+
+## Five replicas on four sites
+
+Seeds 2012 and 2015 of 34 failed "most requests succeed" on 8c74032. Both drew four sites, and half of the augments ask for five replicas, which the product
+rightly refuses. The first round's shortage of sites had excused nearly all of those refusals, until the 15 s of starvation came before it. The first guess, that
+starved depots were taken for offline, was wrong: every refusal before the first fault said that all four sites were online. The check now requires that an augment
+beyond the cluster's sites never succeeds, and counts its refusal as due. The workload and the seeds are unchanged.

@@ -77,6 +77,7 @@ func (s *scenario) prepare(ctx context.Context, o options, l layout.Layout, rand
 		}
 		configs, nodesBySite = append(configs, config), append(nodesBySite, s.cluster.NodesAt(site))
 	}
+	s.record.SiteCount = len(configs)
 	observerConfig := configs[0]
 	observerConfig.SourceAddress = netip.MustParseAddr("127.0.0.1")
 	if s.admin, err = access.Connect(observerConfig); err != nil {

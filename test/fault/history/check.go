@@ -126,7 +126,11 @@ func (h *History) checkRefusals(result *Result) {
 func (h *History) checkAvailability(result *Result) {
 	dueRefusalCounts := make(map[OperationKind]int)
 	for _, operation := range h.Operations {
-		if operation.Outcome == Refused && !operation.IsPastPromise && slices.ContainsFunc(h.Shortages, operation.overlaps) {
+		needsMoreSites := operation.Kind == Augment && h.SiteCount > 0 && operation.State.TargetReplicas > h.SiteCount
+		if needsMoreSites {
+			result.require(operation.Outcome != Succeeded, "an augment beyond the cluster's %d sites succeeded: %+v", h.SiteCount, operation)
+		}
+		if operation.Outcome == Refused && !operation.IsPastPromise && (needsMoreSites || slices.ContainsFunc(h.Shortages, operation.overlaps)) {
 			dueRefusalCounts[operation.Kind]++
 		}
 	}

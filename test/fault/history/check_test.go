@@ -135,6 +135,18 @@ func TestRefusalIsDueOnlyDuringAShortage(t *testing.T) {
 	require.Empty(t, listFailedChecks(h))
 }
 
+func TestOnlyAnAugmentBeyondAllSitesIsAlwaysDueARefusal(t *testing.T) {
+	h := newValidHistory()
+	h.Operations = []Operation{{Kind: Augment, Outcome: Succeeded}, {Kind: Augment, Outcome: Refused}}
+	h.Operations[0].State.TargetReplicas, h.Operations[1].State.TargetReplicas = 4, 5
+	for siteCount, expectedViolations := range map[int]int{3: 1, 4: 0, 5: 1} {
+		var result Result
+		h.SiteCount = siteCount
+		h.checkAvailability(&result)
+		require.Len(t, result.Violations, expectedViolations, "%d sites", siteCount)
+	}
+}
+
 func TestReplicaBehindAPartitionDoesNotCountAsRepaired(t *testing.T) {
 	h := newValidHistory()
 	h.Observations[0].Trigger = AfterRepair

@@ -12,6 +12,7 @@ import (
 // History is everything that clients and depots said during one run.
 type History struct {
 	Start        time.Time
+	SiteCount    int           // zero if unknown
 	MinReplicas  int           // k
 	MinLease     time.Duration // T
 	MaxLease     time.Duration // the least L of any depot
