@@ -47,17 +47,16 @@ func (p *Pool) Choose(request Request) ([]Candidate, error) {
 		site := chooseBestOfTwo(p.random, others, p.getAssumedRate, (*sitePool).computeCost)
 		sites, others = append(sites, site), removeValue(others, site)
 	}
-	chosen, hasLongLease := make([]Candidate, len(sites)), false
+	chosen := make([]Candidate, len(sites))
 	for index, site := range sites {
-		// One long lease per extent lengthens the manager outage that a file survives.
-		depots := p.listDepots(site, &request, !hasLongLease && index > 0 && index == request.Count-1)
+		depots := p.listDepots(site, &request, false)
 		chosen[index] = chooseBestOfTwo(p.random, depots, func(*pooledDepot) float64 { return 1 }, (*pooledDepot).computeCost).candidate
-		hasLongLease = hasLongLease || p.IsLeaseLong(chosen[index])
 	}
 	return chosen, err
 }
 
 // IsLeaseLong reports whether depot grants at least the median lease of the pool.
+// One such lease for each extent lengthens the manager outage that a file survives.
 func (p *Pool) IsLeaseLong(depot Candidate) bool { return depot.MaxLease >= p.longLease }
 
 // CanChoose reports whether Choose would find at least one depot.

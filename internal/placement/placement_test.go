@@ -112,18 +112,6 @@ func TestUploadThatExactlyFitsIsPlaced(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooFewSites)
 }
 
-func TestEveryChainHasALongLease(t *testing.T) {
-	candidates := buildCandidates(100, 2, 2, 2, 2)
-	for index := 0; index < len(candidates); index += 2 {
-		candidates[index].MaxLease = 72 * time.Hour
-	}
-	pool := newSeededPool(candidates)
-	for range 200 {
-		chosen, _ := pool.Choose(Request{Count: 3, Length: 1})
-		require.True(t, slices.ContainsFunc(chosen, func(c Candidate) bool { return c.MaxLease > time.Hour }))
-	}
-}
-
 func TestListCandidatesSkipsIneligibleDepots(t *testing.T) {
 	depot := &pb.Depot{Number: 7, Id: make([]byte, exnode.KeySize)}
 	candidates := ListCandidates([]*pb.DepotInfo{

@@ -364,11 +364,12 @@ func (f *fakeDepots) startPull(request depotclient.FillRequest, fill *fakeFill) 
 
 func (c fakeClient) Fill(ctx context.Context, request depotclient.FillRequest) (results []depotclient.FillResult, err error) {
 	current, err := c.sendRequest(ctx, request.Target, request.StallTimeout)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if current.lacksFill {
+	case current.lacksFill:
 		return nil, connect.NewError(connect.CodeUnimplemented, depotclient.ErrUnreachable)
-	} else if current.itemErr != nil {
+	case current.itemErr != nil:
 		return slices.Repeat([]depotclient.FillResult{{Err: current.itemErr}}, len(request.Items)), nil
 	}
 	fill, end := c.admitFill(request)

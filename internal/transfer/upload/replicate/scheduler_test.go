@@ -311,3 +311,16 @@ func TestDepotsWithoutFillTakeDataButNoCopies(t *testing.T) {
 		require.ErrorContains(t, err, "must be upgraded")
 	})
 }
+
+func TestEveryExtentGetsALongLease(t *testing.T) {
+	for range 40 { // the order of a site's depots depends on their random IDs
+		synctest.Test(t, func(t *testing.T) {
+			depots, job := newFakeDepots(4, 2), newRandomJob(1, 2*maxDirectBytes)
+			for index := 0; index < len(depots.candidates); index += 2 {
+				depots.candidates[index].MaxLease = 2 * testLease
+			}
+			depots.mustRunJob(t, depots.startScheduler(t), job)
+			require.True(t, slices.ContainsFunc(job.Extents[0].Replicas, func(replica Replica) bool { return replica.Depot.MaxLease > testLease }))
+		})
+	}
+}
