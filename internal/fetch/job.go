@@ -12,6 +12,8 @@ const (
 	reviewInterval = 50 * time.Millisecond
 	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
+	// Jobs that share their sources may together exceed the stream limit by maxSharedExcess, so that slow sources cannot hold all streams.
+	maxSharedExcess = 64
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
 )
@@ -191,7 +193,7 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		return count < maxAttemptsPerJob/2 || count < maxAttemptsPerJob && j.hasIdleStream()
+		return count == 0 || count < maxAttemptsPerJob && j.flow.CountStreams() < j.flow.GetLimit()+maxSharedExcess
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }

@@ -14,7 +14,7 @@ const (
 	idleLateFactor, busyLateFactor = 2, 8
 	// minAssumedGoodput, in bytes per second, applies until the upload has measured its own.
 	minAssumedGoodput = 256 << 10
-	minHopTime        = 750 * time.Millisecond
+	minHopTime        = 1500 * time.Millisecond // allows for handshakes and slow start
 	maxLateTime       = time.Hour
 )
 

@@ -70,7 +70,11 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 
 func (s *Scheduler) computeWindowBytes() float64 {
 	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
-	return max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
+	windowBytes = max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
+	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip { // the client's own streams need work to leave slow start
+		return max(windowBytes, min(float64(s.flow.GetLimit())*2*maxWideAreaUnit, maxInitialWindowBytes))
+	}
+	return windowBytes
 }
 
 // hasRoomInWindow reports whether the open batches may soon leave the writer's link idle.
