@@ -52,7 +52,11 @@ func (u *usage) add(other usage) {
 
 // computeCost grows with load, and without bound as the space runs out.
 func (u *usage) computeCost() float64 {
-	return float64(1+u.transfers) * float64(max(u.capacityBytes, 1)) / float64(max(u.freeBytes, 1))
+	return float64(1+u.transfers) / u.getFreeShare()
+}
+
+func (u *usage) getFreeShare() float64 {
+	return float64(max(u.freeBytes, 1)) / float64(max(u.capacityBytes, 1))
 }
 
 // NewPool returns a pool of the given candidates, which draws from random.

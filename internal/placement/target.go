@@ -202,13 +202,16 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		return estimateSeconds(site, request.Length) <= max(maxSlowdown*leastSeconds, QueueTime.Seconds()/2)
 	})
 	getWeight := func(site *sitePool) float64 {
-		weight := p.getAssumedRate(site) * p.getPreference(site) * float64(site.freeBytes) / float64(max(site.capacityBytes, 1))
+		weight := p.getAssumedRate(site) * p.getPreference(site) * site.getFreeShare()
 		if isLast := request.Count == 1; p.sumLoads(now, site).hasWriter == isLast {
 			weight *= relayPreference
 		}
 		return weight
 	}
-	return chooseBestOfTwo(p.random, sites, getWeight, func(site *sitePool) float64 { return estimateSeconds(site, 0) })
+	getCost := func(site *sitePool) float64 {
+		return (estimateSeconds(site, 0) + QueueTime.Seconds()) / site.getFreeShare()
+	}
+	return chooseBestOfTwo(p.random, sites, getWeight, getCost)
 }
 
 // ListFirstDepots returns the depot that comes first at each site that request could use.

@@ -64,6 +64,7 @@ type Scheduler struct {
 	queue          []*Extent // in no batch yet, oldest first
 	batches        []*batch  // open, oldest first
 	streamCount    int
+	batchLimit     int64 // bytes; lets tiny depots fill evenly
 	pool           *placement.Pool
 	known          map[exnode.DepotID]*placement.Candidate // every depot that has been a candidate
 	isSurveying    map[exnode.DepotID]bool
@@ -179,6 +180,7 @@ func (s *Scheduler) UpdateCandidates(candidates []placement.Candidate) {
 	s.pool.OrderDepots(time.Now())
 	for _, candidate := range candidates {
 		s.known[candidate.ID] = &candidate
+		s.batchLimit = max(s.batchLimit, placement.GetExtentLimit(candidate.CapacityBytes))
 	}
 }
 

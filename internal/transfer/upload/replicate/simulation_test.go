@@ -169,3 +169,27 @@ func TestSimulatedNetworks(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressMovesWithinExtentsAndFewAreOpen(t *testing.T) {
+	for _, depotlessIndexes := range [][]int{nil, {0}} {
+		synctest.Test(t, func(t *testing.T) {
+			const rate, totalBytes = 40 * megabit, 1 << 30
+			c := collaboration{links: slices.Repeat([]siteLink{{rate, 40 * time.Millisecond}}, 6), depotlessIndexes: depotlessIndexes}
+			depots := c.newDepots()
+			var reportedBytes atomic.Int64
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				depots.saveRun(t, formatSite(0), 1, totalBytes, func(byteCount int64) { reportedBytes.Add(byteCount) })
+			})
+			time.Sleep(3 * time.Second)
+			assert.Positive(t, reportedBytes.Load(), "no extent can be complete yet")
+			time.Sleep(97 * time.Second)
+			depots.mutex.Lock()
+			assert.LessOrEqual(t, len(depots.fills), 3*16)
+			depots.mutex.Unlock()
+			assert.Greater(t, float64(reportedBytes.Load()), 0.7*100*rate)
+			writer.Wait()
+			require.EqualValues(t, totalBytes, reportedBytes.Load())
+		})
+	}
+}

@@ -49,7 +49,7 @@ func (s *Scheduler) openBatch(now time.Time, unit int64) *batch {
 	if len(s.queue) == 0 || !s.hasRoomInWindow() {
 		return nil
 	}
-	extentCount, byteCount := measureBatch(s.queue, unit)
+	extentCount, byteCount := measureBatch(s.queue, min(unit, s.batchLimit))
 	if byteCount <= unit && !s.hasFreeStream() {
 		return nil // the batch may be larger if it is formed later
 	}
