@@ -22,15 +22,16 @@ const (
 
 // replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
 func (s *Scheduler) replaceLateHops(now time.Time) {
+	windowBytes := s.computeWindowBytes()
 	var unsentBytes int64 // a duplicate counts too, so each makes the next less attractive
 	for _, b := range s.batches {
-		unsentBytes += int64(s.countDueBytes(b))
+		unsentBytes += int64(s.countDueBytes(b, windowBytes))
 		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
 			unsentBytes += b.byteCount
 		}
 	}
 	factor := time.Duration(busyLateFactor)
-	if len(s.queue) == 0 || float64(unsentBytes) < s.computeWindowBytes()*3/4 {
+	if len(s.queue) == 0 || float64(unsentBytes) < windowBytes*3/4 {
 		factor = idleLateFactor
 	}
 	for _, b := range s.batches {

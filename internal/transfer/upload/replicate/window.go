@@ -72,36 +72,36 @@ func (s *Scheduler) computeWindowBytes() float64 {
 	windowBytes := s.getLinkRate() * min(placement.QueueTime+s.queueTime, maxWindowTime).Seconds()
 	windowBytes = max(cmp.Or(windowBytes, min(initialWindowShare*float64(s.config.GetRemainingBytes()), maxInitialWindowBytes)), minWindowBytes)
 	if s.flow.GetRoundTrip() >= minWideAreaRoundTrip { // the client's own streams need work to leave slow start
-		return max(windowBytes, min(float64(s.flow.GetLimit())*2*maxWideAreaUnit, maxInitialWindowBytes))
+		return max(windowBytes, min(float64(s.flow.GetLimit())*2*maxWideAreaUnit, maxInitialWindowBytes, cmp.Or(s.getLinkRate()*maxWindowTime.Seconds(), maxInitialWindowBytes)))
 	}
 	return windowBytes
 }
 
 // hasRoomInWindow reports whether the open batches may soon leave the writer's link idle.
 func (s *Scheduler) hasRoomInWindow() bool {
+	windowBytes := s.computeWindowBytes()
 	var unsentBytes, unstoredBytes float64
 	var unsentCount, hashingCount int
 	for _, b := range s.batches {
 		unstoredBytes += float64(b.byteCount - b.storedBytes/int64(s.config.Policy.MinReplicas))
-		if dueBytes := s.countDueBytes(b); dueBytes > 0 {
+		if dueBytes := s.countDueBytes(b, windowBytes); dueBytes > 0 {
 			unsentBytes, unsentCount = unsentBytes+dueBytes, unsentCount+1
 		}
 		if b.isHashing {
 			hashingCount++
 		}
 	}
-	windowBytes := s.computeWindowBytes()
 	return hashingCount < maxHashingBatches && len(s.batches) < s.flow.GetLimit()+maxIdleBatches &&
 		(unsentBytes < windowBytes || unsentCount < minWindowBatches) &&
 		(unstoredBytes < maxLagFactor*windowBytes || len(s.batches) < maxLagFactor*minWindowBatches)
 }
 
-// countDueBytes returns the bytes of b that could leave the writer's site within placement.QueueTime.
-func (s *Scheduler) countDueBytes(b *batch) float64 {
+// countDueBytes returns the bytes of b that its site could take while the writer's link carries windowBytes.
+func (s *Scheduler) countDueBytes(b *batch, windowBytes float64) float64 {
 	dueBytes := float64(b.byteCount - b.sentBytes)
 	if index := slices.IndexFunc(b.hops, func(h *hop) bool { return h.isCounted() && !h.isLocal }); index >= 0 {
-		if rate := s.pool.GetLinkRate(b.hops[index].target.Site); rate > 0 {
-			return min(dueBytes, rate*placement.QueueTime.Seconds())
+		if rate := s.pool.GetLinkRate(b.hops[index].target.Site); rate > 0 && s.getLinkRate() > 0 {
+			return min(dueBytes, rate*max(placement.QueueTime.Seconds(), windowBytes/s.getLinkRate()-s.queueTime.Seconds()))
 		}
 	}
 	return dueBytes
