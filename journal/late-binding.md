@@ -1,0 +1,60 @@
+# Large extents, pulled and bound late
+
+## Problem
+
+On 40 machines, 20 writers took 32 s against a bound of 14.6 s, and cut their files into 1,100 extents per GiB. Plain TCP moves the same
+volume there in 20.8 to 24.0 s. Choosing sites by queued transfers over rate, with nothing else changed, gave 25.2 to 27.3 s.
+
+## Design
+
+A depot fills an allocation by block ranges. The state of a fill is in memory and ends with its call, so the directory format is unchanged and no
+partial allocation needs a lease. The price is that an interrupt loses the open extents, so few are open. The first depot of a site, in an order
+that all clients share, serves as the site's coordinator without an election. Independent delay-based windows were not built.
+
+## Forty machines
+
+`bench/sites writers`, in seconds: on a new cluster, and then again on the same one. Each cell is one run, and runs of one build differ by about 2 s,
+so only the larger steps are certain. The machines were joined by software tunnels.
+
+| Change | New | Again | Finding |
+|---|---|---|---|
+| First version | 30.0 | 34.6 | Sent bytes counted toward a link's rate. Socket buffers made 30 Mbit/s look like 380. A third of the offers met a full depot |
+| Rates from received bytes; depots report free space | 26.9 | | Rates within about 20%. Fast links idle for the first seconds |
+| The same with a window of 0.8 s instead of 1.5 | 32.8 | | A window that follows a writer's own rate traps it at a low rate |
+| The same with 1.5 s, and 8 streams for each pull; with 4 | 26.4; 27.7 | | The median writer went from 24.8 s to 22.7 and 22.2 |
+| Window of 3 s | 26.8 | 23.5 | |
+| Instead, a large first window, and more weight and queue for fast sites | 25.8 | 23.2 | |
+| The last hop starts at once, not 2 s before its source ends; window of 2 s | 25.2 | 22.8 | No loss, so the delay was deleted |
+| Window grows with the pool's queues; eager duplicates | 23.6 | 23.3 | Traffic rose from 1.06 to 1.12 times the least |
+| The same without the limit of 8 streams | 29.8 | 25.7 | The oldest pull put all of a depot's streams on one slow source |
+| The same, and the last hop may also pull from the writer | 26.1 | 25.0 | Dropped |
+| Duplicates by recent rate; only sites within twice the best time | 22.5 | 23.0 | Traffic 1.06. A followed run went from 47 s to 40 s, since slow sites no longer feed followers |
+| No duplicate in slow start; bound on a depot's extra streams | 22.4 | | |
+
+That is the speed of plain TCP on these machines. The target of 19 s is beyond that control.
+
+## Simulation
+
+`go test ./internal/transfer/upload/replicate -run SimulatedNetworks -networks 20 -v` runs the real schedulers, placement and admission on max-min fair links.
+It found two faults before any machine did. Without an outbound queue, relays starved slow writers: long runs went from 42% to 79% of the bound with it and
+longer queues. Duplicates pulled from the same slow relay as their original: 79% to 87%. It has no socket buffers and no congestion collapse, so it also
+recommended measuring sent bytes (64% to 77% on a new cluster), which was the worst mistake on real machines.
+
+With the final code, runs six times as long as those of `writers` reach 89% of the bound on the forty sites, and 75 to 94% (median 83%) on 20 drawn
+networks with links a hundredfold apart. Short runs on those reach a median of 63% on a new cluster, and 77% (worst 36%) afterwards. There is no random loss.
+
+## Lone writers
+
+`bench/links` on virtual machines of 6 or 8 cores, whose speeds differ, in seconds for `put`:
+
+| Scenario | 19b02c2 | First version | Last measured | Cause of the first figure |
+|---|---|---|---|---|
+| `lossy`, scale 0.6 | 40.7 | | 41.0, 41.2 | |
+| `unequal`, scale 0.3 | 25.5 | 47.5 | 29.4, 38.9 | Slow sites filled the window before they had a rate |
+| `unequal`, scale 0.2, six pairs | 17.2 to 22.2 | | 18.6 to 22.6 | |
+| `new-process`, 100 MiB | 3.0 to 3.2 | 4.9 | 3.3 to 4.0 | Refusals caused by the writer's own burst, and duplicates during slow start |
+| `fast`, scale 0.2 to 0.25, bound by CPU | 8.2 to 10.2 | 19.4 | 10.9, 14.2 | Hundreds of new connections |
+| `outputs-depots`, delivery | 28.5 to 39.3 | 40.0 | 31.6 to 32.8 | Slow start after idle time, and the slowest stream of each command |
+
+At first the client's own writes were paced only by its stream limit. That opened 30 extents and sent 9 to 20% of the bytes twice. Smaller requests for
+small pulls, and larger batches of small files, gained nothing measurable.
