@@ -60,7 +60,9 @@ The first row's code took about 47 s on the 40 machines, and about 31 s for the 
 | `lossy-depots -scale 0.5` | 90.0 | 113.7 |
 | `new-process`, `get` of 100 MiB, s | 2.16 | 2.82 |
 
-The loss on unequal sites is not explained; the new cost is the first suspect. Over 100% means replicas at the reader's site, whose share was not recorded.
+On the busy machine, `unequal -scale 0.4` gave 83.9%, and 88.2% with the fifth root in the cost. In the second run the link was full except for about 3 s at the start
+and the end, but one site sent 80% of the bytes, so that root was not kept.
+Over 100% means replicas at the reader's site, whose share was not recorded.
 
 On loopback, `bench/deliver -workload large -readers 4 -size 2GiB` cost 6.9 and 7.0 CPU s/GB for the gets, under `perf`, against 5.8 and 7.4. The largest
 items were AES-GCM, which runs four times for each byte, and copies in memory. Nothing was changed for it.
@@ -79,7 +81,8 @@ manual of 19b02c2 gives 68%, and 70% with loss:
 | Four to eight streams of at least 1 MiB for each batch | 67 |
 
 So the simpler design is no faster. Headers take 9% of the links, and one site received half of what the others did, probably because its depots were full. Those two leave
-at most 86%. The uplinks were 60 to 95% full in most intervals, with every link loaded in both directions. Pacing at sites with users stayed, and was not measured again.
+at most 86%. The uplinks were 60 to 95% full in most intervals, with every link loaded in both directions. Pacing at sites with users stayed. With
+`-sites 12 -users -size 600MB` they kept 91% of their rate in one run, against 98% in the manual of 19b02c2, and all extents were at k after 94 s.
 
 ## Wrong guesses
 
