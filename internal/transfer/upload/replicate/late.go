@@ -23,13 +23,7 @@ const (
 // replaceLateHops marks the hops that are worth a duplicate elsewhere. They go on, and the first to finish counts.
 func (s *Scheduler) replaceLateHops(now time.Time) {
 	windowBytes := s.computeWindowBytes()
-	var unsentBytes int64 // a duplicate counts too, so each makes the next less attractive
-	for _, b := range s.batches {
-		unsentBytes += int64(s.countDueBytes(b, windowBytes))
-		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
-			unsentBytes += b.byteCount
-		}
-	}
+	unsentBytes := s.countUnsentBytes(windowBytes)
 	factor := time.Duration(busyLateFactor)
 	if len(s.queue) == 0 || float64(unsentBytes) < windowBytes*3/4 {
 		factor = idleLateFactor
@@ -55,6 +49,17 @@ func (s *Scheduler) replaceLateHops(now time.Time) {
 			}
 		}
 	}
+}
+
+// countUnsentBytes returns the work ahead of the writer's link. A duplicate counts too, so each makes the next less attractive.
+func (s *Scheduler) countUnsentBytes(windowBytes float64) (unsentBytes int64) {
+	for _, b := range s.batches {
+		unsentBytes += int64(s.countDueBytes(b, windowBytes))
+		if slices.ContainsFunc(b.hops, func(h *hop) bool { return h.isLate }) {
+			unsentBytes += b.byteCount
+		}
+	}
+	return unsentBytes
 }
 
 // estimateRemainingTime extrapolates the rate of the last one to two placement.QueueTime, but not beyond the age of the hop, which

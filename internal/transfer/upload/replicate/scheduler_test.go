@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -159,10 +160,9 @@ func TestDataThatChangesBetweenAttemptsIsRejected(t *testing.T) {
 		depots, job := newFakeDepots(3, 1), newRandomJob(1, 64)
 		depots.setFault(fault{isDown: true}, 1, 2)
 		time.AfterFunc(time.Second, func() { depots.setFault(fault{}, 1, 2) })
-		var readCount byte
+		var readCount atomic.Int64
 		job.Extents[0].Data = readerAtFunc(func(buffer []byte, _ int64) (int, error) {
-			readCount++
-			buffer[0] = readCount
+			buffer[0] = byte(readCount.Add(1))
 			return len(buffer), nil
 		})
 		_, err := runJob(t, depots.startScheduler(t), job)
