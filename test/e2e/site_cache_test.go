@@ -115,16 +115,20 @@ func TestCacheIsASourceForAnotherSite(t *testing.T) {
 	cluster.MustRun("put", source, "/file")
 	cluster.Start(caches...)
 	cluster.WaitUntilReady()
+	sumReadBytes := func() (byteCount float64) {
+		for _, holder := range holders {
+			byteCount += cluster.ScrapeMetrics(holder)["depotfs_depot_read_bytes_total"]
+		}
+		return byteCount
+	}
+	putBytes := sumReadBytes() // the holders have pulled their replicas from each other
 	for _, cache := range caches {
 		destination := filepath.Join(t.TempDir(), "file")
 		cluster.AdminAt(cache.Site).MustRun("get", "/file", destination)
 		harness.RequireFileContent(t, destination, data)
 	}
-	var readBytes float64
-	for _, holder := range holders {
-		readBytes += cluster.ScrapeMetrics(holder)["depotfs_depot_read_bytes_total"]
-	}
-	require.Less(t, readBytes, float64(2*len(data)))
+	t.Logf("replicas served %.0f bytes for the put, and %.0f in all", putBytes, sumReadBytes())
+	require.Less(t, sumReadBytes()-putBytes, float64(2*len(data)))
 }
 
 func TestFailedCacheFailsNoRead(t *testing.T) {
