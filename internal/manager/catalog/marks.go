@@ -37,8 +37,11 @@ type Mark struct {
 }
 
 // getMark describes an upload that has at least one mark.
-func (r *reader) getMark(id UploadID) (Mark, error) {
-	record, _, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(encodeMarkPrefix(id)), rowstore.DecodeMessage[pb.MarkRecord])
+func (r *reader) getMark(id UploadID) (Mark, error) { return r.getFirstMark(id, encodeMarkPrefix(id)) }
+
+// getFirstMark steps over every deleted row with the prefix, so a loop that clears marks must pass a whole key.
+func (r *reader) getFirstMark(id UploadID, prefix key) (Mark, error) {
+	record, _, err := rowstore.GetFirst(&r.rows, rowstore.WithPrefix(prefix), rowstore.DecodeMessage[pb.MarkRecord])
 	mark := Mark{Upload: id, Owner: record.GetOwner(), OpenedAt: Time(record.GetOpenTime()), State: pb.UploadState_UPLOAD_STATE_ENDED, record: record}
 	upload, isOpen, uploadErr := r.GetUpload(id)
 	if isOpen {
@@ -99,7 +102,7 @@ func (r *reader) listDirectMarks(id DirectoryID) (marks []Mark, err error) {
 		return nil, err
 	}
 	for _, upload := range directory.directMarks {
-		mark, err := r.getMark(upload)
+		mark, err := r.getFirstMark(upload, encodeMarkKey(upload, id))
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ func TestUploadRowsInMemoryMatchTheDatabase(t *testing.T) {
 	store, err := OpenStore(StoreConfig{Directory: "catalog", FileSystem: vfs.NewMem()})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
+	require.NoError(t, store.verification.waitForResult(t.Context())) // as Apply does
 	listUploads := func(table uploadTable) (uploads []Upload) {
 		for _, upload := range slices.Concat(table.active, table.interrupted) {
 			uploads = append(uploads, *upload)
