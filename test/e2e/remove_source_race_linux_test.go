@@ -107,6 +107,21 @@ func TestRunningPlainPutKeepsTheOnlyCopyThatAnotherHostSaves(t *testing.T) {
 	require.ElementsMatch(t, []string{"plain", "removed"}, slices.Collect(maps.Values(saved)))
 }
 
+func TestWatchSavesAgainWhatIsLostBeforeItsLastRemovals(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
+	source, untilFile := t.TempDir(), t.TempDir()+"/DONE"
+	require.NoError(t, errors.Join(os.WriteFile(source+"/output", []byte("saved"), 0o644), os.WriteFile(untilFile, nil, 0o644)))
+	removeSavedCopy := sync.OnceFunc(func() { assert.Zero(t, cluster.Run("rm", "--purge", "/run/output").ExitCode) })
+	_, err := newUploadEngine(t, cluster, func(*session.Cluster) {}).Put(t.Context(), []string{source}, upload.Destination{Path: "/run"}, upload.Options{
+		RemoveSource: true, Watch: &upload.WatchOptions{MinAge: time.Second, UntilFile: untilFile},
+		OnAction: func(upload.Action) { removeSavedCopy() },
+	})
+	require.NoError(t, err)
+	require.NoFileExists(t, source+"/output")
+	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), "/run"))
+}
+
 type interceptedSaves struct {
 	pbconnect.UploadServiceClient
 	beforeSave func()

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -110,7 +111,7 @@ func (w *watch) followRun(p *pipeline) error {
 	if err := cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree()); err != nil {
 		return err
 	}
-	return w.finishRun()
+	return w.finishRun(maxPassCount)
 }
 
 func (w *watch) followUntilEnd() error {
@@ -140,7 +141,8 @@ func (w *watch) followUntilEnd() error {
 }
 
 // finishRun is an ordinary pass, which relies on nothing that the watch has seen, and reports every failure.
-func (w *watch) finishRun() error {
+// If a saved copy fails between the pass and the removal of its source, as it does with its site, another pass saves it again.
+func (w *watch) finishRun(remainingPassCount int) error {
 	if err := w.checkRemovedFiles(); err != nil {
 		return err
 	}
@@ -149,9 +151,18 @@ func (w *watch) finishRun() error {
 		return err
 	}
 	if _, err = w.untilFile.readStatus(); err == nil && w.getOutcome() == session.Completed {
-		w.startRemover(w.recordKeptSource)
+		var needsPass atomic.Bool
+		w.startRemover(func(entry *localsource.Entry, err error) {
+			if errors.Is(err, errNoLongerSaved) && remainingPassCount > 1 {
+				needsPass.Store(true)
+			} else {
+				w.recordKeptSource(entry, err)
+			}
+		})
 		w.remover.addItems(w.selectRemovable(saved)...)
-		w.remover.waitUntilIdle()
+		if w.remover.waitUntilIdle(); needsPass.Load() {
+			return w.finishRun(remainingPassCount - 1)
+		}
 		_, err = w.untilFile.readStatus()
 	}
 	if err != nil {
