@@ -339,6 +339,10 @@ func testSubscriptionToWatchedRun(t *testing.T, user harness.User) {
 		s.requireDelivered(outputs...)
 		require.NoError(t, sampledata.CompareContents(source+"/"+output, s.localDirectory+"/"+output))
 	}
+	user.MustRun("chmod", "g+w", "/watched/plt10/Header")
+	harness.WriteRandomFile(t, source+"/plt.log", 100)
+	s.requireDelivered(append(outputs, "plt.log")...)
+	require.Zero(t, s.countMatches(".depotfs-*.staging"), "a new mode stages no part of a delivered output")
 	require.NoError(t, os.WriteFile(untilFile, []byte("0\n"), 0o644))
 	watch.Wait().RequireExitCode(0)
 	follower.Wait().RequireExitCode(0)

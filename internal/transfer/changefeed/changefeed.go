@@ -51,7 +51,7 @@ type Consumer interface {
 	WaitForDeliveries()
 	// MoveCopy reports whether the copy now has at destination what it had at source.
 	MoveCopy(source, destination string, isDirectory bool) bool
-	// DiscardUnit says that an undelivered path no longer exists.
+	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
 	DiscardUnit(path string)
 	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.
 	ReportLoss(path string, isApproximate bool)
@@ -197,9 +197,18 @@ func (f *Feed) dispatchEntry(ctx context.Context, e entry, allowsPrefetch bool) 
 	case unit == "" || e.isDirectory():
 	case unit == e.Path && !e.isPending:
 		f.startDelivery(ctx, e)
+	case !e.isPending && f.isDelivered(e, unit): // no delivery would take over what is prefetched
+		f.consumer.DiscardUnit(unit)
 	case allowsPrefetch && len(e.FirstExtents) > 0:
 		f.consumer.Prefetch(ctx, e.Entry, e.isPending)
 	}
+}
+
+// isDelivered reports whether a saved entry brings its unit nothing new, as when only its attributes or replicas have changed.
+func (f *Feed) isDelivered(e entry, unit string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return e.linkRevision <= f.revision && f.backlog[unit] == nil
 }
 
 // prefetchPending offers the extents that were registered before the changes that the feed knows.
