@@ -412,3 +412,30 @@ Left as it is: on bindfs, a watch once left an empty quarantine directory, proba
 
 The changed checks of the fault run are stricter than before. Three tests cover less. That of the trash's order was resized to avoid a fault that is [not fixed](intermittent-tests.md). That of a site that is writing now reads one extent instead of 32, and the
 space tests give a `put` that must succeed the default timeout instead of 3 s. The stream limit's test has a new model of the queue, with the same thresholds.
+
+## Seventh check: fills, caches as sources, job chains and subscriptions
+
+A model that wrote none of the code drove the command line as ordinary users, on one machine, with four clusters on eight cores under `bench/wan`.
+L = W = 60 s and T = 10 s. Two sites at a time are killed, paused or cut off (one way too), or one of their depots is killed, paused or wiped.
+
+| Scenario | Promises |
+|---|---|
+| Large files, 20 ms | Files of 50 to 300 MB are saved at k sites by killed, paused and edited puts. Followers, downloads and ranges are exact while cache files are damaged and `augment` races `trim`. All space returns |
+| Full pool, 10 ms | Four users fill unequal sites with `--remove-source`. A refusal keeps the source. Repair outlasts the loss of the two largest sites. After three more, missing extents are named exactly |
+| The guide's recipes, 80 ms | The batch script runs on a host that reaches only its own site. It is killed at its time limit, crashes, and ends on a new scratch disk. Three subscribers, killed at random, analyze each output whole. The notebook reads exact values |
+| Rapid chain, 80 ms | The same with `--min-age 1s`, seven jobs on one scratch disk, 96 outputs and four subscribers |
+
+| Commit | Commands | Faults | Subscribers killed | Assertions | Failed |
+|---|---|---|---|---|---|
+| `17520ba`, seed 1 | 965 | 97 | 157 | 3,492 | 1 by finding 53, 6 by 54, and 59 because the script had not installed the Python package |
+| `a856789`, seed 2 | 806 | 84 | 172 | 2,934 | 12, all in the rapid chain: findings 52 and 54 |
+
+No run lost a file, returned a wrong byte or let a lease lapse.
+
+| # | Finding | Fix |
+|---|---|---|
+| 52 | A site failed between a watch's last pass and its last removals. The job exited 1 and left the run unfinished, with a part of its last checkpoint on scratch | The watch repeats the pass, up to three in all |
+| 53 | In the same case a plain `put --remove-source` keeps the source and exits 1 | Not changed. It must be repeated |
+| 54 | When a file of a delivered directory got new attributes or was sent again, subscribers prefetched it into a staging directory that nothing removed | The feed discards what is staged for an output with nothing new |
+
+The checker wrote both fixes. Not covered: separate machines, upgrades, the mount and the gateway.
