@@ -179,3 +179,5 @@ Seeds 2012 and 2015 of 34 failed "most requests succeed" on 8c74032. Both drew f
 rightly refuses. The first round's shortage of sites had excused nearly all of those refusals, until the 15 s of starvation came before it. The first guess, that
 starved depots were taken for offline, was wrong: every refusal before the first fault said that all four sites were online. The check now requires that an augment
 beyond the cluster's sites never succeeds, and counts its refusal as due. The workload and the seeds are unchanged.
+
+With the earlier draw of faults, 19b02c2 passed these seeds at 4 minutes each: 1013 to 1015, 1043 to 1048, 1051 to 1058, and each of those plus 100.

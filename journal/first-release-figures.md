@@ -199,7 +199,7 @@ machines), divided by three for `put`. Cells are the median (worst) of three run
 | `put` 160 MiB, one run | 197 | 96% | 0.92 |
 | `get` 160 MiB, one run | 558 | 90% | 0.90 |
 
-[Performance](../docs/performance.md#wide-area-network) has the present figures for one client, and for 100 on one machine.
+[Performance](second-release-figures.md#wide-area-network) has the present figures for one client, and for 100 on one machine.
 
 Without the cap, an earlier build reached 445 (404) MB/s for `put` and 1,238 (1,208) for `get`, with the slowest client at 0.94 (0.93) and
 0.64 (0.60) of the median. That roofline was not measured.

@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing had been measured with 40 sites whose links differ a hundredfold. The aim was 80% of the max-flow bound, and half of a fair share for the slowest
-client. `bench/links many-sites` is that case, and [the manual](../docs/performance.md#many-clients) has its method and current figures. It misses both aims.
+client. `bench/links many-sites` is that case, and [the manual](second-release-figures.md#many-clients) has its method and current figures. It misses both aims.
 Times here are the slowest client's, in seconds, on one of two 8-core virtual machines. The bounds are 12.4 s for the writers alone, and 30.3 s for the mixed phase.
 
 One writer's trace showed the cause. Half of the sites have under 10 Mbit/s, so three of four random chains cross one. Those streams took 30 to 55 s for

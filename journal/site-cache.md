@@ -59,7 +59,7 @@ at a load average of 130.
 
 ## On separate machines
 
-With the set-up of [the manual](../docs/performance.md#site-cache), eight readers met the aim at once, but a crowd and a failed cache did not. Cells are
+With the set-up of [the manual](second-release-figures.md#site-cache), eight readers met the aim at once, but a crowd and a failed cache did not. Cells are
 the time in link times of one copy, and the bytes that the far machines sent, in copies. Headers alone make that 1.07. Each is one run.
 
 | Version | 100 readers of 20 runs | One of two caches killed | Paused |
@@ -76,5 +76,5 @@ A paused cache still costs about a third of a copy. The likely cause, which was 
 
 ## Beside the first release
 
-On the separate machines of [the present figures](../docs/performance.md#site-cache), 8690089 took these multiples of one copy's link time: 1.16 (1.16) for one reader,
+On the separate machines of [the present figures](second-release-figures.md#site-cache), 8690089 took these multiples of one copy's link time: 1.16 (1.16) for one reader,
 10.4 (11.0) for eight readers of 48 MiB, and 7.4 (7.5) for 100 readers of runs of 6 MiB. It moved random data at 85% (72%) of iperf3's rate for `put`, and 86% (86%) for `get`.

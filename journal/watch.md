@@ -2,7 +2,7 @@
 
 No site has the disk for a whole run, so outputs must leave scratch as they appear. A shell loop around `put` saved half a checkpoint,
 failed on the live log, and closed its upload after each round, which ended the followers. Current figures are in
-[Performance](../docs/performance.md#watching-a-run-and-reading-it-from-python).
+[Performance](second-release-figures.md#watching-a-run-and-reading-it-from-python).
 
 The end of a watch and the removal of sources have since been replaced; see [finished outputs](finished-outputs.md).
 
