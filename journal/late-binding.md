@@ -58,3 +58,15 @@ networks with links a hundredfold apart. Short runs on those reach a median of 6
 
 At first the client's own writes were paced only by its stream limit. That opened 30 extents and sent 9 to 20% of the bytes twice. Smaller requests for
 small pulls, and larger batches of small files, gained nothing measurable.
+
+## An open fault
+
+`TestWritersUseMostOfAllLinks` failed 14 of 82 runs, with 63 to 67% of the bound instead of 80 to 85%. The two fast writers are then late, with 11 extents open
+at fast sites, so it is not a tail at a slow site. None of these cured it:
+
+| Change | Failures |
+|---|---|
+| A hop whose upstream is complete may be late | 10 of 50 |
+| `maxLagFactor` of 8 | 20 of 75 |
+| Eager duplicates only once the queue is empty | 12 of 76 |
+| A late depot is not avoided | 10 of 77 |

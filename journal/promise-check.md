@@ -439,3 +439,6 @@ No run lost a file, returned a wrong byte or let a lease lapse.
 | 54 | When a file of a delivered directory got new attributes or was sent again, subscribers prefetched it into a staging directory that nothing removed | The feed discards what is staged for an output with nothing new |
 
 The checker wrote both fixes. Not covered: separate machines, upgrades, the mount and the gateway.
+
+A third pass of the seventh check, on 9dedc73, ran 796 commands, 89 faults and 182 kills of subscribers. It lost no file and returned no wrong byte. Four of its 2,938
+assertions failed by finding 55, which is open: each of four subscribers left a hidden `.depotfs-*.partial-*` file.
