@@ -36,6 +36,6 @@ rarest-first from the start, a request queue of 1 s and a low watermark of 64 Ki
 ## Mistakes
 
 The first `loss` killed a tenth of the depots after the readers' runs were saved. Some extents then lost all three replicas, and nine downloads rightly failed.
-The depots now die first. One start of the benchmark failed on 12 machines, and its messages were not kept. A later series also stopped after one machine had left it.
+The depots now die first. One start of the benchmark failed on 12 machines, and its messages were not kept. A later start failed because `manager list` found no leader while the managers were still joining.
 
 With the nodes on disk and confined to 2 or 4 cores, `peak` took 32.4 and 30.0 s, against 39.4 and 40.9 for 19b02c2. Neither failed a command, so that does not reproduce scarce cores.
