@@ -143,15 +143,18 @@ func TestLoadIsCompressedAndVerified(t *testing.T) {
 	f.storeAndMeasure([]testExtent{extent})
 	item := extent.buildLoadItem(0)
 	item.FirstBlock, item.BlockCount = 20, 3
-	require.Eventually(t, func() bool { // a client whose CPU is busy asks for a plain response
-		_, sentBefore := f.depots[0].CountWireBytes()
-		delivered, results := f.loadItems(0, item)
-		_, sentAfter := f.depots[0].CountWireBytes()
-		return results[0].Err == nil && bytes.Equal(extent.data[20*exnode.BlockSize:23*exnode.BlockSize], delivered[0]) && sentAfter-sentBefore < 8<<10
-	}, longTimeout, time.Millisecond)
+	// A client that has measured a busy CPU asks for a plain response. A new client has no measurement.
+	f.client = depotclient.New(f.dialer)
+	t.Cleanup(f.client.Close)
+	_, sentBefore := f.depots[0].CountWireBytes()
+	delivered, results := f.loadItems(0, item)
+	_, sentAfter := f.depots[0].CountWireBytes()
+	require.NoError(t, results[0].Err)
+	require.True(t, bytes.Equal(extent.data[20*exnode.BlockSize:23*exnode.BlockSize], delivered[0]))
+	require.Less(t, sentAfter-sentBefore, int64(8<<10))
 
 	f.depots[0].CorruptAt(item.Key, 21*exnode.BlockSize)
-	delivered, results := f.loadItems(0, item)
+	delivered, results = f.loadItems(0, item)
 	require.ErrorIs(t, results[0].Err, depotclient.ErrCorrupt)
 	require.Len(t, delivered[0], exnode.BlockSize)
 }
