@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/test/harness"
 )
 
@@ -107,4 +109,66 @@ func testJobChainOfTheGuide(t *testing.T, user harness.User) {
 		expected["chk"+step+"/state"], expected["chk"+step+"/step"], expected["plt"+step+".h5"] = step+"\n", step+"\n", step+"\n"
 	}
 	require.Equal(t, expected, readFiles(t, shell.directory+"/run-42"))
+}
+
+func testStagingRecipeOfTheGuide(t *testing.T, user harness.User) {
+	type replica struct{ Site, State string }
+	listReplicas := func() []replica {
+		return harness.DecodeLastLine[struct {
+			Extents []struct{ Replicas []replica }
+		}](user.MustRun("stat", "--json", "/staged/42/data")).Extents[0].Replicas
+	}
+	source := t.TempDir()
+	harness.WriteRandomFile(t, source+"/data", 1000)
+	user.MustRun("put", source, "/staged/42", "--replicas", "1", "--site", "site-01")
+	shell := newGuideShell(t, user)
+	runRecipe := func(precedingText, site string) int {
+		script := strings.ReplaceAll(shell.readScript(precedingText), "/runs/", "/staged/")
+		return shell.startScript(t.Context(), "sbatch() { touch submitted; }\n"+script, "SITE="+site)()
+	}
+
+	require.NotZero(t, runRecipe("## Staging a run", "misspelled"))
+	require.NoFileExists(t, shell.directory+"/submitted")
+	require.Zero(t, runRecipe("## Staging a run", "site-02"))
+	require.FileExists(t, shell.directory+"/submitted")
+	require.ElementsMatch(t, []replica{{"site-01", "verified"}, {"site-02", "verified"}}, listReplicas())
+	require.Zero(t, runRecipe("Afterwards, free the space", "site-02"))
+	require.Equal(t, []replica{{"site-01", "verified"}}, listReplicas())
+}
+
+func testTapeRecipeOfTheGuide(t *testing.T, user harness.User) {
+	shell, source, archiveDirectory := newGuideShell(t, user), t.TempDir(), t.TempDir()
+	archivePath := archiveDirectory + "/run-42.tar"
+	const archiveRecipe, checkRecipe = "## Archiving to tape", "read the archive back"
+	runRecipe := func(precedingText string) int {
+		return shell.startScript(t.Context(), strings.ReplaceAll(shell.readScript(precedingText), "/runs/", "/archived/"), "ARCHIVE="+archiveDirectory)()
+	}
+	content := harness.WriteRandomFile(t, source+"/data", 1000)
+	user.MustRun("put", source, "/archived/42", "--partial")
+	require.Equal(t, 6, runRecipe(archiveRecipe))
+	require.NoFileExists(t, archivePath)
+
+	user.MustRun("put", source, "/archived/42")
+	require.Zero(t, runRecipe(archiveRecipe))
+	require.Zero(t, runRecipe(checkRecipe))
+
+	intact, err := os.ReadFile(archivePath)
+	require.NoError(t, err)
+	corrupt := slices.Clone(intact)
+	corrupt[bytes.Index(corrupt, content)] ^= 1
+	require.NoError(t, os.WriteFile(archivePath, corrupt, 0o600))
+	require.Equal(t, 1, runRecipe(checkRecipe), "one bit of the archive differs")
+
+	require.NoError(t, os.WriteFile(archivePath, intact, 0o600))
+	user.MustRun("put", source+"/data", "/archived/42/later")
+	require.Equal(t, 1, runRecipe(checkRecipe), "the archive lacks a file")
+	user.MustRun("rm", "-r", "/archived/42")
+	require.Equal(t, 1, runRecipe(checkRecipe), "checksum prints nothing")
+}
+
+func TestCopyRecipesOfTheGuide(t *testing.T) {
+	t.Parallel()
+	admin := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1, Managers: 1, Replicas: 1}).AdminAt("site-01")
+	t.Run("staging", func(t *testing.T) { testStagingRecipeOfTheGuide(t, admin.ForTest(t)) })
+	t.Run("tape", func(t *testing.T) { testTapeRecipeOfTheGuide(t, admin.ForTest(t)) })
 }
