@@ -59,7 +59,7 @@ networks with links a hundredfold apart. Short runs on those reach a median of 6
 At first the client's own writes were paced only by its stream limit. That opened 30 extents and sent 9 to 20% of the bytes twice. Smaller requests for
 small pulls, and larger batches of small files, gained nothing measurable.
 
-## An open fault
+## A rate that confirmed itself
 
 `TestWritersUseMostOfAllLinks` failed 14 of 82 runs, with 63 to 67% of the bound instead of 80 to 85%. The two fast writers are then late, with 11 extents open
 at fast sites, so it is not a tail at a slow site. None of these cured it:
@@ -70,3 +70,18 @@ at fast sites, so it is not a tail at a slow site. None of these cured it:
 | `maxLagFactor` of 8 | 20 of 75 |
 | Eager duplicates only once the queue is empty | 12 of 76 |
 | A late depot is not avoided | 10 of 77 |
+
+A trace of each link's traffic, queue and reported rate showed the cause. In the bad runs, one 400 Mbit/s site happened to pull its first extents from slow or busy
+sources, and measured 60 to 70 Mbit/s. Placement scaled a site's weight and its queue, in seconds, by the square root of its rate over the highest rate. So that site held two to four
+transfers, each limited by its share of the *source's* link, and it measured 70 to 100 Mbit/s for the whole run. The fast writers then relayed each other's replicas in its place.
+That relaying, which was the next guess, was only the symptom.
+
+While sources are the limit, a site's rate is proportional to its queue. The estimate can rise only if the site may queue as many seconds as the others. The factor was therefore deleted:
+
+| Factor removed from | Runs | Worst | Median |
+|---|---|---|---|
+| Nothing | 40 | 64% | 82% |
+| The limit on the queue | 60 | 76% | 84% |
+| That, and the upload's own share of a queue | 60 | 77% | 83% |
+| That limit, and the weight | 60 | 79% | 84% |
+| All three | 60 | 79% | 84% |

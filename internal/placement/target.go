@@ -25,7 +25,8 @@ const (
 	orderPeriod = 10 * time.Minute
 	// relayPreference makes a site without a writer likelier to feed another site, and less likely to be the last.
 	relayPreference = 5
-	// Until it has been refused, a replica joins no queue of more than maxQueueSeconds at the fastest site, or of more than QueueTime at a slow one.
+	// Until it has been refused, a replica joins no queue of more than maxQueueSeconds. That holds for every site:
+	// a measured rate is only a lower bound, and a shorter queue at a seemingly slow site would keep its rate from rising.
 	maxQueueSeconds = 4
 	// A site is passed over if it would take over maxSlowdown times as long as the best, and over half of QueueTime.
 	maxSlowdown = 2
@@ -69,12 +70,6 @@ func (p *Pool) GetLinkRate(site exnode.Site) float64 {
 // getAssumedRate takes a site without a rate for just fast enough to be tried.
 func (p *Pool) getAssumedRate(site *sitePool) float64 {
 	return cmp.Or(site.linkRate, p.maxLinkRate/maxSlowdown, 1)
-}
-
-// getPreference is 1 for the fastest site, and less for slower ones: a fast link is the least likely
-// to have shown its whole rate, and a transfer over a slow one is the most likely to be the last.
-func (p *Pool) getPreference(site *sitePool) float64 {
-	return math.Sqrt(p.getAssumedRate(site) / max(p.maxLinkRate, 1))
 }
 
 // EstimateQueueTime returns the mean time that the links of the pool need for their inbound queues.
@@ -172,9 +167,9 @@ func (p *Pool) ChooseTarget(now time.Time, request TargetRequest) (Target, error
 	} else if site = p.drawSite(now, others, request); len(others) > request.Count {
 		// A site without a rate may have one batch queued.
 		rate := cmp.Or(site.linkRate, float64(request.Length)/maxQueueSeconds)
-		maxQueuedBytes = int64(rate * (max(maxQueueSeconds*p.getPreference(site), QueueTime.Seconds()) + request.RefusedTime.Seconds()))
+		maxQueuedBytes = int64(rate * (maxQueueSeconds + request.RefusedTime.Seconds()))
 		// No other site would have a queue shorter than its share of this upload's own transfers.
-		maxQueuedBytes = max(maxQueuedBytes, int64(p.getPreference(site)*float64(request.Length)*float64(p.transferCount)/float64(len(others))))
+		maxQueuedBytes = max(maxQueuedBytes, request.Length*int64(p.transferCount)/int64(len(others)))
 	}
 	depots := p.listTargets(now, site, request)
 	for _, depot := range depots {
@@ -202,7 +197,7 @@ func (p *Pool) drawSite(now time.Time, sites []*sitePool, request TargetRequest)
 		return estimateSeconds(site, request.Length) <= max(maxSlowdown*leastSeconds, QueueTime.Seconds()/2)
 	})
 	getWeight := func(site *sitePool) float64 {
-		weight := p.getAssumedRate(site) * p.getPreference(site) * site.getFreeShare()
+		weight := p.getAssumedRate(site) * site.getFreeShare()
 		if isLast := request.Count == 1; p.sumLoads(now, site).hasWriter == isLast {
 			weight *= relayPreference
 		}
