@@ -61,3 +61,17 @@ Identical content now keeps its link revision.
 
 These were decided by argument, not measured. The first pages of up to 16 listings were once requested together. That was removed when uploads began to
 send each directory's mode before its files, so that a new directory needs no listing.
+
+## Abandoned partial files
+
+A killed subscriber left hidden partial files for ever. Only a later download of the same name removed one, and none follows if the upload is aborted or
+the output is removed. What is prefetched of an unsaved file is not in the position at all.
+
+| Option | Verdict |
+|---|---|
+| Walk the copy at each start | Not built: a restart would cost as much as the copy is large |
+| Keep all incomplete entries in the state directory | Not built: they would not inherit the group or default ACL of their own directory, and the rename fails across a mount point |
+| A record for each incomplete entry | Not built: it doubles the metadata operations for tiny files |
+| **A record for each directory, written before its first incomplete entry** | Chosen. A cleanup removes what neither the backlog nor a prefetch needs, whatever left it there |
+
+This was decided by argument. The records are not synced, so a power cut can still lose one; the next delivery into that directory restores it.

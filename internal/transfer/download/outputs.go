@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,6 +38,7 @@ type outputFollower struct {
 	// prefetched has the staging directories of unfinished outputs, by remote path. They are only a cache, which deliverDirectory verifies.
 	prefetched      map[string]*stagedOutput
 	completionBytes *semaphore.Weighted
+	dirty           *dirtyDirectories
 	// isDiskFull makes the follower complete one output at a time until it has caught up. Incomplete outputs
 	// could otherwise fill the disk for good, although each would fit once the user has deleted the previous one.
 	isDiskFull   atomic.Bool
@@ -52,9 +55,13 @@ type stagedOutput struct {
 func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remoteRoot, localDirectory string, options Options, isDiskFull bool,
 	onDelivered func(delivery changefeed.Delivery, localName string),
 ) error {
-	_, err := e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
+	dirty, err := openDirtyDirectories(localDirectory)
+	if err != nil {
+		return err
+	}
+	_, err = e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
 		f := &outputFollower{
-			mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered,
+			mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered, dirty: dirty,
 			prefetched: map[string]*stagedOutput{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
 		f.isDiskFull.Store(isDiskFull)
@@ -76,7 +83,10 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	for lastCode := connect.Code(0); ctx.Err() == nil; {
 		f.stopPrefetching(func(staged *stagedOutput) bool { return time.Since(staged.usedAt) > prefetchTimeout })
 		startedCount := f.startedCount
-		_, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
+		status, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
+		if err == nil {
+			f.removeAbandoned(status)
+		}
 		if err == nil && f.startedCount == startedCount {
 			f.isDiskFull.Store(false)
 		}
@@ -91,6 +101,37 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		_ = wait.Sleep(ctx, changefeed.MaxPollWait) // the loop's condition sees the cancellation
 	}
 	return ctx.Err()
+}
+
+// removeAbandoned deletes, in the dirty directories that are due, the incomplete entries of the outputs that are neither
+// in the backlog nor being prefetched. It runs between two polls, so no download can start meanwhile.
+func (f *outputFollower) removeAbandoned(status changefeed.Status) {
+	directories := f.dirty.takeDue()
+	if len(directories) == 0 {
+		return
+	}
+	outputs := slices.AppendSeq(slices.Collect(maps.Keys(f.pending)), maps.Keys(f.prefetched))
+	for _, item := range f.feed.GetPosition().Backlog {
+		outputs = append(outputs, string(item.Path))
+	}
+	keptNames := map[string][]string{} // by directory
+	for _, output := range outputs {
+		name := f.getLocalName(output)
+		keptNames[path.Dir(name)] = append(keptNames[path.Dir(name)], path.Base(name))
+	}
+	var minAge time.Duration
+	if status.ActiveUploads > 0 { // one may still save what an earlier process has prefetched
+		minAge = prefetchTimeout
+	}
+	for _, directory := range directories {
+		keptCount, err := f.tree.RemoveAbandoned(directory, keptNames[directory], minAge)
+		if err == nil && keptCount+len(keptNames[directory]) == 0 {
+			err = f.dirty.removeDirectory(directory)
+		}
+		if err != nil {
+			f.results.reportNotice(fmt.Sprintf("Incomplete downloads in %q stay on the disk: %v", directory, err))
+		}
+	}
 }
 
 // FindUnit returns the outermost entry that an include matches, or without includes the file itself.
@@ -118,10 +159,10 @@ func (f *outputFollower) AddDirectory(ctx context.Context, entry listing.Entry) 
 }
 
 func (f *outputFollower) Prefetch(ctx context.Context, entry listing.Entry, isPending bool) {
-	if f.isDiskFull.Load() {
+	output := f.FindUnit(entry.Path, false)
+	if f.isDiskFull.Load() || f.dirty.addDirectory(path.Dir(f.getLocalName(output))) != nil {
 		return
 	}
-	output := f.FindUnit(entry.Path, false)
 	if output == entry.Path {
 		f.mirror.Prefetch(ctx, entry, isPending)
 		return
@@ -174,6 +215,10 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
 	if f.startedCount++; f.isDiskFull.Load() {
 		defer f.jobs.Wait()
+	}
+	if err := f.dirty.addDirectory(path.Dir(f.getLocalName(delivery.Path))); err != nil {
+		f.finishDelivery(ctx, delivery, err)
+		return
 	}
 	if delivery.Type != exnode.TypeDirectory {
 		f.deliverFile(ctx, delivery.Entry, func(err error) { f.finishDelivery(ctx, delivery, err) })
@@ -270,7 +315,7 @@ func (f *outputFollower) MoveCopy(source, destination string, isDirectory bool) 
 		return false
 	}
 	f.stopPrefetching(func(staged *stagedOutput) bool { return exnode.IsWithin(staged.remoteRoot, source) })
-	return f.mirror.MoveCopy(source, destination, isDirectory)
+	return f.dirty.addMoved(f.getLocalName(source), f.getLocalName(destination)) == nil && f.mirror.MoveCopy(source, destination, isDirectory)
 }
 
 func (f *outputFollower) DiscardUnit(output string) {

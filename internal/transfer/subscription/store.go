@@ -16,13 +16,13 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download"
 	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 // The format is described in docs/formats.md.
 const (
-	formatVersion      = 1
-	stateDirectoryName = ".depotfs-subscription"
+	formatVersion = 1
 	// reserveBytes are given up to store the position when downloads have filled the disk.
 	reserveBytes = 512 << 10
 )
@@ -57,7 +57,7 @@ type store struct {
 
 func openStore(config Config) (*store, progress, error) {
 	s := &store{
-		localDirectory: config.LocalDirectory, stateDirectory: filepath.Join(config.LocalDirectory, stateDirectoryName),
+		localDirectory: config.LocalDirectory, stateDirectory: filepath.Join(config.LocalDirectory, download.StateDirectoryName),
 		definition: definition{
 			Cluster: config.Cluster, Remote: changefeed.Path(config.RemoteRoot),
 			Include: slices.Sorted(slices.Values(config.Include)), Exclude: slices.Sorted(slices.Values(config.Exclude)),

@@ -1,0 +1,89 @@
+package download
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/suvela/depotfs/exnode"
+)
+
+const (
+	// StateDirectoryName is the directory, in a subscription's own, that holds its state (docs/formats.md).
+	StateDirectoryName = ".depotfs-subscription"
+	// cleanupInterval is long because a cleanup reads a whole directory.
+	cleanupInterval = 10 * time.Minute
+)
+
+// dirtyDirectories is the stored set of the local directories that may hold partial files or staging directories. A directory is
+// added before any is created in it, so a subscription that was killed finds them all without walking its copy.
+type dirtyDirectories struct {
+	// recordDirectory has a file for each member, which holds the member's name.
+	recordDirectory string
+	cleanupTimes    map[string]time.Time // by name; zero for a member that an earlier process added
+}
+
+func openDirtyDirectories(localDirectory string) (*dirtyDirectories, error) {
+	d := &dirtyDirectories{recordDirectory: filepath.Join(localDirectory, StateDirectoryName, "dirty"), cleanupTimes: map[string]time.Time{}}
+	if err := os.MkdirAll(d.recordDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	records, err := os.ReadDir(d.recordDirectory)
+	for _, record := range records {
+		recordPath := filepath.Join(d.recordDirectory, record.Name())
+		switch name, err := os.ReadFile(recordPath); {
+		case err != nil:
+			return nil, err
+		case filepath.IsLocal(string(name)) && d.getRecordPath(string(name)) == recordPath:
+			d.cleanupTimes[string(name)] = time.Time{}
+		default:
+			_ = os.Remove(recordPath) // its write was interrupted, so no download has followed it
+		}
+	}
+	return d, err
+}
+
+func (d *dirtyDirectories) getRecordPath(name string) string {
+	return filepath.Join(d.recordDirectory, fmt.Sprintf("%.12x", sha256.Sum256([]byte(name))))
+}
+
+func (d *dirtyDirectories) addDirectory(name string) error {
+	if _, isMember := d.cleanupTimes[name]; isMember {
+		return nil
+	}
+	if err := os.WriteFile(d.getRecordPath(name), []byte(name), 0o600); err != nil {
+		return err
+	}
+	d.cleanupTimes[name] = time.Now().Add(cleanupInterval)
+	return nil
+}
+
+// addMoved adds the names that the members get when source is renamed to destination.
+func (d *dirtyDirectories) addMoved(source, destination string) error {
+	for name := range d.cleanupTimes {
+		if exnode.IsWithin(name, source) {
+			if err := d.addDirectory(destination + name[len(source):]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *dirtyDirectories) removeDirectory(name string) error {
+	delete(d.cleanupTimes, name)
+	return os.Remove(d.getRecordPath(name))
+}
+
+// takeDue returns the members whose cleanup is due, and schedules their next one.
+func (d *dirtyDirectories) takeDue() (names []string) {
+	now := time.Now()
+	for name, cleanupTime := range d.cleanupTimes {
+		if !cleanupTime.After(now) {
+			names, d.cleanupTimes[name] = append(names, name), now.Add(cleanupInterval)
+		}
+	}
+	return names
+}

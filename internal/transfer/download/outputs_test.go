@@ -1,0 +1,78 @@
+package download
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/suvela/depotfs/internal/fetch/fetchtest"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/changefeed"
+)
+
+// startSubscriber returns a function that stops the subscriber, and leaves in f.localRoot what a kill would have left.
+func (f *fixture) startSubscriber() (kill func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	feed, localRoot := changefeed.New(f, "/run", changefeed.Position{}), f.localRoot
+	var group errgroup.Group
+	group.Go(func() error {
+		return f.engine.FollowOutputs(ctx, feed, "/run", localRoot, Options{Include: []string{"plt*"}}, false,
+			func(delivery changefeed.Delivery, _ string) { feed.FinishDelivery(delivery, nil) })
+	})
+	time.Sleep(time.Second + time.Millisecond) // on the fake clock, this ends between two polls
+	return func() {
+		f.localRoot = f.t.TempDir()
+		require.NoError(f.t, os.CopyFS(f.localRoot, os.DirFS(localRoot)))
+		cancel()
+		require.ErrorIs(f.t, group.Wait(), context.Canceled)
+	}
+}
+
+func (f *fixture) requireIncompleteCount(expected int) {
+	f.t.Helper()
+	names, err := filepath.Glob(f.localRoot + "/sub/.depotfs-*")
+	require.NoError(f.t, err)
+	require.Len(f.t, names, expected)
+}
+
+// uploadWithoutCommit makes a running subscriber prefetch a file output and a directory output.
+func (f *fixture) uploadWithoutCommit() {
+	f.setUploadState(&pb.PollChangesResponse{ActiveUploads: 1})
+	for _, remotePath := range []string{"/run/sub/plt1", "/run/sub/plt2/data"} {
+		file := f.storeContent(remotePath, fetchtest.GenerateData(1, 300), 100)
+		f.registerExtents(file, file.extents...)
+	}
+	time.Sleep(time.Second)
+	f.requireIncompleteCount(2)
+}
+
+func TestSubscriberRemovesWhatAKilledOneAbandoned(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		kill := f.startSubscriber()
+		f.uploadWithoutCommit()
+		kill()
+		f.setUploadState(nil)
+		require.NoError(t, os.WriteFile(f.localRoot+"/sub/.notes", []byte("user"), 0o600))
+		defer f.startSubscriber()()
+		f.requireIncompleteCount(0)
+		f.requireLocalFiles(map[string][]byte{"sub/.notes": []byte("user")})
+	})
+}
+
+func TestSubscriberKeepsPrefetchesUntilTheirTimeout(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		defer f.startSubscriber()()
+		f.uploadWithoutCommit()
+		f.setUploadState(nil)
+		time.Sleep(prefetchTimeout - time.Minute)
+		f.requireIncompleteCount(2)
+		time.Sleep(prefetchTimeout / 2)
+		f.requireIncompleteCount(0)
+		f.requireLocalFiles(nil)
+	})
+}
