@@ -20,6 +20,26 @@ Read literally, "only an unfiltered put finishes a run" leaves a chain of jobs w
 patterns therefore counts too. A watch that was killed under 10 s ago still counts as active, so the next job's completion takes effect only if
 no heartbeat follows, and that job waits for the verdict.
 
+That departure is safe because such a put yields what the first would have yielded had it succeeded, and a successful filtered put reads as whole anyway.
+It ends only "more is to come": missing names stay, and it never ends an unfiltered run. The literal rule would have users finish each chain with
+`uploads abort`, which also accepts half outputs.
+
+### Outputs whose source is lost
+
+Declared names cannot cover what a simulation writes after its watch is killed. If the scratch space then went too, the next job's success made the part whole.
+
+| Option | Verdict |
+|---|---|
+| Declare `./`, "the rest", in each open output | Not built. Any walk would confirm it, even that of an empty directory left by a purge, or of another host's part |
+| Confirm it only after listing the remote directory | Not built. With two hosts, neither has all the files |
+| Declare `./NAME` beside each file | Chosen. Only a walk that finds NAME confirms it, so it needs no state in the client. It doubles the rows of an open output |
+
+The price: a job that is killed on a scratch disk of its own leaves its open directory outputs unfinished, even if all was saved, until a later job rewrites them
+or their owner decides. A watch that is told of a crash walks the tree first, so it leaves no such doubt.
+
+A vanished file used to be withdrawn at once, so an output that was deleted mid-upload read as whole. Withdrawing only when the output closes would leave every
+temporary file missing after a kill. So the decision comes a second later: the names stay if the output is gone, empty or was finished, and the catalog has only a part.
+
 ## Is this output finished?
 
 The rule is in package `outputs`, which sees only the files' timestamps. With the scanner's clock, a late scan would turn the file of a slow
@@ -40,6 +60,12 @@ Renames are inferred, since polling sees none. The first idea, the inode number,
 A file with the same inode, size and mtime is safe evidence, but misses a writer that renames right after its last write. So a name that has only
 lost a word, as `plt10.temp` has, counts too.
 
+That second rule took `rm -r chk.bak; mkdir chk` for a rename, and so for a finished output. The inode's birth time now decides. Where there is none, as for
+a rename that no watch saw, the lost word must be one like `tmp`. **Wrong guess:** that containing such a word is enough; the model found `plt8.temp.bak`.
+
+Two hosts that each renamed their part of `plt1.temp` displaced each other's files. Refusing the rename while another upload is active broke job chains, since a killed
+job counts as active for 10 s. Now a directory is replaced only if all its files are known to be from this source, and is otherwise merged, as by any `put`.
+
 A first version declared each new file of any output that it had compared. A job that fetched its checkpoint into the watched directory would
 thereby have reopened it. Now only an output that has a mark gets such early declarations.
 
@@ -55,6 +81,9 @@ conditional commits and their retries.
 | A byte budget for logs that stay | Deleted. A log is no output |
 | A quarantine directory | A rename in the same directory, which needs no inode or block. If that fails for lack of space, the file is unlinked where it is |
 | Checking again after the rename | Kept. Without a watch, or with `--by-age`, a writer may still reopen the file |
+
+Without a watch, nothing says that writers on other hosts have ended. No method frees the space, spares mapped readers and keeps later writes all at once.
+So on a shared file system a plain `put` waits until a file is 30 s old, and keeps it if it changes. A writer with no lock that pauses for longer is still not seen.
 
 ## Speed and memory
 
@@ -81,3 +110,7 @@ last commit (two round trips), the open that skips the lookup (two more), and th
 
 `test/e2e/watch_model_test.go` draws writes, pauses, renames, kills, crashes, purges and other users' puts. It passed 48 seeds (`-run-seeds 48`). On 19b02c2 all of
 12 seeds failed within about a second, each because a file that the simulation still needed was deleted, so it never got as far as that release's other faults.
+
+It now also draws lost scratch space, deleted outputs, deleted backups, filters, a second host and runs without removal, and goes on after a wrong answer.
+On fc3fe49, all six seeds with one host found parts that read as whole, and two found the reused inode. On 19b02c2, both seeds with one host and no removal found
+such parts, and one found a crashed run that reads as finished.

@@ -107,19 +107,47 @@ func TestRunningPlainPutKeepsTheOnlyCopyThatAnotherHostSaves(t *testing.T) {
 	require.ElementsMatch(t, []string{"plain", "removed"}, slices.Collect(maps.Values(saved)))
 }
 
-func TestWatchSavesAgainWhatIsLostBeforeItsLastRemovals(t *testing.T) {
+func TestSourcesAndCopiesThatVanishDuringAPass(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3})
-	source, untilFile := t.TempDir(), t.TempDir()+"/DONE"
-	require.NoError(t, errors.Join(os.WriteFile(source+"/output", []byte("saved"), 0o644), os.WriteFile(untilFile, nil, 0o644)))
-	removeSavedCopy := sync.OnceFunc(func() { assert.Zero(t, cluster.Run("rm", "--purge", "/run/output").ExitCode) })
-	_, err := newUploadEngine(t, cluster, func(*session.Cluster) {}).Put(t.Context(), []string{source}, upload.Destination{Path: "/run"}, upload.Options{
-		RemoveSource: true, Watch: &upload.WatchOptions{MinAge: time.Second, UntilFile: untilFile},
-		OnAction: func(upload.Action) { removeSavedCopy() },
+	for name, watch := range map[string]*upload.WatchOptions{"put": nil, "watch": {MinAge: time.Second, UntilFile: t.TempDir()}} {
+		t.Run(name+" saves a lost copy again before the removal", func(t *testing.T) {
+			run := newWatchedRun(t, cluster.ForTest(t), "/"+name)
+			run.writeFile("lost", "lost")
+			run.writeFile("intact", "intact")
+			removeSavedCopy := sync.OnceFunc(func() { assert.Zero(t, cluster.Run("rm", "--purge", run.remotePath+"/lost").ExitCode) })
+			result, err := newUploadEngine(t, cluster, func(*session.Cluster) {}).Put(t.Context(), []string{run.source + "/lost", run.source + "/intact"}, upload.Destination{Path: run.remotePath}, upload.Options{
+				RemoveSource: true, Watch: watch,
+				OnAction: func(action upload.Action) {
+					if action.LocalPath == run.source+"/lost" {
+						removeSavedCopy()
+					}
+				},
+			})
+			require.NoError(t, err)
+			require.EqualValues(t, 2, result.Files)
+			run.requireLocalNames()
+			require.Equal(t, map[string]string{"lost": "lost", "intact": "intact"}, downloadFiles(t, run.user, run.remotePath))
+		})
+	}
+	t.Run("put leaves a deleted output unfinished", func(t *testing.T) {
+		run := newWatchedRun(t, cluster.ForTest(t), "/deleted")
+		run.writeFile("plt1/saved", "saved")
+		runPut(run.user, run.source, run.remotePath)
+		for _, name := range []string{"plt1/unsaved", "plt2/level/unsaved", "plt3/temporary", "plt3/data"} {
+			run.writeFile(name, name)
+		}
+		engine := newUploadEngine(t, cluster, func(services *session.Cluster) {
+			services.Uploads = interceptedSaves{services.Uploads, sync.OnceFunc(func() {
+				assert.NoError(t, errors.Join(os.RemoveAll(run.source+"/plt1"), os.RemoveAll(run.source+"/plt2"), os.Remove(run.source+"/plt3/temporary")))
+			})}
+		})
+		_, err := engine.Put(t.Context(), []string{run.source}, upload.Destination{Path: run.remotePath}, upload.Options{})
+		require.NoError(t, err)
+		for output, expected := range map[string]int{"plt1": 6, "plt2": 3, "plt3": 0} {
+			run.runGet(output).RequireExitCode(expected)
+		}
 	})
-	require.NoError(t, err)
-	require.NoFileExists(t, source+"/output")
-	require.Equal(t, map[string]string{"output": "saved"}, downloadFiles(t, cluster.ForTest(t), "/run"))
 }
 
 type interceptedSaves struct {

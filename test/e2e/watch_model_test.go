@@ -11,12 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/test/harness"
 )
 
-var runSeedCount = flag.Uint64("run-seeds", 2, "number of seeds of the model of a watched run")
+var runSeedCount = flag.Uint64("run-seeds", 3, "number of seeds of the model of a watched run")
 
 // runModel is a simulation whose outputs a watch saves and removes, while its job fails and other users interfere.
 // It knows what the simulation has written, and nothing of how depotfs decides.
@@ -24,9 +25,13 @@ type runModel struct {
 	watchedRun
 	colleague harness.User
 	random    *rand.Rand
-	watch     *harness.Command // nil between two jobs
+	hosts     []watchedRun       // each has a part of every output; the embedded one is the first, and has the logs too
+	watches   []*harness.Command // by host; nil between two jobs
+	flags     []string
 
 	written map[string]string // the content by relative path
+	// deleted has the files of each output whose source is gone. Such an output may be absent or unfinished.
+	deleted map[string]map[string]string
 	// temporarySuffix ends the name of an output until it is complete.
 	temporarySuffix string
 	outputCount     int // all but the last are complete
@@ -39,14 +44,21 @@ func testRunsAgainstModel(t *testing.T, admin harness.User) {
 			t.Parallel()
 			m := &runModel{
 				watchedRun: newWatchedRun(t, owner.ForTest(t), fmt.Sprint("/model-", seed)), colleague: colleague.ForTest(t), random: rand.New(rand.NewPCG(seed, 0)),
-				written: map[string]string{}, temporarySuffix: []string{"", ".temp"}[seed%2], outputCount: 1,
+				written: map[string]string{}, deleted: map[string]map[string]string{}, temporarySuffix: []string{"", ".temp", ".temp"}[seed%3],
+				flags: [][]string{{"--remove-source"}, nil, {"--remove-source", "--exclude", "*.lock"}}[seed/3%3],
 			}
-			require.NoError(t, os.Chmod(m.source, 0o777))
-			m.addOutputFile()
+			if m.hosts = []watchedRun{m.watchedRun}; seed%3 == 2 {
+				m.hosts = append(m.hosts, newWatchedRun(t, m.user, m.remotePath))
+			}
+			for _, host := range m.hosts {
+				require.NoError(t, os.Chmod(host.source, 0o777))
+			}
+			m.addOutput()
 			m.startJob()
 			operations := []func(){
 				m.addOutputFile, m.addOutputFile, m.startNextOutput, m.startNextOutput, m.appendToLog, m.rewriteRestartFile, m.compute, m.compute,
 				m.startJob, m.startJob, m.killJob, m.crashSimulation, m.putUnrelatedFiles, m.damageRemoteCopy,
+				m.waitForScans, m.deleteCurrentOutput, m.loseScratch, m.replaceBackup,
 			}
 			for range 30 {
 				operations[m.random.IntN(len(operations))]()
@@ -62,17 +74,24 @@ func (m *runModel) getCurrentOutput() string {
 	return fmt.Sprint("plt", m.outputCount, m.temporarySuffix)
 }
 
-func (m *runModel) setContent(name string) {
+func (m *runModel) setContent(host watchedRun, name string) {
 	m.t.Log("write", name)
 	m.written[name] = fmt.Sprint(m.random.Uint64())
-	m.writeFile(name, m.written[name])
+	host.writeFile(name, m.written[name])
 }
 
 func (m *runModel) addOutputFile() {
-	m.setContent(fmt.Sprint(m.getCurrentOutput(), "/level", m.random.IntN(2), "/data", len(m.written)))
+	for _, host := range m.hosts {
+		m.setContent(host, fmt.Sprint(m.getCurrentOutput(), "/level", m.random.IntN(2), "/data", len(m.written)))
+	}
 }
 
-func (m *runModel) rewriteRestartFile() { m.setContent("restart.h5") }
+func (m *runModel) addOutput() {
+	m.outputCount++
+	m.addOutputFile()
+}
+
+func (m *runModel) rewriteRestartFile() { m.setContent(m.watchedRun, "restart.h5") }
 
 func (m *runModel) appendToLog() {
 	line := fmt.Sprintln(m.random.Uint64())
@@ -88,7 +107,14 @@ func (m *runModel) completeOutput() {
 	if temporary == final {
 		return
 	}
-	require.NoError(m.t, os.Rename(m.source+"/"+temporary, m.source+"/"+final))
+	for index, host := range m.hosts {
+		if index > 0 && m.watches != nil && m.random.IntN(2) == 0 { // this host is slower
+			m.waitForScan()
+			m.setContent(host, temporary+"/late")
+			host.waitForScan()
+		}
+		require.NoError(m.t, os.Rename(host.source+"/"+temporary, host.source+"/"+final))
+	}
 	for name, content := range m.selectWritten(temporary) {
 		delete(m.written, temporary+"/"+name)
 		m.written[final+"/"+name] = content
@@ -98,8 +124,47 @@ func (m *runModel) completeOutput() {
 func (m *runModel) startNextOutput() {
 	m.completeOutput()
 	m.compute()
-	m.outputCount++
+	m.addOutput()
+}
+
+func (m *runModel) deleteOutput(output string) {
+	m.t.Log("delete", output)
+	m.deleted[output] = m.selectWritten(output)
+	maps.DeleteFunc(m.written, func(name, _ string) bool { return strings.HasPrefix(name, output+"/") })
+	for _, host := range m.hosts {
+		require.NoError(m.t, os.RemoveAll(host.source+"/"+output))
+	}
+}
+
+func (m *runModel) deleteCurrentOutput() {
+	m.waitForScans()
+	m.written[m.getCurrentOutput()+"/unsaved"] = ""
+	m.writeUnsavedFile(m.getCurrentOutput() + "/unsaved")
+	m.deleteOutput(m.getCurrentOutput())
+	m.addOutput()
+}
+
+// loseScratch lets the simulation outlive its watches for a moment. The next job gets only the logs back.
+func (m *runModel) loseScratch() {
+	m.waitForScans()
+	m.killJob()
 	m.addOutputFile()
+	for name := range m.written {
+		if output, _, isInOutput := strings.Cut(name, "/"); isInOutput {
+			m.deleteOutput(output)
+		}
+	}
+	m.addOutput()
+}
+
+// replaceBackup deletes a backup of the next output just before that appears, and perhaps gets its inode.
+func (m *runModel) replaceBackup() {
+	m.completeOutput()
+	backup := fmt.Sprint("plt", m.outputCount+1, m.temporarySuffix, ".bak")
+	m.setContent(m.watchedRun, backup+"/stale")
+	m.waitForScans()
+	m.deleteOutput(backup)
+	m.addOutput()
 }
 
 func (m *runModel) selectWritten(output string) map[string]string {
@@ -113,28 +178,39 @@ func (m *runModel) selectWritten(output string) map[string]string {
 }
 
 func (m *runModel) startJob() {
-	if m.watch == nil {
+	if m.watches == nil {
 		m.t.Log("start a job")
-		require.NoError(m.t, os.RemoveAll(m.untilFile))
-		m.watch = m.startWatch("--remove-source")
+		for _, host := range m.hosts {
+			require.NoError(m.t, os.RemoveAll(host.untilFile))
+			m.watches = append(m.watches, host.startWatch(m.flags...))
+		}
 		harness.WaitUntil(m.t, "the run exists", func() bool { return m.user.Run("stat", m.remotePath).ExitCode == 0 })
 	}
 }
 
-func (m *runModel) killJob() {
-	if m.watch != nil {
-		require.NoError(m.t, m.watch.Process.Kill())
-		m.t.Log("killed:", m.watch.Wait().Stderr)
-		m.watch = nil
+func (m *runModel) waitForScans() {
+	m.startJob()
+	for _, host := range m.hosts {
+		host.waitForScan()
 	}
 }
 
-func (m *runModel) crashSimulation() {
-	if m.watch != nil {
-		require.NoError(m.t, os.WriteFile(m.untilFile, []byte("1\n"), 0o644))
-		m.t.Log("crashed:", m.watch.Wait().Stderr)
-		m.watch = nil
+func (m *runModel) killJob() {
+	for _, watch := range m.watches {
+		require.NoError(m.t, watch.Process.Kill())
+		m.t.Log("killed:", watch.Wait().Stderr)
 	}
+	m.watches = nil
+}
+
+func (m *runModel) crashSimulation() {
+	for index, watch := range m.watches {
+		require.NoError(m.t, os.WriteFile(m.hosts[index].untilFile, []byte("1\n"), 0o644))
+		result := watch.Wait()
+		m.t.Log("crashed:", result.Stderr)
+		assert.NotZero(m.t, result.ExitCode, "the watch of a failed run succeeds")
+	}
+	m.watches = nil
 }
 
 func (m *runModel) putUnrelatedFiles() {
@@ -158,7 +234,10 @@ func (m *runModel) damageRemoteCopy() {
 // checkNothingIsLost requires each file to be on the disk or in the cluster. Only outputs before the last complete one may be off the disk.
 func (m *runModel) checkNothingIsLost() {
 	for name, expected := range m.written {
-		if content, _ := os.ReadFile(m.source + "/" + name); string(content) == expected {
+		if slices.ContainsFunc(m.hosts, func(host watchedRun) bool {
+			content, _ := os.ReadFile(host.source + "/" + name)
+			return string(content) == expected
+		}) {
 			continue
 		}
 		var number int
@@ -168,21 +247,35 @@ func (m *runModel) checkNothingIsLost() {
 	}
 }
 
+// checkNoPartReadsAsWhole leaves the outputs of several hosts to the end, since no watch can know of a host that has not begun its part.
 func (m *runModel) checkNoPartReadsAsWhole() {
-	m.colleague.Run("export", m.remotePath, "-").RequireExitCode(6)
-	require.NotZero(m.t, m.colleague.Run("export", m.remotePath+"/"+m.getCurrentOutput(), "-").ExitCode, "%s is not complete", m.getCurrentOutput())
-	output, destination := fmt.Sprint("plt", m.outputCount-1-m.random.IntN(2)), m.t.TempDir()
-	if m.colleague.Run("get", m.remotePath+"/"+output, destination).ExitCode == 0 {
-		require.Equal(m.t, m.selectWritten(output), readFiles(m.t, destination), output)
+	assert.Equal(m.t, 6, m.colleague.Run("export", m.remotePath, "-").ExitCode, "the run is not complete")
+	assert.NotZero(m.t, m.colleague.Run("export", m.remotePath+"/"+m.getCurrentOutput(), "-").ExitCode, "%s is not complete", m.getCurrentOutput())
+	if output := fmt.Sprint("plt", m.outputCount-1-m.random.IntN(2)); len(m.hosts) == 1 && m.deleted[output] == nil {
+		m.checkOutput(output, m.selectWritten(output))
+	}
+}
+
+// checkOutput requires a successful download to have all files.
+func (m *runModel) checkOutput(output string, expected map[string]string) {
+	if destination := m.t.TempDir(); m.colleague.Run("get", m.remotePath+"/"+output, destination).ExitCode == 0 {
+		assert.Equal(m.t, expected, readFiles(m.t, destination), "%s reads as whole", output)
 	}
 }
 
 func (m *runModel) finishRun() {
 	m.startJob()
 	m.completeOutput()
-	m.endWatch(m.watch)
-	m.requireLocalNames()
+	for index, host := range m.hosts {
+		if host.endWatch(m.watches[index]); m.flags != nil {
+			host.requireLocalNames()
+		}
+	}
+	for output, expected := range m.deleted {
+		m.checkOutput(output, expected)
+		m.user.Run("rm", "-r", m.remotePath+"/"+output)
+	}
 	destination := m.t.TempDir()
 	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*")
-	require.Equal(m.t, m.written, readFiles(m.t, destination))
+	require.Equal(m.t, m.written, readFiles(m.t, destination), "the finished run")
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -239,11 +240,53 @@ func testKilledJobIsContinuedElsewhere(t *testing.T, user harness.User) {
 	watch := first.startWatch("--exclude", "*.tmp")
 	first.writeAndWait("chk1/state")
 	second.writeFile("chk2/state", "second job")
-	require.Contains(t, user.MustRun("put", second.source, second.remotePath).Stderr, "more is to come")
+	require.Contains(t, user.MustRun("put", second.source, second.remotePath).Stderr, `missing, such as ["/chained/chk1/*"]`)
 	second.runGet("").RequireExitCode(6)
 	killCommand(t, watch)
+	first.writeFile("chk1/undeclared", "written after the kill")
+	require.NoError(t, os.Mkdir(second.source+"/chk1", 0o755))
 	second.endWatch(second.startWatch("--exclude", "*.tmp"))
+	second.runGet("chk1").RequireExitCode(6)
+	second.runGet("chk2").RequireExitCode(0)
+
+	runPut(user, first.source, first.remotePath, "--exclude", "*.tmp")
 	second.runGet("").RequireExitCode(0)
+	require.Len(t, downloadFiles(t, user, "/chained/chk1"), 2)
+}
+
+// waitForScan returns once the watch has seen all earlier changes.
+func (r watchedRun) waitForScan() {
+	// Each source has a name of its own, without the digits that would make it an output.
+	name := "note-" + strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, filepath.Base(r.source))
+	content := time.Now().String()
+	r.writeFile(name, content)
+	r.waitUntilSaved(name, []byte(content))
+}
+
+// writeUnsavedFile returns once the watch has seen a file that it cannot save, because the file stays open for writing.
+func (r watchedRun) writeUnsavedFile(name string) {
+	writer, err := os.Create(r.source + "/" + name)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { writer.Close() })
+	r.waitForScan()
+}
+
+func testDeletedOutputStaysUnfinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/deleted")
+	watch := run.startWatch()
+	run.writeAndWait("deleted1/saved", "emptied1/saved", "finished1/saved", "temporary1/saved", "whole1/saved")
+	for _, output := range []string{"deleted1", "emptied1", "finished1", "temporary1"} {
+		run.writeUnsavedFile(output + "/unsaved")
+	}
+	run.writeAndWait("finished2/saved")
+	run.waitForScan()
+	for _, name := range []string{"deleted1", "emptied1/saved", "emptied1/unsaved", "finished1/unsaved", "temporary1/unsaved", "whole1"} {
+		require.NoError(t, os.RemoveAll(run.source+"/"+name))
+	}
+	run.endWatch(watch)
+	for output, expected := range map[string]int{"deleted1": 6, "emptied1": 6, "finished1": 6, "temporary1": 0, "whole1": 0, "": 6} {
+		run.runGet(output).RequireExitCode(expected)
+	}
 }
 
 func testRepeatedPutReportsClosedModes(t *testing.T, user harness.User) {

@@ -50,3 +50,29 @@ func testHardLinkIsNoRename(t *testing.T, user harness.User) {
 	run.endWatch(watch)
 	require.Equal(t, []string{"chk1/", "chk1/first", "chk1/mesh", "chk2/", "chk2/mesh"}, listRemoteNames(user, run.remotePath))
 }
+
+func testTwoHostsRenameOneOutput(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/two-hosts"), newWatchedRun(t, user, "/two-hosts")
+	firstWatch, secondWatch := first.startWatch("--remove-source", "--keep-last", "0"), second.startWatch()
+	first.writeAndWait("plt1.temp/level/a")
+	second.writeAndWait("plt1.temp/level/b")
+	require.NoError(t, os.Rename(first.source+"/plt1.temp", first.source+"/plt1"))
+	first.waitUntilRemoved("plt1/level/a")
+	first.runGet("plt1").RequireExitCode(6)
+	second.writeAndWait("plt1.temp/level/c")
+	require.NoError(t, os.Rename(second.source+"/plt1.temp", second.source+"/plt1"))
+	second.endWatch(secondWatch)
+	first.endWatch(firstWatch)
+	first.runGet("").RequireExitCode(0)
+	require.Equal(t, []string{"plt1/", "plt1/level/", "plt1/level/a", "plt1/level/b", "plt1/level/c"}, listRemoteNames(user, "/two-hosts"))
+}
+
+func testRenameReplacesItsOwnDirectory(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/rolling")
+	watch := run.startWatch()
+	run.writeAndWait("chk/old", "chk.tmp/new")
+	require.NoError(t, errors.Join(os.RemoveAll(run.source+"/chk"), os.Rename(run.source+"/chk.tmp", run.source+"/chk")))
+	run.endWatch(watch)
+	run.runGet("").RequireExitCode(0)
+	require.Equal(t, []string{"chk/", "chk/new"}, listRemoteNames(user, run.remotePath))
+}

@@ -47,6 +47,7 @@ func TestSources(t *testing.T) {
 		"edit during the upload":  f.testEditDuringUpload,
 		"watch and removal":       f.testWatchAndRemoval,
 		"writer on another host":  f.testWriterOnAnotherHost,
+		"unseen writer, no watch": f.testUnseenWriterWithoutWatch,
 		"locked file that grows":  f.testLockedFileThatGrows,
 		"full scratch disk":       f.testFullScratch,
 		"reader on another host":  f.testReaderOnAnotherHost,
@@ -211,6 +212,25 @@ func (f sourceFixture) testWriterOnAnotherHost(t *testing.T) {
 	require.Empty(t, remaining)
 }
 
+func (f sourceFixture) testUnseenWriterWithoutWatch(t *testing.T) {
+	backing := makeDirectory(t, 0o777)
+	scratch := mountFileSystem(t, "bindfs", backing)
+	writer, err := os.Create(backing + "/log")
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("step 1\n")
+	require.NoError(t, errors.Join(err, writer.Chown(firstUser, firstUser)))
+	put := f.newUpload(t, scratch, "/unseen", "--remove-source").Start()
+	harness.WaitUntil(t, "the log is saved", func() bool { return f.cluster.Run("stat", "/unseen/log").ExitCode == 0 })
+	time.Sleep(2 * time.Second) // the writer pauses for longer than a removal takes
+	_, err = writer.WriteString("step 2\n")
+	require.NoError(t, err)
+	require.Contains(t, put.Wait().RequireExitCode(0).Stderr, "kept "+scratch+"/log")
+	content, err := os.ReadFile(backing + "/log")
+	require.NoError(t, err)
+	require.Equal(t, "step 1\nstep 2\n", string(content))
+}
+
 func (f sourceFixture) testLockedFileThatGrows(t *testing.T) {
 	backing, untilFile := makeDirectory(t, 0o777), makeDirectory(t, 0o755)+"/DONE"
 	scratch := mountFileSystem(t, "bindfs", "--multithreaded", "--enable-lock-forwarding", backing)
@@ -260,7 +280,7 @@ func (f sourceFixture) testReaderOnAnotherHost(t *testing.T) {
 	backing := makeDirectory(t, 0o777)
 	scratch, expected := mountFileSystem(t, "bindfs", backing), harness.WriteRandomFile(t, backing+"/table", 1000)
 	reader, err := os.Open(backing + "/table")
-	require.NoError(t, errors.Join(err, reader.Chown(firstUser, firstUser)))
+	require.NoError(t, errors.Join(err, reader.Chown(firstUser, firstUser), os.Chtimes(backing+"/table", time.Time{}, time.Now().Add(-time.Hour))))
 	defer reader.Close()
 	f.upload(t, scratch, "/still-read", "--remove-source")
 	actual, err := io.ReadAll(reader)

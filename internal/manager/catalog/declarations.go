@@ -22,7 +22,8 @@ import (
 
 const (
 	maxSelectionLength = 32
-	// undeclaredRest is the declared name that stands for the names of later requests.
+	// undeclaredRest is the declared name that stands for the names of later requests. Before the name of a
+	// file, it stands for the other entries of the source that has this file.
 	undeclaredRest = "./"
 )
 
@@ -82,7 +83,7 @@ func (s *fileSaver) validateDeclaration(path string, update *pb.FileUpdate) erro
 		return reject(connect.CodeInvalidArgument, "%q has a declaration, but is not saved as a directory", path)
 	}
 	for _, name := range update.GetDeclaration().GetNames() {
-		element := strings.TrimSuffix(string(name), "/")
+		element := strings.TrimSuffix(strings.TrimPrefix(string(name), undeclaredRest), "/")
 		if string(name) != undeclaredRest && (element == "" || strings.Contains(element, "/") || ValidatePath(rootPath+element) != nil) {
 			return reject(connect.CodeInvalidArgument, "the declaration of %q has the invalid name %q", path, name)
 		}
@@ -141,7 +142,7 @@ func (t *transaction) confirmName(upload Upload, directory Entry, name string) e
 		case string(record.GetFileName()) == name && name != "" && upload.isTree() && upload.SendsDeclarations:
 			t.recordChange(Change{Kind: UploadChanged, Path: directory.Path})
 			return t.clearMark(id.directory, id.upload)
-		case strings.HasSuffix(name, "/") && (!upload.covers(record) || !t.access.MayWrite(directory)):
+		case strings.Contains(name, "/") && (!upload.covers(record) || !t.access.MayWrite(directory)):
 			return nil
 		default:
 			return t.deleteMissingName(id, name)

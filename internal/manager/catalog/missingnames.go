@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -229,7 +228,10 @@ func (a *Access) ListMissingPaths(path string) (paths [][]byte, err error) {
 				return nil, err
 			}
 			for _, name := range names {
-				paths = append(paths, []byte(joinPath(directory.path, strings.TrimPrefix(string(name), undeclaredRest))))
+				if bytes.HasPrefix(name, []byte(undeclaredRest)) {
+					name = []byte("*")
+				}
+				paths = slices.CompactFunc(append(paths, []byte(joinPath(directory.path, string(name)))), bytes.Equal)
 			}
 		}
 	}

@@ -41,7 +41,10 @@ func (t *transaction) moveTree(request *pb.MoveRequest) (*pb.MoveResponse, error
 	if err := cmp.Or(t.checkPathLengths(source, destinationPath), t.abortUploadsInto(source)); err != nil {
 		return nil, err
 	}
-	mover := treeMover{transaction: t, replacesFile: !source.IsDirectory()}
+	mover := treeMover{transaction: t}
+	if !source.IsDirectory() { // only a file that is moved by itself replaces another
+		mover.displaceFile = func(file Entry) error { return cmp.Or(t.access.Check(RightUnlink, file), t.moveToTrash(file, true)) }
+	}
 	err = mover.moveEntry(source, destinationPath)
 	return &pb.MoveResponse{Entries: totals.CountEntries(), RestrictedEntries: t.restrictedCount}, err
 }
@@ -73,10 +76,10 @@ func (r *reader) checkPathLengths(root Entry, destinationPath string) error {
 	return nil
 }
 
-// treeMover executes one move. After an error, the command must be rejected.
+// treeMover executes one move. After an error, some of the entries may have moved.
 type treeMover struct {
 	*transaction
-	replacesFile bool // only a file that is moved by itself replaces another
+	displaceFile func(Entry) error // without it, a file at the destination is a conflict
 	mergedCount  int
 }
 
@@ -91,10 +94,10 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 		return newTypeConflictError(*existing)
 	case existing.IsDirectory():
 		return m.mergeDirectory(source, *existing)
-	case !m.replacesFile:
+	case m.displaceFile == nil:
 		return reject(connect.CodeFailedPrecondition, "%q already exists", destinationPath)
 	default:
-		if err := cmp.Or(m.access.Check(RightUnlink, *existing), m.moveToTrash(*existing, true)); err != nil {
+		if err := m.displaceFile(*existing); err != nil {
 			return err
 		}
 	}

@@ -62,8 +62,8 @@ func (t *transaction) moveToNumberedName(entry Entry) error {
 	}
 }
 
-// renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload, and merges nothing.
-func (s *fileSaver) renameEntry(oldPath, newPath string) error {
+// renameEntry repeats a rename in the upload's source. Unlike a move, it ends no upload.
+func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) error {
 	if err := ValidatePath(oldPath); err != nil {
 		return err
 	} else if !exnode.IsWithin(oldPath, s.upload.Root) || exnode.IsWithin(newPath, oldPath) || exnode.IsWithin(oldPath, newPath) {
@@ -77,8 +77,11 @@ func (s *fileSaver) renameEntry(oldPath, newPath string) error {
 	if err := cmp.Or(err, s.checkDetachable(source), s.checkPathLengths(source, newPath)); err != nil {
 		return err
 	}
-	if destination.existing != nil {
-		if err := s.displaceEntry(*destination.existing); err != nil {
+	if existing := destination.existing; existing != nil && mergesDirectory && existing.IsDirectory() && source.IsDirectory() {
+		mover := treeMover{transaction: s.transaction, displaceFile: s.displaceEntry}
+		return cmp.Or(s.reviewMarks(source.parent), mover.moveEntry(source, newPath))
+	} else if existing != nil {
+		if err := s.displaceEntry(*existing); err != nil {
 			return err
 		}
 	}

@@ -715,6 +715,9 @@ type FileUpdate struct {
 	// If set, the update only moves the entry at this path, below the upload's root, to path, with its marks.
 	// An entry at path goes to the trash, or to NAME.~VERSION~ if it is or holds a file whose source was removed.
 	RenamedFrom []byte `protobuf:"bytes,13,opt,name=renamed_from,json=renamedFrom,proto3" json:"renamed_from,omitempty"`
+	// A directory at path stays, and takes the renamed one's contents and marks. Only files are displaced.
+	// After a rejection, a part of the contents may have moved.
+	MergesDirectory bool `protobuf:"varint,14,opt,name=merges_directory,json=mergesDirectory,proto3" json:"merges_directory,omitempty"`
 	// 0070 and 0007 for the classes of users that may not search one of the source's directories above the entry.
 	// Below a directory that does not take the source's mode, such as another user's, the entry's own mode excludes them.
 	ClosedBits    uint32 `protobuf:"varint,20,opt,name=closed_bits,json=closedBits,proto3" json:"closed_bits,omitempty"`
@@ -815,6 +818,13 @@ func (x *FileUpdate) GetRenamedFrom() []byte {
 	return nil
 }
 
+func (x *FileUpdate) GetMergesDirectory() bool {
+	if x != nil {
+		return x.MergesDirectory
+	}
+	return false
+}
+
 func (x *FileUpdate) GetClosedBits() uint32 {
 	if x != nil {
 		return x.ClosedBits
@@ -825,7 +835,8 @@ func (x *FileUpdate) GetClosedBits() uint32 {
 // Declaration states what an upload is going to save in one directory. The directory, and its ancestors up to the
 // upload's root, have the upload's mark while a declared name is missing or the directory is open. A name is missing
 // until any upload saves or confirms it. That of a subdirectory ends in "/", and is missing until the subdirectory has a
-// declaration of its own. The name "./" stands for the rest of a list that takes several requests.
+// declaration of its own. The name "./" stands for the rest of a list that takes several requests. "./NAME" stands for
+// all that the source has beside the file NAME. No commit saves it, and an upload that has listed such a source confirms it.
 type Declaration struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Names          [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -1981,7 +1992,7 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"completion\"e\n" +
 	"\x10UploadCompletion\x12.\n" +
 	"\x13earlier_request_ids\x18\x01 \x03(\fR\x11earlierRequestIds\x12!\n" +
-	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xb4\x03\n" +
+	"\fcommit_count\x18\x02 \x01(\rR\vcommitCount\"\xdf\x03\n" +
 	"\n" +
 	"FileUpdate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
@@ -1993,7 +2004,8 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	" \x01(\rH\x00R\vpendingMode\x88\x01\x01\x129\n" +
 	"\bprogress\x18\v \x01(\x0e2\x1d.depotfs.v1.DirectoryProgressR\bprogress\x129\n" +
 	"\vdeclaration\x18\f \x01(\v2\x17.depotfs.v1.DeclarationR\vdeclaration\x12!\n" +
-	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12\x1f\n" +
+	"\frenamed_from\x18\r \x01(\fR\vrenamedFrom\x12)\n" +
+	"\x10merges_directory\x18\x0e \x01(\bR\x0fmergesDirectory\x12\x1f\n" +
 	"\vclosed_bits\x18\x14 \x01(\rR\n" +
 	"closedBitsB\x0f\n" +
 	"\r_pending_mode\"\xb0\x01\n" +

@@ -2,13 +2,19 @@ package upload
 
 import (
 	"path"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
+
+// siblingsPrefix, before the name of a file, stands for all that the source has beside that file; see [pb.Declaration].
+const siblingsPrefix = "./"
 
 // declarations collects what an upload tells the catalog about directories before it saves
 // into them; see [pb.Declaration]. All its paths are relative to the upload's root.
@@ -82,11 +88,34 @@ func (d *declarations) addDirectory(relativePath string, source *sourceFile, isW
 	}
 }
 
-// withdrawFile takes back the declaration of a file, if there was one.
-func (d *declarations) withdrawFile(relativePath string) {
-	if parentPath := localsource.GetParent(relativePath); relativePath != "" && d.marked[parentPath] {
+// confirmSiblings states that all unsaved entries beside a file are being declared.
+func (d *declarations) confirmSiblings(relativePath string) {
+	if parentPath := localsource.GetParent(relativePath); d.marked[parentPath] {
 		parent := d.getDirectory(parentPath)
-		parent.WithdrawnNames = append(parent.WithdrawnNames, path.Base(relativePath))
+		parent.ConfirmedNames = append(parent.ConfirmedNames, siblingsPrefix+path.Base(relativePath))
+	}
+}
+
+// declareSiblings keeps each output unfinished until an upload walks a source that has its files. The end of
+// the run is not enough: the source may have got more files after a kill, and then have been lost.
+func (d *declarations) declareSiblings() {
+	for _, directory := range d.ordered {
+		if outputs.FindDirectoryOutput(directory.relativePath) == "" {
+			continue
+		}
+		for _, name := range slices.Concat(directory.Names, directory.ConfirmedNames) {
+			if !strings.HasSuffix(name, "/") {
+				directory.Names = append(directory.Names, siblingsPrefix+name)
+			}
+		}
+	}
+}
+
+// withdrawFile takes back the declarations of a file, if there were any.
+func (d *declarations) withdrawFile(relativePath string) {
+	if relativePath != "" {
+		parent, name := d.getDirectory(localsource.GetParent(relativePath)), path.Base(relativePath)
+		parent.WithdrawnNames = append(parent.WithdrawnNames, name, siblingsPrefix+name)
 	}
 }
 
@@ -134,17 +163,4 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 		}
 		return o.session.Err()
 	}
-}
-
-// deleteVanished has the catalog delete those of the directories that the upload has opened and left empty. Each must precede its parent.
-func (o *operation) deleteVanished(relativePaths []string) error {
-	var all []*session.Declaration
-	for _, relativePath := range relativePaths {
-		all = append(all, &session.Declaration{Path: o.getRemotePath(relativePath), Expectation: pb.Expectation_EXPECTATION_VANISHED})
-	}
-	o.session.StartDeclarations(all)
-	for _, declaration := range all {
-		_, _ = declaration.Wait() // one that was renamed is not found
-	}
-	return o.session.Err()
 }

@@ -47,7 +47,7 @@ type operation struct {
 	rereadBytes atomic.Int64 // what is left of [Engine.RereadBytes]
 
 	root string
-	// isRootNew means that nothing is at root, until the first declarations. wasUnfinished means that root had marks at first.
+	// isRootNew means that nothing is at root, until the first declarations. wasUnfinished means that root had marks at first, or keeps one of a deleted output.
 	isRootNew, wasUnfinished bool
 	// leavesRootOpen keeps a successful operation from completing its upload.
 	leavesRootOpen bool

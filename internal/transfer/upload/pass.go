@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -15,69 +16,85 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// maxPassCount bounds the passes over a tree in which entries keep vanishing.
+// maxPassCount bounds the passes over a tree in which sources or saved copies keep vanishing.
 const maxPassCount = 3
 
-// passOptions adapt the passes over a whole tree to their caller.
-type passOptions struct {
-	marked map[string]bool // as in declarations
-	// withdrawnPaths are relative paths that the upload has declared, and that may no longer exist.
-	withdrawnPaths []string
-	// setExpectations, if set, says in which directories more is to come.
-	setExpectations func(*declarations)
-	// onSaved, if set, receives each file and symbolic link that is saved, from any goroutine.
-	onSaved func(*localsource.Entry)
-	// isLast means that the upload completes if the pass succeeds, and sends nothing afterwards.
-	isLast bool
-}
-
-// pass takes every entry of one walk through the stages.
+// pass takes every entry of one walk through the stages. It relies on nothing that a watch has seen, and reports every failure.
 type pass struct {
 	*pipeline
-	passOptions
+	mayRepeat    bool
 	declarations *declarations
 	tasks        []task // the files and symbolic links that need a commit
 	unchanged    Progress
+	// hasLostCopy means that a saved copy has failed before the removal of its source, as it does with its site.
+	hasLostCopy atomic.Bool
+	// hasVanished means that an entry may have been renamed, as a checkpoint is once it is complete.
+	hasVanished atomic.Bool
 
-	vanishedMutex sync.Mutex
-	hasVanished   bool
-	vanishedPaths []string
+	entryMutex sync.Mutex // guards vanished and savedSources
+	// savedSources wait for the end of the pass, which shows whether they may be removed.
+	savedSources []*localsource.Entry
 }
 
-// saveTree saves all that the tree has now, and makes the result count exactly that.
-func (p *pipeline) saveTree(options passOptions) error {
-	// An entry that has vanished may have been renamed, as a checkpoint is once it is complete.
+// saveTree saves all that the tree has now, makes the result count exactly that, and removes the sources that may go.
+func (p *pipeline) saveTree() error {
 	for passCount := 1; ; passCount++ {
-		p.remover.waitUntilIdle()
-		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, passOptions: options, declarations: newDeclarations(options.marked)}
-		if err := current.planTree(); err != nil {
-			return err
-		} else if err := current.sendPlan(); err != nil || !current.hasVanished {
-			return err
-		} else if err := p.tree.CheckSources(); err != nil {
-			return err
+		if p.wasUnfinished || passCount > 1 {
+			if err := p.repeatEarlierRenames(); err != nil {
+				return err
+			}
 		}
-		if options.withdrawnPaths = current.vanishedPaths; passCount == maxPassCount || p.getOutcome() != session.Completed {
-			return p.withdrawFiles(options.marked, options.withdrawnPaths)
-		} else if err := p.repeatEarlierRenames(); err != nil {
+		p.resetResults(p.removals.getTotals())
+		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, declarations: newDeclarations(p.marked)}
+		if needsRepeat, err := current.runStages(); err != nil {
 			return err
+		} else if !needsRepeat {
+			break
 		}
 	}
+	if err := p.checkRunStatus(); err != nil {
+		p.recordError(err)
+	}
+	return nil
 }
 
-func (p *pipeline) withdrawFiles(marked map[string]bool, relativePaths []string) error {
-	withdrawals := newDeclarations(marked)
-	for _, relativePath := range relativePaths {
-		withdrawals.withdrawFile(relativePath)
+func (p *pass) runStages() (needsRepeat bool, err error) {
+	p.startRemover(p.recordKeptSource)
+	if err = p.planTree(); err == nil {
+		err = p.sendPlan()
 	}
-	return p.startDeclarations(withdrawals)(p.recordFile)
+	if p.waitForStages(); err == nil && p.hasVanished.Load() {
+		err = p.tree.CheckSources()
+	}
+	isComplete := p.getOutcome() == session.Completed
+	if err != nil || p.hasVanished.Load() && p.mayRepeat && isComplete {
+		return true, err
+	}
+	if p.watch != nil {
+		p.watch.recheckDeclared()
+	}
+	if err := p.withdrawVanished(time.Now()); err != nil {
+		return false, err
+	}
+	if p.watch == nil || isComplete && p.checkRunStatus() == nil {
+		p.remover.addItems(p.selectRemovable(p.savedSources)...)
+		p.remover.waitUntilIdle()
+	}
+	return p.hasLostCopy.Load(), nil
+}
+
+// waitForStages returns once no file is being committed or removed.
+func (p *pipeline) waitForStages() {
+	_ = p.commits.Wait() // the commits record their own errors
+	p.remover.waitUntilIdle()
 }
 
 // addTask passes one result of the compare stage to the declare stage. isWalked is as in addDirectory.
 func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	if !t.IsDir() {
-		d.addFile(t.RelativePath, t.saved != nil)
+		if d.addFile(t.RelativePath, t.saved != nil); isWalked {
+			d.confirmSiblings(t.RelativePath)
+		}
 		return
 	}
 	source, _ := p.newSourceFile(t) // only a symbolic link can fail
@@ -134,16 +151,13 @@ func (p *pass) planTree() error {
 	}
 	for _, err := range walkErrs {
 		if walkErr, _ := errors.AsType[*localsource.WalkError](err); localsource.IsAbsent(err) {
-			p.recordVanished("", err)
+			p.reportVanished(err)
 		} else if p.recordError(err); p.tree.IsDirectory() {
 			p.declarations.addWork(walkErr.Directory).HasUnknownNames = true
 		}
 	}
-	for _, relativePath := range p.withdrawnPaths {
-		p.declarations.withdrawFile(relativePath)
-	}
-	if p.setExpectations != nil {
-		p.setExpectations(p.declarations)
+	if p.watch != nil {
+		p.watch.setLastExpectations(p.declarations)
 	}
 	if p.options.Partial {
 		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN
@@ -161,8 +175,21 @@ func (p *pass) recordUnchanged(t task) {
 		}
 	}
 	p.countEntry(source, t.saved.Saved)
-	if p.onSaved != nil && !t.IsDir() {
-		p.onSaved(t.Entry)
+	if !t.IsDir() {
+		p.queueRemoval(t.Entry)
+	}
+}
+
+// queueRemoval takes a saved source. Without a watch or a later job the run has ended, so every output is finished.
+func (p *pass) queueRemoval(entry *localsource.Entry) {
+	switch {
+	case !p.options.RemoveSource:
+	case p.watch == nil && !p.options.Partial:
+		p.remover.addItems(entry)
+	default:
+		p.entryMutex.Lock()
+		defer p.entryMutex.Unlock()
+		p.savedSources = append(p.savedSources, entry)
 	}
 }
 
@@ -177,7 +204,7 @@ func (p *pass) sendPlan() error {
 	if err := p.reserveTasks(p.tasks, p.unchanged); err != nil {
 		return err
 	}
-	waitForDeclarations := p.startDeclarations(p.declarations)
+	waitForDeclarations, hasWithdrawals := p.startDeclarations(p.declarations), len(p.vanished) > 0
 	for index, t := range p.tasks {
 		if err := p.session.Err(); err != nil {
 			return err
@@ -185,11 +212,9 @@ func (p *pass) sendPlan() error {
 		p.sendTask(sendRequest{task: t, parent: p.declarations.findParent(t.RelativePath)}, p.recordSent)
 		p.tasks[index] = task{}
 	}
-	p.vanishedMutex.Lock()
-	if p.isLast && !p.hasVanished {
+	if p.watch == nil && !p.options.RemoveSource && !p.options.Partial && !hasWithdrawals && !p.hasVanished.Load() {
 		p.expectCompletion()
 	}
-	p.vanishedMutex.Unlock()
 	_ = p.commits.Wait() // the commits record their own errors
 	return waitForDeclarations(p.recordFile)
 }
@@ -198,7 +223,10 @@ func (p *pass) recordSent(version sentVersion, err error) {
 	entry, source := version.entry, version.source
 	if localsource.IsAbsent(err) {
 		p.session.ReleaseReservation(source.getUnqueuedBytes())
-		p.recordVanished(entry.RelativePath, err)
+		p.reportVanished(err)
+		p.entryMutex.Lock()
+		defer p.entryMutex.Unlock()
+		p.vanished[entry.RelativePath] = vanishedFile{identity: entry.GetIdentity()}
 		return
 	}
 	if p.recordFile(source, version.Saved, err); err != nil {
@@ -207,22 +235,18 @@ func (p *pass) recordSent(version sentVersion, err error) {
 	if entry.Mode().IsRegular() {
 		p.warnOfWriter(entry)
 	}
-	if p.onSaved != nil {
-		p.onSaved(entry)
-	}
+	p.queueRemoval(entry)
 }
 
-// recordVanished records that a local entry no longer exists, which is no failure. relativePath is empty unless it has been declared.
-func (p *pass) recordVanished(relativePath string, err error) {
+// reportVanished reports that a local entry no longer exists, which is no failure.
+func (p *pass) reportVanished(err error) {
 	if pathErr, hasPath := errors.AsType[*os.PathError](err); hasPath {
 		p.sendNotice(fmt.Sprintf("skipped %s: it was removed or renamed during the upload", pathErr.Path))
 	}
-	p.vanishedMutex.Lock()
-	defer p.vanishedMutex.Unlock()
-	p.hasVanished, p.vanishedPaths = true, append(p.vanishedPaths, relativePath)
+	p.hasVanished.Store(true)
 }
 
-// reportPlan reports what saveAndRemoveTree would do, and changes nothing.
+// reportPlan reports what saveTree would do, and changes nothing.
 func (p *pipeline) reportPlan() (result Result, _ error) {
 	var walkErrs []error
 	var sources []*localsource.Entry

@@ -61,7 +61,7 @@ func TestDeclarationsNameOnlyWhatIsMissingAndConfirmOnlyBelowMarks(t *testing.T)
 	for _, directory := range d.ordered {
 		lines = append(lines, strings.Join(slices.Concat([]string{directory.relativePath + ":"}, directory.Names, []string{"|"}, directory.ConfirmedNames, []string{"|"}, directory.WithdrawnNames), " "))
 	}
-	require.Equal(t, []string{": old/ empty/ | |", "old: deep/ | |", "old/deep: new | |", "empty: | |", "marked: | saved | gone"}, lines)
+	require.Equal(t, []string{": old/ empty/ | |", "old: deep/ | |", "old/deep: new | |", "empty: | |", "marked: | saved | gone ./gone"}, lines)
 }
 
 func TestRegisteredExtentsLeaveOnlyTheirDigestsInMemory(t *testing.T) {

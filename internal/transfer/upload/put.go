@@ -28,6 +28,12 @@ type put struct {
 	ownName  string
 	watch    *watch // nil without Options.Watch
 	removals removalLog
+
+	// marked has the directories that have a mark and are not known to be closed.
+	marked map[string]bool
+	// The catalog has not been told of these yet.
+	vanished            vanishedFiles
+	vanishedDirectories []string
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -81,7 +87,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if err != nil {
 		return nil, err
 	}
-	state, openTree := &put{}, localsource.OpenTree
+	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}}, localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
 	}
@@ -131,15 +137,12 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 		if err := p.resumePendingFiles(); err != nil {
 			return err
 		}
-		if p.wasUnfinished {
-			if err := p.repeatEarlierRenames(); err != nil {
+		if p.watch != nil {
+			if err := p.watch.followRun(p); err != nil {
 				return err
 			}
 		}
-		if p.watch != nil {
-			return p.watch.followRun(p)
-		}
-		return p.saveAndRemoveTree()
+		return p.saveTree()
 	})
 }
 

@@ -49,6 +49,17 @@ func (l *removalLog) getError() error {
 	return errors.Join(l.errs...)
 }
 
+func (l *removalLog) hasFileBelow(directory string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range slices.Backward(l.files) {
+		if exnode.IsWithin(file.relativePath, directory) {
+			return true
+		}
+	}
+	return false
+}
+
 // getTotals counts the removed files, which no later walk finds.
 func (l *removalLog) getTotals() (totals Result) {
 	l.mutex.Lock()

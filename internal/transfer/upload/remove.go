@@ -21,49 +21,12 @@ const maxConcurrentRemovals = 1 << 14
 
 var errNoLongerSaved = errors.New("its saved copy has been removed, replaced or damaged")
 
-// saveAndRemoveTree is a Put without a watch. Unless that is partial, the run has ended, so every output is finished.
-func (p *pipeline) saveAndRemoveTree() error {
-	options := passOptions{marked: map[string]bool{}, isLast: !p.options.RemoveSource && !p.options.Partial}
-	if !p.options.RemoveSource {
-		return p.saveTree(options)
-	}
-	p.startRemover(p.recordKeptSource)
-	defer p.remover.waitUntilIdle()
-	if !p.options.Partial {
-		options.onSaved = func(entry *localsource.Entry) { p.remover.addItems(entry) }
-		defer p.commits.Wait() //nolint:errcheck // the commits record their own errors
-		return p.saveTree(options)
-	}
-	saved, err := p.saveTreeAndListSources(options)
-	if err == nil {
-		p.remover.addItems(p.selectRemovable(saved)...)
-	}
-	return err
-}
-
-// saveTreeAndListSources is saveTree. If sources are to be removed, it returns the files and symbolic links that are saved.
-func (p *pipeline) saveTreeAndListSources(options passOptions) ([]*localsource.Entry, error) {
-	var mutex sync.Mutex
-	var saved []*localsource.Entry
-	if p.options.RemoveSource {
-		options.onSaved = func(entry *localsource.Entry) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			saved = append(saved, entry)
-		}
-	}
-	if err := p.saveTree(options); err != nil {
-		return nil, err
-	}
-	return saved, nil
-}
-
 // selectRemovable returns those of all saved sources that may go at the end of the upload. After a partial one, the run goes on.
 func (p *pipeline) selectRemovable(saved []*localsource.Entry) []*localsource.Entry {
 	if !p.options.Partial {
 		return saved
 	}
-	tracker := outputs.NewTracker(outputs.Options{MinAge: partialMinAge, KeepCount: defaultKeepLast})
+	tracker := outputs.NewTracker(outputs.Options{MinAge: defaultMinAge, KeepCount: defaultKeepLast})
 	if p.watch != nil {
 		tracker = p.watch.outputs
 	} else {
@@ -93,6 +56,9 @@ func (p *pipeline) startRemover(onKept func(*localsource.Entry, error)) {
 func (p *pipeline) removeSources(entries []*localsource.Entry, onKept func(*localsource.Entry, error)) error {
 	current := func(yield func(*localsource.Entry) bool) {
 		for _, saved := range entries {
+			if p.watch == nil { // no until-file says that the writers have ended
+				saved.WaitForUnseenWriters(p.ctx, defaultMinAge)
+			}
 			switch entry, err := p.tree.Lookup(saved.RelativePath); {
 			case localsource.IsAbsent(err), p.watch != nil && p.watch.untilFile.isEntry(saved):
 			case err != nil:
@@ -153,10 +119,8 @@ func (p *pipeline) removeSource(t task) error {
 }
 
 func (p *pipeline) unlinkSource(t task) error {
-	if p.watch != nil {
-		if _, err := p.watch.untilFile.readStatus(); err != nil {
-			return err
-		}
+	if err := p.checkRunStatus(); err != nil {
+		return err
 	}
 	return t.Remove(func(data io.ReaderAt) error {
 		saved := exnode.File{Attributes: exnode.Attributes{Type: exnode.TypeFile}, Content: t.saved.Content, Size: t.Size()}
@@ -165,7 +129,7 @@ func (p *pipeline) unlinkSource(t task) error {
 }
 
 // recordKeptSource takes the reason why a source stays at the end of the upload.
-func (p *pipeline) recordKeptSource(entry *localsource.Entry, err error) {
+func (p *pass) recordKeptSource(entry *localsource.Entry, err error) {
 	switch {
 	case errors.Is(err, errRunFailed):
 	case errors.Is(err, localsource.ErrFollowedLink):
@@ -174,6 +138,8 @@ func (p *pipeline) recordKeptSource(entry *localsource.Entry, err error) {
 		p.sendNotice(fmt.Sprintf("kept %s: it is still open for writing", entry.Path))
 	case errors.Is(err, localsource.ErrChanged):
 		p.sendNotice(fmt.Sprintf("kept %s: it is not the version that was saved", entry.Path))
+	case errors.Is(err, errNoLongerSaved) && p.mayRepeat:
+		p.hasLostCopy.Store(true)
 	case errors.Is(err, errNoLongerSaved):
 		p.recordError(fmt.Errorf("kept %s: %w", entry.Path, err))
 	default:

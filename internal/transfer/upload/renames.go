@@ -2,6 +2,7 @@ package upload
 
 import (
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -20,7 +21,9 @@ func (p *pipeline) repeatRename(rename localsource.Rename) error {
 		p.sendNotice(fmt.Sprintf("renamed %s to %s", oldPath, newPath))
 	} else if connect.CodeOf(err) != connect.CodeNotFound && p.session.Err() == nil {
 		p.sendNotice(fmt.Sprintf("%s stays, although its source was renamed: %v", oldPath, err))
+		return nil
 	}
+	p.vanished.applyRename(rename)
 	return p.session.Err()
 }
 
@@ -37,8 +40,17 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
+	case remote.Type == exnode.TypeDirectory:
+		// A directory with files from elsewhere, such as another host's part of the output, is not replaced.
+		isShared, err := p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
+			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
+		})
+		if err != nil {
+			return err
+		}
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), isShared)
 	case !isFile || err == nil && entry.GetIdentity() == saved:
-		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath))
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), false)
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:
 		return localsource.ErrChanged
 	}
@@ -46,8 +58,23 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	return err
 }
 
+// hasForeignFiles reports whether isOwn rejects the relative path of a file below a remote directory.
+func (p *pipeline) hasForeignFiles(directory string, isOwn func(relativePath string) bool) (bool, error) {
+	for remote, err := range p.reader.List(p.ctx, p.getRemotePath(directory), listing.Options{Brief: true, Recursive: true}) {
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			break
+		} else if err != nil || remote.Type != exnode.TypeDirectory && !isOwn(p.getRelativePath(remote.Path)) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // repeatEarlierRenames finds the unfinished directories whose sources were renamed while no upload was looking.
 func (p *pipeline) repeatEarlierRenames() error {
+	if !p.tree.IsDirectory() {
+		return nil
+	}
 	finder := localsource.NewRenameFinder()
 	if err := p.addGoneEntries(finder, p.root, false); err != nil || finder.IsEmpty() {
 		return err
@@ -58,9 +85,15 @@ func (p *pipeline) repeatEarlierRenames() error {
 		}
 	}
 	for _, rename := range finder.TakeRenames() {
-		// An entry at the new path may have been saved after the rename, so it is not displaced.
+		// An entry at the new path may have been saved after the rename. It gives way only to files that will be compared with their sources again.
 		existing, err := p.statPaths(p.ctx, []string{rename.NewPath}, false)
-		if err == nil && existing[0].Type == "" {
+		isBlocked := err != nil || existing[0].Type != ""
+		if err == nil && existing[0].Type == exnode.TypeDirectory {
+			isBlocked, err = p.hasForeignFiles(rename.OldPath, func(relativePath string) bool {
+				return p.hasLocalFile(rename.NewPath + strings.TrimPrefix(relativePath, rename.OldPath))
+			})
+		}
+		if !isBlocked {
 			err = p.repeatRename(rename)
 		}
 		if err != nil {

@@ -57,3 +57,11 @@ func (f untilFile) isEntry(entry *localsource.Entry) bool {
 	entryInfo, entryErr := os.Lstat(entry.Path)
 	return err == nil && entryErr == nil && os.SameFile(info, entryInfo)
 }
+
+// checkRunStatus returns the error of readStatus, if there is a watch.
+func (p *put) checkRunStatus() (err error) {
+	if p.watch != nil {
+		_, err = p.watch.untilFile.readStatus()
+	}
+	return err
+}

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,16 +10,16 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
-	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 const (
-	// partialMinAge separates the outputs of a partial upload that has no watch.
-	partialMinAge = 30 * time.Second
+	// defaultMinAge stands for [WatchOptions.MinAge] in an upload that has no watch.
+	defaultMinAge = 30 * time.Second
 	// defaultKeepLast leaves the checkpoint from which a job would restart.
 	defaultKeepLast = 1
 
@@ -61,15 +60,16 @@ type watch struct {
 	hasScanned bool
 	// hasChanged means that an output may have become finished or removable since the last check.
 	hasChanged bool
-	// marked has the directories that have a mark and are not known to be closed.
-	marked map[string]bool
+	// finished has the marked outputs that were finished at that check.
+	finished map[string]bool
+	// formerFiles has every path in a subdirectory that a file has left.
+	formerFiles map[string]bool
 	// removing has the outputs whose files have been passed to the remove stage, and are unchanged since.
 	removing map[string]bool
 	// These are the changes that the catalog has not been told of.
-	undeclared                 map[string]bool
-	goneFiles, goneDirectories []string
-	renames                    []localsource.Rename
-	keepNoticeCount            int
+	undeclared      map[string]bool
+	renames         []localsource.Rename
+	keepNoticeCount int
 
 	mutex    sync.Mutex // guards results
 	results  []func()   // of the send and remove stages, for the goroutine that scans
@@ -80,7 +80,7 @@ type watch struct {
 }
 
 func newWatch(tree *localsource.Tree, options Options) *watch {
-	w := &watch{untilFile: untilFile(options.Watch.UntilFile), marked: map[string]bool{}, undeclared: map[string]bool{}}
+	w := &watch{untilFile: untilFile(options.Watch.UntilFile), formerFiles: map[string]bool{}, undeclared: map[string]bool{}}
 	w.scanner = tree.NewScanner(localsource.ScanOptions{MinAge: options.Watch.MinAge, OnChange: w.recordChange, OnGone: w.recordGone, OnError: w.reportOnce})
 	rule := outputs.Options{MinAge: options.Watch.MinAge, ByAge: options.Watch.ByAge, KeepCount: *cmp.Or(options.Watch.KeepLast, new(defaultKeepLast))}
 	if options.RemoveSource {
@@ -91,7 +91,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 	return w
 }
 
-// followRun saves entries as they become quiet, until the run ends. It then saves the rest.
+// followRun saves entries as they become quiet, until the run ends. A pass must then save the rest.
 func (w *watch) followRun(p *pipeline) error {
 	w.pipeline, w.removing, w.hasChanged = p, map[string]bool{}, true
 	w.isDraining.Store(false)
@@ -102,8 +102,7 @@ func (w *watch) followRun(p *pipeline) error {
 	}
 	w.isDraining.Store(true)
 	w.sender.waitUntilIdle()
-	_ = w.commits.Wait() // the commits record their own results
-	w.remover.waitUntilIdle()
+	w.waitForStages()
 	if w.applyResults(); err != nil {
 		return err
 	}
@@ -111,10 +110,15 @@ func (w *watch) followRun(p *pipeline) error {
 	if err := cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree()); err != nil {
 		return err
 	}
-	return w.finishRun(maxPassCount)
+	return w.checkRemovedFiles()
 }
 
 func (w *watch) followUntilEnd() error {
+	if w.wasUnfinished {
+		if err := w.repeatEarlierRenames(); err != nil {
+			return err
+		}
+	}
 	// An upload that has been admitted stays when it is interrupted, so that followers do not take the run for complete.
 	if err := w.session.Reserve(w.ctx, 0); err != nil {
 		return err
@@ -140,35 +144,16 @@ func (w *watch) followUntilEnd() error {
 	}
 }
 
-// finishRun is an ordinary pass, which relies on nothing that the watch has seen, and reports every failure.
-// If a saved copy fails between the pass and the removal of its source, as it does with its site, another pass saves it again.
-func (w *watch) finishRun(remainingPassCount int) error {
-	if err := w.checkRemovedFiles(); err != nil {
-		return err
+// recheckDeclared finds the declared files that have vanished since the scans last checked them.
+func (w *watch) recheckDeclared() {
+	for _, relativePath := range w.scanner.ListAllWaiting() {
+		w.scanner.Recheck(relativePath)
 	}
-	saved, err := w.saveTreeAndListSources(passOptions{marked: w.marked, withdrawnPaths: w.scanner.ListAllWaiting(), setExpectations: w.setLastExpectations})
-	if err != nil {
-		return err
-	}
-	if _, err = w.untilFile.readStatus(); err == nil && w.getOutcome() == session.Completed {
-		var needsPass atomic.Bool
-		w.startRemover(func(entry *localsource.Entry, err error) {
-			if errors.Is(err, errNoLongerSaved) && remainingPassCount > 1 {
-				needsPass.Store(true)
-			} else {
-				w.recordKeptSource(entry, err)
-			}
-		})
-		w.remover.addItems(w.selectRemovable(saved)...)
-		if w.remover.waitUntilIdle(); needsPass.Load() {
-			return w.finishRun(remainingPassCount - 1)
+	for directory := range w.marked {
+		if directory != "" && outputs.FindDirectoryOutput(directory) == directory {
+			w.scanner.Recheck(directory)
 		}
-		_, err = w.untilFile.readStatus()
 	}
-	if err != nil {
-		w.recordError(err)
-	}
-	return nil
 }
 
 // setLastExpectations leaves the outputs open that only the success of the run can finish.
@@ -189,24 +174,17 @@ func (w *watch) scanTree() error {
 		w.renames = append(w.renames, rename)
 	}
 	w.hasScanned = true
-	if err := w.withdrawFiles(w.marked, w.goneFiles); err != nil {
-		return err
-	}
-	for w.goneFiles = nil; len(w.renames) > 0; w.renames = w.renames[1:] {
+	for ; len(w.renames) > 0; w.renames = w.renames[1:] {
 		if err := w.repeatRename(w.renames[0]); err != nil {
 			return err
 		}
 	}
-	if err := w.deleteVanished(w.goneDirectories); err != nil {
-		return err
-	}
-	for _, relativePath := range slices.Backward(w.goneDirectories) {
+	for _, relativePath := range slices.Backward(w.vanishedDirectories) {
 		if output := outputs.FindDirectoryOutput(relativePath); output == "" || output == relativePath || !w.marked[output] { // otherwise it is closed with its output
 			delete(w.marked, relativePath)
 		}
 	}
-	w.goneDirectories = nil
-	return nil
+	return w.withdrawVanished(time.Now().Add(-withdrawalDelay))
 }
 
 func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
@@ -227,15 +205,23 @@ func (w *watch) recordChange(entry *localsource.Entry, isNew bool) {
 	}
 }
 
-func (w *watch) recordGone(relativePath string, isDirectory bool) {
+func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
 	w.hasChanged = true
-	if !isDirectory {
-		w.outputs.RecordRemoval(relativePath)
-		w.goneFiles = append(w.goneFiles, relativePath)
-	} else if w.marked[relativePath] && relativePath != "" {
-		w.goneDirectories = append(w.goneDirectories, relativePath)
-	}
 	delete(w.removing, relativePath)
+	if isDirectory {
+		if w.marked[relativePath] && relativePath != "" {
+			w.vanishedDirectories = append(w.vanishedDirectories, relativePath)
+		}
+		return
+	}
+	w.outputs.RecordRemoval(relativePath)
+	parentPath := localsource.GetParent(relativePath)
+	if parentPath != "" {
+		w.formerFiles[relativePath] = true
+	}
+	if directory := cmp.Or(outputs.FindDirectoryOutput(parentPath), parentPath); w.marked[directory] {
+		w.vanished[relativePath] = vanishedFile{identity: identity, wasFinished: w.finished[directory], noticedAt: time.Now()}
+	}
 }
 
 // addResult has the goroutine that scans call apply.

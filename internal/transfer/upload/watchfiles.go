@@ -43,7 +43,9 @@ func (w *watch) openRootDirectory() error {
 }
 
 func (w *watch) declareAndOpen(d *declarations) error {
-	d.openDirectories()
+	if d.openDirectories(); !w.options.Watch.ByAge {
+		d.declareSiblings()
+	}
 	return w.startDeclarations(d)(w.recordDirectory)
 }
 

@@ -76,10 +76,11 @@ func (w *watch) closeFinishedDirectories() error {
 		findUnit = func(relativePath string) string { return relativePath }
 	}
 	isWhole := map[string]bool{}
+	w.finished = map[string]bool{}
 	var entries []*localsource.Entry
 	for directory := range w.marked {
 		var found []*localsource.Entry
-		if !byAge && w.outputs.IsFinished(directory) && w.confirmUnchanged(directory) {
+		if w.finished[directory] = !byAge && w.outputs.IsFinished(directory); w.finished[directory] && w.confirmUnchanged(directory) {
 			found = w.listEntriesAt(directory)
 		} else if byAge && directory != "" && w.scanner.IsSaved(directory) {
 			// Its files were finished one by one. Comparing them all after each would take quadratic time.
@@ -96,9 +97,7 @@ func (w *watch) closeFinishedDirectories() error {
 		if err != nil {
 			return err
 		}
-		if t.IsDir() || t.saved != nil {
-			w.addTask(d, t, !byAge)
-		} else {
+		if w.addTask(d, t, !byAge); !t.IsDir() && t.saved == nil {
 			isWhole[findUnit(localsource.GetParent(t.RelativePath))] = false
 			w.scanner.Retry(t.RelativePath, 0)
 		}

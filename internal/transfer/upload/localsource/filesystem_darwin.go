@@ -20,3 +20,10 @@ func protectMappedPages(*os.File, filesystem) {}
 func acquireReadLease(*os.File, filesystem) error { return errors.ErrUnsupported }
 
 func refreshStatus(string) {}
+
+// readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.
+func readBirthTime(path string) int64 {
+	var status unix.Stat_t
+	_ = unix.Lstat(path, &status) // a failure leaves it zero
+	return status.Btim.Nano()
+}

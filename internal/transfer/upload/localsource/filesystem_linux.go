@@ -3,6 +3,7 @@ package localsource
 import (
 	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,15 +30,17 @@ func identifyFilesystem(path string) (filesystem, error) {
 		unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
 		return filesystem{hasChangeTime: true}, nil
 	case unix.CEPH_SUPER_MAGIC, gpfsMagic:
-		return filesystem{hasChangeTime: true, refusesLeases: true}, nil
+		return filesystem{hasChangeTime: true, refusesLeases: true, isShared: true}, nil
 	case lustreMagic:
-		return filesystem{hasChangeTime: true, hasWholeSeconds: true}, nil
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true, isShared: true}, nil
 	case beegfsMagic:
-		return filesystem{hasChangeTime: true, hasWholeSeconds: true, cachesStatus: true}, nil
+		return filesystem{hasChangeTime: true, hasWholeSeconds: true, cachesStatus: true, isShared: true}, nil
 	case unix.NFS_SUPER_MAGIC:
-		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true}, nil
+		return filesystem{hasChangeTime: true, cachesStatus: true, refusesLeases: true, isShared: true}, nil
 	case unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return filesystem{cachesStatus: true, refusesLeases: true}, nil
+		return filesystem{cachesStatus: true, refusesLeases: true, isShared: true}, nil
+	case unix.FUSE_SUPER_MAGIC:
+		return filesystem{isShared: true}, nil
 	default:
 		return filesystem{}, nil
 	}
@@ -75,4 +78,13 @@ func releaseLease(file *os.File) {
 // refreshStatus makes a network or FUSE filesystem replace its cached status of path. Kernels before 4.11 cannot.
 func refreshStatus(path string) {
 	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &unix.Statx_t{})
+}
+
+// readBirthTime returns when the inode at path was created, in Unix nanoseconds, or zero if that is unknown.
+func readBirthTime(path string) int64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }

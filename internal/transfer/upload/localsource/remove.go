@@ -61,6 +61,8 @@ func (e *Entry) Remove(checkContent func(io.ReaderAt) error) error {
 	}
 	if err != nil && path != e.Path {
 		return errors.Join(err, restoreFile(path, e.Path))
+	} else if err == nil && e.IsArgument() {
+		e.source.isRemoved.Store(true)
 	}
 	return err
 }

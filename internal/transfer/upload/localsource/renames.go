@@ -17,23 +17,28 @@ type Rename struct{ OldPath, NewPath string }
 
 // RenameFinder infers renames from what has left one path and appeared at another. An inode number alone is no evidence,
 // because a filesystem may give it to the next entry at once. It takes either a file with the same size and modification
-// time too and no other hard link, or a name that has only lost a word, as "plt10.temp" has in "plt10".
+// time too and no other hard link, or a name that has only lost a word, as "plt10.temp" has in "plt10"; see isRenamedTo.
 type RenameFinder struct {
 	goneFiles                       map[fingerprint.Identity]string
-	goneByInode                     map[uint64][]string
+	goneByInode                     map[uint64][]goneEntry
 	goneDirectories, newDirectories map[string]uint64 // the inode by the path
 	renames                         map[string]string // the new path by the old
 	order                           []string          // of the old paths
 }
 
+type goneEntry struct {
+	relativePath string
+	fingerprint.Identity
+}
+
 // NewRenameFinder returns a finder to which the caller adds all that is gone, and then all that is new.
 func NewRenameFinder() *RenameFinder {
-	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]string{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
+	return &RenameFinder{goneFiles: map[fingerprint.Identity]string{}, goneByInode: map[uint64][]goneEntry{}, goneDirectories: map[string]uint64{}, newDirectories: map[string]uint64{}, renames: map[string]string{}}
 }
 
 // AddGone records that an entry has left relativePath. Of a directory's identity only the inode counts.
 func (f *RenameFinder) AddGone(relativePath string, identity fingerprint.Identity, isDirectory bool) {
-	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], relativePath)
+	f.goneByInode[identity.Inode] = append(f.goneByInode[identity.Inode], goneEntry{relativePath, identity})
 	if isDirectory {
 		f.goneDirectories[relativePath] = identity.Inode
 	} else {
@@ -56,9 +61,9 @@ func (f *RenameFinder) AddNew(entry *Entry) {
 		f.addRename(oldPath, newPath)
 		return
 	}
-	for _, oldPath := range slices.Concat(f.goneByInode[inode], f.goneByInode[unknownInode]) {
-		if _, isDirectory := f.goneDirectories[oldPath]; isDirectory == entry.IsDir() && isTemporaryName(oldPath, newPath) {
-			f.addRename(oldPath, newPath)
+	for _, gone := range slices.Concat(f.goneByInode[inode], f.goneByInode[unknownInode]) {
+		if _, isDirectory := f.goneDirectories[gone.relativePath]; isDirectory == entry.IsDir() && gone.isRenamedTo(entry) {
+			f.addRename(gone.relativePath, newPath)
 		}
 	}
 }
@@ -72,9 +77,21 @@ func (f *RenameFinder) mayBeSameDirectory(oldPath, newPath string) bool {
 // affixesPattern matches what a temporary name has before and after the final one, joined by a slash.
 var affixesPattern = regexp.MustCompile(`^(\.?|\.?[A-Za-z]+[._-])/([._-][A-Za-z].*)?$`)
 
-func isTemporaryName(temporaryPath, finalPath string) bool {
-	prefix, suffix, isContained := strings.Cut(path.Base(temporaryPath), path.Base(finalPath))
-	return isContained && GetParent(temporaryPath) == GetParent(finalPath) && affixesPattern.MatchString(prefix+"/"+suffix)
+// temporaryWordPattern tells the affixes of a temporary name from those of a backup, such as ".bak" and ".old".
+var temporaryWordPattern = regexp.MustCompile(`(?i)^\.?(` + temporaryWord + `[._-])?/([._-]` + temporaryWord + `[._0-9-]*)?$`)
+
+const temporaryWord = `(te?mp|part(ial)?|new|in.?progress|incomplete|writing)`
+
+// isRenamedTo takes an entry that may have g's inode number. If that was created after g was last modified, the
+// number has been reused. Where this cannot be known, g's name must say that it is temporary.
+func (g goneEntry) isRenamedTo(entry *Entry) bool {
+	prefix, suffix, isContained := strings.Cut(path.Base(g.relativePath), path.Base(entry.RelativePath))
+	if !isContained || GetParent(g.relativePath) != GetParent(entry.RelativePath) || !affixesPattern.MatchString(prefix+"/"+suffix) {
+		return false
+	} else if birthTime := readBirthTime(entry.Path); birthTime > 0 && g.Inode != unknownInode {
+		return birthTime <= g.ModificationTime
+	}
+	return temporaryWordPattern.MatchString(prefix + "/" + suffix)
 }
 
 func (f *RenameFinder) addRename(oldPath, newPath string) {
@@ -83,11 +100,11 @@ func (f *RenameFinder) addRename(oldPath, newPath string) {
 	}
 }
 
-// TakeRenames returns the renames in an order in which each path is left before it is used again.
+// TakeRenames returns the renames in an order in which each path is left before it is used again. It omits exchanges, which have no such order.
 func (f *RenameFinder) TakeRenames() (renames []Rename) {
 	var takeRename func(oldPath string)
 	takeRename = func(oldPath string) {
-		if newPath, isFound := f.renames[oldPath]; isFound {
+		if newPath, isFound := f.renames[oldPath]; isFound && f.renames[newPath] != oldPath {
 			delete(f.renames, oldPath)
 			takeRename(newPath)
 			renames = append(renames, Rename{oldPath, newPath})

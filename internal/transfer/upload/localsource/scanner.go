@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 const (
@@ -61,7 +62,7 @@ type ScanOptions struct {
 	// OnChange is called for each file or symbolic link that is new, or whose size or modification time has changed.
 	OnChange func(entry *Entry, isNew bool)
 	// OnGone is called for each entry that no longer exists, and for a directory after its contents.
-	OnGone func(relativePath string, isDirectory bool)
+	OnGone func(relativePath string, identity fingerprint.Identity, isDirectory bool)
 	// OnError receives the reasons why entries cannot be read. It may get the same one many times.
 	OnError func(error)
 }
@@ -339,5 +340,5 @@ func (s *Scanner) removeItem(item *scanItem) {
 	if item.pending != nil {
 		s.settleItem(item)
 	}
-	s.options.OnGone(relativePath, item.directory != nil)
+	s.options.OnGone(relativePath, item.version.getIdentity(), item.directory != nil)
 }

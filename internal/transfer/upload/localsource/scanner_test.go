@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
 )
 
 // scanFixture saves whatever its scanner finds ready.
@@ -31,7 +33,7 @@ func newScanFixture(t *testing.T, minAge time.Duration) *scanFixture {
 			require.NotEqual(t, isNew, f.isKnown[entry.RelativePath], entry.Path)
 			f.isKnown[entry.RelativePath] = true
 		},
-		OnGone: func(relativePath string, isDirectory bool) {
+		OnGone: func(relativePath string, _ fingerprint.Identity, isDirectory bool) {
 			require.NotEqual(t, isDirectory, f.isKnown[relativePath])
 			delete(f.isKnown, relativePath)
 		},
@@ -149,6 +151,17 @@ func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
 			},
 			[]Rename{{"chk1", "chk1.old.7"}, {"chk1.temp", "chk1"}},
 		},
+		"exchanged": {
+			func() error {
+				return errors.Join(os.Rename("chk1", "x"), os.Rename("chk1.temp", "chk1"), os.Rename("x", "chk1.temp"))
+			}, nil,
+		},
+		"backup removed before the next version": {func() error { return errors.Join(os.Remove("state.bak"), grow("state")) }, nil},
+		"backup rotated": {
+			func() error {
+				return errors.Join(os.Remove("chk1.bak"), os.Rename("chk1", "chk1.bak"), os.Mkdir("chk1", 0o755))
+			}, []Rename{{"chk1", "chk1.bak"}},
+		},
 		"removed and created": {
 			func() error {
 				return errors.Join(os.RemoveAll("chk1"), os.MkdirAll("chk2/level", 0o755), grow("chk2/level/data"))
@@ -157,7 +170,8 @@ func TestScannerFindsRenamesButNotReusedInodes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newScanFixture(t, time.Hour)
-			createFiles(t, "chk1/level/data", "chk1.temp/level/data", "out.tmp")
+			createFiles(t, "chk1/level/data", "chk1.temp/level/data", "out.tmp", "state.bak")
+			require.NoError(t, os.Mkdir("chk1.bak", 0o755))
 			require.Empty(t, f.Scan())
 			time.Sleep(fineTimestampResolution)
 			require.NoError(t, test.change())

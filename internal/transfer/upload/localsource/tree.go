@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -35,6 +36,7 @@ type source struct {
 	path        string
 	name        string // its relative path in the tree; empty if it is the root
 	isDirectory bool
+	isRemoved   atomic.Bool // by [Entry.Remove], so its absence is no error
 }
 
 // OpenTree returns the entries at and below paths that the patterns select. Of several paths, each goes below
@@ -148,7 +150,7 @@ func (e *Entry) IsArgument() bool { return e.RelativePath == e.source.name }
 // CheckSources fails if one of the paths that the tree was opened with no longer exists.
 func (t *Tree) CheckSources() error {
 	for _, source := range t.sources {
-		if _, err := os.Stat(source.path); err != nil {
+		if _, err := os.Stat(source.path); err != nil && !source.isRemoved.Load() {
 			return err
 		}
 	}

@@ -58,6 +58,8 @@ type filesystem struct {
 	cachesStatus bool
 	// refusesLeases means that a refused lease does not show that the file has a writer.
 	refusesLeases bool
+	// isShared means that other hosts may write its files.
+	isShared bool
 }
 
 // keepsChangeTime reports whether changeTime comes from a clock. A round one does not, where the filesystem has

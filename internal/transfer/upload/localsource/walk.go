@@ -35,7 +35,7 @@ func (t *Tree) Entries() iter.Seq2[*Entry, error] {
 		w := walker{yield: yield}
 		for _, source := range t.sources {
 			entry, err := source.statEntry(source.name)
-			if !w.visitEntry("", walkResult{entry, err}) {
+			if !source.isRemoved.Load() && !w.visitEntry("", walkResult{entry, err}) {
 				return
 			}
 		}

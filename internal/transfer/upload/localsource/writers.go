@@ -1,6 +1,7 @@
 package localsource
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,6 +9,9 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/clock"
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 // ErrHasWriter reports that a process of this host has a file open for writing.
@@ -26,6 +30,19 @@ func (e *Entry) HasWriter() bool {
 	}
 	defer file.Close()
 	return e.hasWriterSince(file, time.Now().Add(-maxWriterTableAge))
+}
+
+// WaitForUnseenWriters gives a writer on another host the time to change a regular file, which is all that shows
+// it. It returns once the file has changed or is minAge old, or ctx ends. On a local filesystem it returns at once.
+func (e *Entry) WaitForUnseenWriters(ctx context.Context, minAge time.Duration) {
+	if !e.mode.IsRegular() || !e.getFilesystem().isShared {
+		return
+	}
+	// The second term bounds the wait for a modification time in the future.
+	deadline := time.Now().Add(minAge - max(clock.Wall().Sub(e.modTime), time.Since(e.readableAt)))
+	for time.Now().Before(deadline) && wait.Sleep(ctx, ScanInterval) == nil && e.CheckUnchanged() == nil {
+		refreshStatus(e.Path)
+	}
 }
 
 // MayHaveWriter is a cheap test for whether HasWriter is worth its call. It opens nothing, and may miss the processes of other users.

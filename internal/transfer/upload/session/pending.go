@@ -36,9 +36,9 @@ func (s *Session) DiscardPendingFile(ctx context.Context, path string) error {
 	return err
 }
 
-// Rename moves an entry below the upload's root, with its marks.
-func (s *Session) Rename(ctx context.Context, oldPath, newPath string) error {
-	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath)}, 0)
+// Rename moves an entry below the upload's root, with its marks. mergesDirectory is as in [pb.FileUpdate].
+func (s *Session) Rename(ctx context.Context, oldPath, newPath string, mergesDirectory bool) error {
+	_, err := s.saveUpdate(ctx, &pb.FileUpdate{Path: []byte(newPath), RenamedFrom: []byte(oldPath), MergesDirectory: mergesDirectory}, 0)
 	return err
 }
 

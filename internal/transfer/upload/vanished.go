@@ -1,0 +1,125 @@
+package upload
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/suvela/depotfs/internal/base/fingerprint"
+	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
+)
+
+// This file decides which declarations an upload may withdraw. Those of a temporary file go. Those
+// of an output that was deleted with only a part of it saved stay, and keep that part unfinished.
+
+// withdrawalDelay lets a recursive deletion proceed, so that its first files are not taken for temporary ones.
+const withdrawalDelay = time.Second
+
+// vanishedFile is a file or symbolic link that may have been declared, and has left its path.
+type vanishedFile struct {
+	identity  fingerprint.Identity
+	isRenamed bool
+	// wasFinished means that its output was finished, so that it was no temporary file.
+	wasFinished bool
+	noticedAt   time.Time
+}
+
+// vanishedFiles is keyed by the relative path at which the catalog has the declaration.
+type vanishedFiles map[string]vanishedFile
+
+// applyRename follows the catalog, which moves the declarations in a directory with it.
+func (v vanishedFiles) applyRename(rename localsource.Rename) {
+	if _, isFile := v[rename.OldPath]; isFile {
+		v[rename.OldPath] = vanishedFile{isRenamed: true}
+		return
+	}
+	for relativePath, entry := range v {
+		if name, isBelow := strings.CutPrefix(relativePath, rename.OldPath+"/"); isBelow {
+			delete(v, relativePath)
+			v[rename.NewPath+"/"+name] = entry
+		}
+	}
+}
+
+// withdrawVanished handles the entries that were noticed up to cutoff and are still absent.
+func (p *pipeline) withdrawVanished(cutoff time.Time) error {
+	byDirectory := map[string][]string{} // by the output, or else by the parent
+	for relativePath, entry := range p.vanished {
+		if parentPath := localsource.GetParent(relativePath); !entry.noticedAt.After(cutoff) && !p.hasLocalFile(relativePath) {
+			directory := cmp.Or(outputs.FindDirectoryOutput(parentPath), parentPath)
+			byDirectory[directory] = append(byDirectory[directory], relativePath)
+		}
+	}
+	d := newDeclarations(p.marked)
+	for directory, relativePaths := range byDirectory {
+		if isPartial, err := p.isPartlySaved(directory, relativePaths); err != nil {
+			return err
+		} else if isPartial {
+			p.wasUnfinished = true
+			p.sendNotice(fmt.Sprintf("%s is incomplete: its source was deleted before all of it was saved", p.getRemotePath(directory)))
+			continue
+		}
+		for _, relativePath := range relativePaths {
+			d.withdrawFile(relativePath)
+		}
+	}
+	for _, relativePath := range p.vanishedDirectories {
+		d.getDirectory(relativePath)
+	}
+	slices.Reverse(d.ordered) // the catalog deletes only empty directories
+	for _, directory := range d.ordered {
+		if _, err := p.tree.Lookup(directory.relativePath); localsource.IsAbsent(err) {
+			directory.Expectation = pb.Expectation_EXPECTATION_VANISHED
+		}
+	}
+	if err := p.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}); err != nil { // a rejection only leaves a mark
+		return err
+	}
+	maps.DeleteFunc(p.vanished, func(_ string, entry vanishedFile) bool { return !entry.noticedAt.After(cutoff) })
+	p.vanishedDirectories = nil
+	return nil
+}
+
+// isPartlySaved reports whether the catalog has a part of directory, but lacks one of its vanished files that was not temporary.
+func (p *pipeline) isPartlySaved(directory string, vanishedPaths []string) (bool, error) {
+	isDeleted, isFinished := p.isSourceDeleted(directory), p.watch != nil && p.watch.outputs.IsFinished(directory)
+	required := slices.DeleteFunc(slices.Clone(vanishedPaths), func(relativePath string) bool {
+		entry := p.vanished[relativePath]
+		return entry.isRenamed || !isDeleted && (!isFinished || !entry.wasFinished)
+	})
+	for page := range slices.Chunk(required, maxPageEntries-1) {
+		remotes, err := p.statPaths(p.ctx, append(page, directory), false)
+		if err != nil || remotes[len(page)].Tree.Files == 0 {
+			return false, err
+		}
+		for index, relativePath := range page {
+			saved, hasIdentity := fingerprint.GetIdentity(remotes[index].SourceFingerprint)
+			if remotes[index].Type == "" || hasIdentity && saved != p.vanished[relativePath].identity {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// isSourceDeleted reports whether directory is gone, or is an output that another process has emptied.
+func (p *pipeline) isSourceDeleted(directory string) bool {
+	exists := false
+	for entry, err := range p.tree.EntriesAt(directory) {
+		if exists = true; err == nil && (!entry.IsDir() || outputs.FindDirectoryOutput(directory) == "") {
+			return false
+		}
+	}
+	return directory != "" && (!exists || !p.removals.hasFileBelow(directory))
+}
+
+func (p *pipeline) hasLocalFile(relativePath string) bool {
+	entry, err := p.tree.Lookup(relativePath)
+	return err == nil && !entry.IsDir()
+}
