@@ -40,7 +40,7 @@ It found two faults before any machine did. Without an outbound queue, relays st
 longer queues. Duplicates pulled from the same slow relay as their original: 79% to 87%. It has no socket buffers and no congestion collapse, so it also
 recommended measuring sent bytes (64% to 77% on a new cluster), which was the worst mistake on real machines.
 
-With the final code, runs six times as long as those of `writers` reach 89% of the bound on the forty sites, and 75 to 94% (median 83%) on 20 drawn
+Before [the last fix](#a-rate-that-confirmed-itself), runs six times as long as those of `writers` reach 89% of the bound on the forty sites, and 75 to 94% (median 83%) on 20 drawn
 networks with links a hundredfold apart. Short runs on those reach a median of 63% on a new cluster, and 77% (worst 36%) afterwards. There is no random loss.
 
 ## Lone writers
@@ -85,3 +85,24 @@ While sources are the limit, a site's rate is proportional to its queue. The est
 | That, and the upload's own share of a queue | 60 | 77% | 83% |
 | That limit, and the weight | 60 | 79% | 84% |
 | All three | 60 | 79% | 84% |
+
+The test then passed 500 of 500 runs. The same fault had held back the larger simulations. Each network was run once:
+
+| Share of the bound | With the factor | Without |
+|---|---|---|
+| 10 drawn networks, long runs: median (worst) | 82% (78%) | 89.5% (85%) |
+| The same, short runs on a new cluster | 69% (59%) | 67% (57%) |
+| The same, short runs afterwards | 80% (64%) | 82% (64%) |
+| Forty sites, long runs, two seeds | 89%, 90% | 91%, 92% |
+| A lone writer's short run on a new cluster, two seeds | 93%, 93% | 90%, 89% |
+
+The change has not been measured on forty machines, where the factor was introduced together with a larger first window.
+
+## CPU on one machine
+
+A put of 4 GiB over loopback to tmpfs takes 15 CPU seconds per GB, against 11.7 for 19b02c2. In a profile of all processes during a put and a get of 2 GiB on a busy
+machine, system calls took 31 of 55 s. The fills' file writes took 11.6 s, socket writes 10.1 s, AES-GCM 5.3 s and block hashes 1.9 s.
+
+Several streams write to one file, so the guess was that they spin on its inode lock. That was wrong. With an exclusive mutex for each fill, three alternating runs of
+`bench/deliver -workload large` on an idle 32-core machine gave 1,348 to 1,459 MB/s instead of 1,563 to 1,628, and 15.6 to 15.8 s/GB instead of 14.8 to 15.3.
+It was dropped. Not yet tried: pulled blocks are written 64 KiB at a time, where a store writes 256 KiB; and requests carry at most 4 MiB even on local paths.
