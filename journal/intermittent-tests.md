@@ -64,3 +64,13 @@ During the search, the 30 s fault run passed 73 of 73 times. At its end, `go tes
 
 Two changes are precautions, with no failure behind them. Puts that must succeed in `space_test.go` no longer have a 3 s timeout. And `.ci/run`
 runs at most 4 tests of a package at once on 32 cores, instead of 32.
+
+## The third search
+
+CI failed on two tests. Its three test commands were then repeated on machines with 8 cores, on fc3fe49: eight times plainly, and four times each under the race detector.
+Only the first test below failed, once. The fault run of CI passed 8 of 8 times.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestWritersUseMostOfAllLinks` | 14 of 82 | Product. [A low estimate of a site's rate confirmed itself](late-binding.md#a-rate-that-confirmed-itself) | Placement; the test is unchanged |
+| `TestLoadIsCompressedAndVerified` | 1 run, with `-race -cpu 1` | Probably the test; not reproduced. It repeated a load each millisecond until the client had spare CPU to ask for compression, and that loop can use the whole core | It loads once, with a new client, and requires that response to be compressed |

@@ -435,10 +435,10 @@ No run lost a file, returned a wrong byte or let a lease lapse.
 | # | Finding | Fix |
 |---|---|---|
 | 52 | A site failed between a watch's last pass and its last removals. The job exited 1 and left the run unfinished, with a part of its last checkpoint on scratch | The watch repeats the pass, up to three in all |
-| 53 | In the same case a plain `put --remove-source` keeps the source and exits 1 | Not changed. It must be repeated |
+| 53 | In the same case a plain `put --remove-source` keeps the source and exits 1 | Since bac17b2 it saves the file again, as a watch does |
 | 54 | When a file of a delivered directory got new attributes or was sent again, subscribers prefetched it into a staging directory that nothing removed | The feed discards what is staged for an output with nothing new |
 
 The checker wrote both fixes. Not covered: separate machines, upgrades, the mount and the gateway.
 
 A third pass of the seventh check, on 9dedc73, ran 796 commands, 89 faults and 182 kills of subscribers. It lost no file and returned no wrong byte. Four of its 2,938
-assertions failed by finding 55, which is open: each of four subscribers left a hidden `.depotfs-*.partial-*` file.
+assertions failed by finding 55: each of four subscribers left a hidden `.depotfs-*.partial-*` file. 8494750 [removes those](change-feed.md); the check was not repeated on it.
