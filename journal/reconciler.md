@@ -98,3 +98,9 @@ So it is slower on six cores, which the emulator shares with all nodes; I did no
 | A `link.Flow` for each link, with queue probes | Not built. The leader's probes all cross its own site's link, which repair fills, and show no distance to that site |
 | `link.Limit` on goodput alone, with the median round trip to nine depots | Chosen |
 | `link.Health` in place of the penalty tables | Not built. It clears a depot that answers the leader, but a penalty records that two depots cannot reach each other |
+
+## A repair that waited for the trash
+
+Fault seed 2019 missed W in 2 of 9 runs. **Wrong guess:** that the free space of a site that could not pull was counted. The leader's log showed a purge of the trash every 4 s, and no
+displacement in the whole window. Evictions waited whenever a purge covered the shortage; other work evidently took that space, and users supplied new trash. Now the short sites are
+reserved during a purge, and a repair waits for purges only once. A repair's deadline also leaves at least 30 s, since timeouts do not shrink with W.

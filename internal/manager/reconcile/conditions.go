@@ -22,6 +22,9 @@ const (
 // graceDivisor limits the wait for an offline depot to this part of the repair window.
 const graceDivisor = 8
 
+// minRetryTime covers a change of leader and a few stalled copies, which take as long with any repair window.
+const minRetryTime = 30 * time.Second
+
 // depotConditions holds the condition of every depot that lists replicas and is not usable.
 type depotConditions map[catalog.DepotNumber]condition
 
@@ -63,7 +66,7 @@ func classifyOutage(duration, leaseAtOutage time.Duration, settings catalog.Sett
 }
 
 // getRepairDeadline allows 3/4 of the repair window from the start of the
-// extent's oldest outage, which leaves the rest for retries. While space is short it allows 1/4,
+// extent's oldest outage, and leaves at least minRetryTime. While space is short it allows 1/4,
 // because room may have to be made several times in turn. Damage of any other kind
 // has an unknown age, so its deadline has already passed.
 func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
@@ -79,9 +82,10 @@ func (s *snapshot) getRepairDeadline(extent *extentState) time.Time {
 	if len(outageStarts) == 0 {
 		return time.Time{}
 	}
-	allowance := s.view.Settings().RepairWindow / 4
-	if len(s.space.reservedSites) == 0 {
-		allowance *= 3
+	window := s.view.Settings().RepairWindow
+	allowance := window - max(window/4, minRetryTime)
+	if len(s.space.reservedSites) > 0 {
+		allowance = min(allowance, window/4)
 	}
 	return slices.MinFunc(outageStarts, time.Time.Compare).Add(allowance)
 }

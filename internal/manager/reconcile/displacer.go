@@ -74,7 +74,8 @@ type displacer struct {
 	reservedSites []exnode.Site
 	// Without essential work, the planner pauses until nextPlanAt. If nothing has changed since plannedVersion, it pauses until idleUntil.
 	nextPlanAt, idleUntil time.Time
-	foundNothing          bool // the last pass avoided the penalized sites, and found nothing to displace
+	foundNothing          bool      // the last pass avoided the penalized sites, and found nothing to displace
+	shortSince            time.Time // when the current repair first lacked space
 	plannedVersion        int
 }
 
@@ -111,6 +112,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 	essential := slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return !next.isEssential })
 	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(essential, m.unresolvedShortages))
 	m.unresolvedShortages = nil // only a new plan proves that they remain
+	isPurging = m.limitPurgeWait(view.Settings(), isShort, hasEssentialWork) && isPurging
 	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0
 	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.nextPlanAt)) && (hasChanged || startedAt.After(m.idleUntil)) {
 		if m.foundNothing {
@@ -137,16 +139,39 @@ func (m *displacer) runPass(ctx context.Context) error {
 		m.entries[id] = append(m.entries[id], runningDisplacement{displacement: next.displacement, policyVersion: next.extent.content.PolicyVersion, expiresAt: expiresAt})
 	}
 	m.displacedReplicas.Add(float64(len(planner.planned)))
-	// Space that was made for a repair stays reserved until the repair has used it.
-	if !hasEssentialWork && len(m.entries)+len(m.finished) == 0 {
-		m.reservedSites = nil
+	if !isPurging {
+		essential = nil
 	}
-	m.reservedSites = listDistinctSites(m.reservedSites, slices.Collect(maps.Keys(planner.reservedSites)))
+	m.updateReservedSites(hasEssentialWork, planner.reservedSites, essential)
 	m.displacements.replaceState(m.entries, m.reservedSites)
 	if len(tasks) > 0 {
 		m.postEvent(ctx, func() { m.queue.addTasks(tasks) })
 	}
 	return cmp.Or(candidates.err, purgeErr)
+}
+
+// updateReservedSites reserves the space that displacements and purges make for a repair, until the repair has used it.
+func (m *displacer) updateReservedSites(hasEssentialWork bool, searchedSites map[exnode.Site]bool, awaitingPurge []shortage) {
+	if !hasEssentialWork && len(m.entries)+len(m.finished) == 0 {
+		m.reservedSites = nil
+	}
+	m.reservedSites = listDistinctSites(m.reservedSites, slices.Collect(maps.Keys(searchedSites)))
+	for _, next := range awaitingPurge {
+		if next.missingBytes > 0 {
+			m.reservedSites = listDistinctSites(m.reservedSites, next.sites)
+		}
+	}
+}
+
+// limitPurgeWait reports whether displacements may still wait for the space of purged trash. A repair waits
+// only as long as one purge may take, because uploads can take the space of each and add trash for the next.
+func (m *displacer) limitPurgeWait(settings catalog.Settings, isShort, hasEssentialWork bool) (mayWait bool) {
+	if !hasEssentialWork {
+		m.shortSince = time.Time{}
+	} else if isShort && m.shortSince.IsZero() {
+		m.shortSince = time.Now()
+	}
+	return m.shortSince.IsZero() || time.Since(m.shortSince) < settings.RepairWindow/graceDivisor+m.getFreeReportDelay()
 }
 
 // listExcesses describes the depots above their capacity as shortages.

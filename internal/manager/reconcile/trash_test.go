@@ -99,3 +99,22 @@ func TestBytesInFlightCountOnceAgainstTheTrash(t *testing.T) {
 	}
 	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash(t))
 }
+
+func TestRepairDoesNotWaitForOnePurgeAfterAnother(t *testing.T) {
+	f, d := newEvictionFixture(t)
+	f.SetRepairWindow(4 * time.Hour)
+	sites := []exnode.Site{"site-01"}
+	d.shortages.publishResult(affectedScanner, scanResult{space: readSpace(f.Catalog.GetView(), f.Resolver), hasEssentialWork: true, shortages: []shortage{{
+		sites: sites, isEssential: true, length: 1, byteCount: 1, missingBytes: 1,
+	}}})
+	d.events = make(chan func(), 1)
+	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler, freed: siteBytes{"site-01": 1}, reportedAt: time.Now().Add(time.Hour)}}
+
+	require.NoError(t, runner.runPass(t.Context()))
+	require.Empty(t, runner.entries, "the trash gives way first")
+	require.Equal(t, sites, d.displacements.getReservedSites())
+
+	runner.shortSince = runner.shortSince.Add(-time.Hour)
+	require.NoError(t, runner.runPass(t.Context()))
+	require.NotEmpty(t, runner.entries)
+}
