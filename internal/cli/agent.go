@@ -51,7 +51,7 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 	if err != nil {
 		return err
 	}
-	if err := a.printResult(map[string]string{"socket": socketPath}, "%s", socketPath); err != nil || listener == nil {
+	if err := a.printResult(jsonObject{"socket": socketPath}, "%s", socketPath); err != nil || listener == nil {
 		return err
 	}
 	defer budget.Get().ReduceGarbage()()

@@ -119,15 +119,13 @@ func (c *clusterCommands) printNodes(cluster *localcluster.Cluster) error {
 	if c.json {
 		return c.printJSON(report)
 	}
-	table := terminal.NewTable(c.stdout, "NODE", "SITE", "ADDRESS", "STATE", "PID", "LOG")
-	for _, member := range report.Nodes {
+	return printItems(c.app, report.Nodes, []any{"NODE", "SITE", "ADDRESS", "STATE", "PID", "LOG"}, func(member nodeReport) (any, []any) {
 		state, pid := "stopped", any("-")
 		if member.Running {
 			state, pid = "running", member.PID
 		}
-		table.AddRow(member.Name, member.Site, member.Address, state, pid, member.Log)
-	}
-	return table.Flush()
+		return member, []any{member.Name, member.Site, member.Address, state, pid, member.Log}
+	})
 }
 
 func newClusterReport(cluster *localcluster.Cluster) (clusterReport, error) {

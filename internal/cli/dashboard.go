@@ -31,7 +31,7 @@ Open the printed URL in a browser. It contains a secret that is new on each run.
 			if err != nil {
 				return err
 			}
-			if err := a.printResult(map[string]string{"url": server.URL()}, "%s", server.URL()); err != nil {
+			if err := a.printResult(jsonObject{"url": server.URL()}, "%s", server.URL()); err != nil {
 				return err
 			}
 			a.printProgress("Open this URL in a browser. Press Ctrl-C to stop.")

@@ -10,10 +10,6 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/identity"
 )
 
-type retireReport struct {
-	Retired bool `json:"retired"`
-}
-
 func (a *app) newDepotRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire",
@@ -40,7 +36,7 @@ To take back only a part of the disk, restart "depot run" with a lower --capacit
 			return err
 		}
 		if *cancel {
-			return a.printResult(retireReport{}, "The depot takes new replicas again.")
+			return a.printResult(jsonObject{"retired": false}, "The depot takes new replicas again.")
 		}
 		err = retirement.WaitUntilEmpty(command.Context(), func(replicaCount, byteCount int64) {
 			a.printProgress("%s (%s) left to move", terminal.FormatCount(replicaCount, "replica"), terminal.FormatSize(byteCount))
@@ -48,7 +44,7 @@ To take back only a part of the disk, restart "depot run" with a lower --capacit
 		if err != nil {
 			return err
 		}
-		return a.printResult(retireReport{Retired: true}, "The depot holds no replicas. You can stop it and take its disk.")
+		return a.printResult(jsonObject{"retired": true}, "The depot holds no replicas. You can stop it and take its disk.")
 	}
 	return command
 }

@@ -27,10 +27,7 @@ func (a *app) newDepotsCommand() *cobra.Command {
 			slices.SortFunc(depots, func(a, b client.DepotStatus) int {
 				return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Address, b.Address))
 			})
-			if a.json {
-				return a.printDepotReports(depots)
-			}
-			return a.printDepotTable(depots)
+			return a.printDepots(depots)
 		}),
 	}
 }
@@ -58,26 +55,20 @@ type depotReport struct {
 	CacheMissBytes           int64             `json:"cache_miss_bytes"`
 }
 
-func (a *app) printDepotReports(depots []client.DepotStatus) error {
-	for _, depot := range depots {
-		err := a.printJSON(depotReport{
-			Name: depot.Name, State: depot.GetState(), Problem: depot.Problem, Version: depot.Version,
-			ID: depot.ID, Site: depot.Site, Address: depot.Address, Online: depot.Online, Draining: depot.Draining,
-			CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
-			MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
-			DamagedAllocations: depot.DamagedAllocations, LastDamageAgeSeconds: depot.LastDamageAge.Seconds(),
-			CacheBytes: depot.CacheBytes, CacheHitBytes: depot.CacheHitBytes, CacheMissBytes: depot.CacheMissBytes,
-		})
-		if err != nil {
-			return err
-		}
+func newDepotReport(depot client.DepotStatus) depotReport {
+	return depotReport{
+		Name: depot.Name, State: depot.GetState(), Problem: depot.Problem, Version: depot.Version,
+		ID: depot.ID, Site: depot.Site, Address: depot.Address, Online: depot.Online, Draining: depot.Draining,
+		CapacityBytes: depot.CapacityBytes, UsedBytes: depot.UsedBytes, FreeBytes: depot.FreeBytes, Allocations: depot.Allocations,
+		MaxLeaseSeconds: depot.MaxLease.Seconds(), MinLeaseRemainingSeconds: depot.MinLeaseRemaining.Seconds(),
+		DamagedAllocations: depot.DamagedAllocations, LastDamageAgeSeconds: depot.LastDamageAge.Seconds(),
+		CacheBytes: depot.CacheBytes, CacheHitBytes: depot.CacheHitBytes, CacheMissBytes: depot.CacheMissBytes,
 	}
-	return nil
 }
 
-func (a *app) printDepotTable(depots []client.DepotStatus) error {
-	table := terminal.NewTable(a.stdout, "DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED", "CACHE", "VERSION")
-	for _, depot := range depots {
+func (a *app) printDepots(depots []client.DepotStatus) error {
+	header := []any{"DEPOT", "SITE", "ADDRESS", "STATE", "USED", "FREE", "CAPACITY", "ALLOCATIONS", "MAX LEASE", "LEASE LEFT", "DAMAGED", "CACHE", "VERSION"}
+	err := printItems(a, depots, header, func(depot client.DepotStatus) (any, []any) {
 		state, leaseLeft, damage := string(depot.GetState()), "-", "-"
 		if depot.Draining {
 			state += ",draining"
@@ -88,13 +79,12 @@ func (a *app) printDepotTable(depots []client.DepotStatus) error {
 		if depot.DamagedAllocations > 0 {
 			damage = fmt.Sprintf("%d, last %s ago", depot.DamagedAllocations, terminal.FormatDuration(depot.LastDamageAge))
 		}
-		table.AddRow(depot.Name, depot.Site, depot.Address, state,
+		return newDepotReport(depot), []any{depot.Name, depot.Site, depot.Address, state,
 			terminal.FormatSize(depot.UsedBytes), terminal.FormatSize(depot.FreeBytes), terminal.FormatSize(depot.CapacityBytes),
-			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, formatCache(depot), cmp.Or(depot.Version, "-"))
-	}
-	err := table.Flush()
+			depot.Allocations, terminal.FormatDuration(depot.MaxLease), leaseLeft, damage, formatCache(depot), cmp.Or(depot.Version, "-")}
+	})
 	for _, depot := range depots {
-		if depot.Problem != "" {
+		if depot.Problem != "" && !a.json {
 			err = cmp.Or(err, a.printResult(nil, "%s is unusable: %s", depot.Name, depot.Problem))
 		}
 	}

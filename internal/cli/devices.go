@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 )
 
 type deviceReport struct {
@@ -35,12 +36,12 @@ func (a *app) newDevicesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printRows(a, reports, []any{"DEVICE", "SITE", "LOGGED IN", "STATE"}, func(report deviceReport) []any {
+			return printItems(a, reports, []any{"DEVICE", "SITE", "LOGGED IN", "STATE"}, func(report deviceReport) (any, []any) {
 				loginTime := "-"
 				if !report.LoggedInAt.IsZero() {
 					loginTime = report.LoggedInAt.Local().Format(time.DateTime)
 				}
-				return []any{report.Device, cmp.Or(report.Site, "-"), loginTime, report.State}
+				return report, []any{report.Device, cmp.Or(report.Site, "-"), loginTime, report.State}
 			})
 		}),
 	}
@@ -86,7 +87,7 @@ func (a *app) newUserRevokeCommand() *cobra.Command {
 		if reports, err := listDevices(ctx, connection, name); !slices.ContainsFunc(reports, func(report deviceReport) bool { return report.Device == *device }) {
 			return cmp.Or(err, fmt.Errorf(`%w: %s has no device named %q; see "depotfs user devices"`, client.ErrNotFound, name, *device))
 		}
-		if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, Device: *device, ExpectedRoles: access.EncodeRoles(userRoles)}); err != nil {
+		if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, Device: *device, ExpectedRoles: pbconv.ConvertStrings[string](userRoles)}); err != nil {
 			return err
 		}
 		return a.printResult(nameReport{name}, "Revoked device %s of %s", *device, name)

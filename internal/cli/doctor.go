@@ -74,7 +74,7 @@ func newDoctorReports(diagnosis client.Diagnosis) (reports []doctorReport) {
 
 func (a *app) printDoctorReports(reports []doctorReport) error {
 	if a.json {
-		return printRows(a, reports, nil, nil)
+		return printItems(a, reports, nil, func(report doctorReport) (any, []any) { return report, nil })
 	}
 	table := terminal.NewTable(a.stdout)
 	for _, report := range reports {

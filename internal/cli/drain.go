@@ -9,10 +9,6 @@ import (
 	"github.com/suvela/depotfs/internal/cli/terminal"
 )
 
-type drainReport struct {
-	Drained bool `json:"drained"`
-}
-
 func (a *app) newDrainCommand() *cobra.Command {
 	var cancel bool
 	command := &cobra.Command{
@@ -30,7 +26,7 @@ Each replica is copied before it is removed. The depots take no new replicas unt
 				return err
 			}
 			if cancel {
-				return a.printResult(drainReport{}, "%s takes new replicas again", arguments[0])
+				return a.printResult(jsonObject{"drained": false}, "%s takes new replicas again", arguments[0])
 			}
 			err := c.WaitUntilDrained(ctx, arguments[0], func(replicaCount int64) {
 				a.printProgress("%s left to move", terminal.FormatCount(replicaCount, "replica"))
@@ -38,7 +34,7 @@ Each replica is copied before it is removed. The depots take no new replicas unt
 			if err != nil {
 				return err
 			}
-			return a.printResult(drainReport{Drained: true}, "%s holds no replicas", arguments[0])
+			return a.printResult(jsonObject{"drained": true}, "%s holds no replicas", arguments[0])
 		}),
 	}
 	command.Flags().BoolVar(&cancel, "cancel", false, "stop draining")

@@ -42,8 +42,8 @@ func (a *app) newUsageCommand() *cobra.Command {
 				fmt.Fprintf(a.stderr, "depotfs: you may not list %q, so only its total is shown\n", usage.Path)
 			}
 		}
-		return printRows(a, reports, []any{"SIZE", "FILES", "OWNER", "PATH"}, func(report usageReport) []any {
-			return []any{terminal.FormatSize(report.Bytes), report.Files, cmp.Or(report.Owner, "-"), report.Path}
+		return printItems(a, reports, []any{"SIZE", "FILES", "OWNER", "PATH"}, func(report usageReport) (any, []any) {
+			return report, []any{terminal.FormatSize(report.Bytes), report.Files, cmp.Or(report.Owner, "-"), report.Path}
 		})
 	})
 	acceptHumanReadableFlag(command)

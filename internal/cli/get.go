@@ -79,7 +79,7 @@ matches nothing is an error.`,
 
 func (a *app) printDryRunDownload(remotePath string, size int64) {
 	// A failure of standard output shows when the result is printed.
-	_ = a.printResult(map[string]any{"path": remotePath, "size": size}, "would download %s", remotePath)
+	_ = a.printResult(jsonObject{"path": remotePath, "size": size}, "would download %s", remotePath)
 }
 
 func (a *app) getExNode(ctx context.Context, exNodePath, localPath string, options client.GetOptions) error {

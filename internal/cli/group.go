@@ -54,11 +54,7 @@ func (a *app) listGroups(ctx context.Context, connection *access.Connection, _ [
 	if err != nil {
 		return err
 	}
-	var reports []groupReport
-	for _, group := range response.GetGroups() {
-		reports = append(reports, groupReport{Name: group.GetName(), Members: group.GetMembers()})
-	}
-	return printRows(a, reports, []any{"NAME", "MEMBERS"}, func(report groupReport) []any {
-		return []any{report.Name, strings.Join(report.Members, ", ")}
+	return printItems(a, response.GetGroups(), []any{"NAME", "MEMBERS"}, func(group *pb.ListUserGroupsResponse_Group) (any, []any) {
+		return groupReport{group.GetName(), group.GetMembers()}, []any{group.GetName(), strings.Join(group.GetMembers(), ", ")}
 	})
 }

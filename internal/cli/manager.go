@@ -65,12 +65,12 @@ func (a *app) newManagerListCommand() *cobra.Command {
 				return err
 			}
 			header := []any{"NAME", "SITE", "ADDRESS", "ROLE", "STATE", "LOG INDEX", "APPLIED", "DISK FREE", "VERSION"}
-			err = printRows(a, newManagerReports(group), header, func(r managerReport) []any {
+			err = printItems(a, newManagerReports(group), header, func(r managerReport) (any, []any) {
 				diskFree := "-"
 				if r.Version != "" {
 					diskFree = terminal.FormatSize(r.DiskFreeBytes)
 				}
-				return []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex, diskFree, cmp.Or(r.Version, "-")}
+				return r, []any{r.Name, r.Site, r.Address, r.Role, r.State, r.LogIndex, r.AppliedIndex, diskFree, cmp.Or(r.Version, "-")}
 			})
 			if err == nil && !group.HasLeader {
 				return resultPrintedError{groupclient.ErrNoLeader}
@@ -78,10 +78,6 @@ func (a *app) newManagerListCommand() *cobra.Command {
 			return err
 		}),
 	}
-}
-
-type managerRemovalReport struct {
-	Removed string `json:"removed"`
 }
 
 func (a *app) newManagerRemoveCommand() *cobra.Command {
@@ -95,7 +91,7 @@ func (a *app) newManagerRemoveCommand() *cobra.Command {
 			if err := a.removeManager(ctx, connection, name); err != nil {
 				return err
 			}
-			return a.printResult(managerRemovalReport{name}, "Removed %s. Stop it, and revoke its certificate with: depotfs node revoke %[1]s", name)
+			return a.printResult(jsonObject{"removed": name}, "Removed %s. Stop it, and revoke its certificate with: depotfs node revoke %[1]s", name)
 		}),
 	}
 }
@@ -137,17 +133,13 @@ func addRebuildFlags(command *cobra.Command) *rebuildFlags {
 	return flags
 }
 
-type rebuildReport struct {
-	Directory node.Directory `json:"dir"`
-}
-
 func (a *app) rebuildGroup(ctx context.Context, flags *rebuildFlags, backup io.ReadSeeker) error {
 	if err := flags.directory.WithStoppedManager(func(config manager.Config) error {
 		return manager.RebuildGroup(ctx, config, manager.RebuildOptions{Backup: backup, Force: flags.force, Timeout: time.Duration(a.timeout)})
 	}); err != nil {
 		return err
 	}
-	return a.printResult(rebuildReport{flags.directory},
+	return a.printResult(jsonObject{"dir": flags.directory},
 		`This manager is now the only voter. Start it, check "depotfs catalog inventory", then run "depotfs catalog release"; no space is freed until then.`)
 }
 

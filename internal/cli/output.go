@@ -50,19 +50,21 @@ func (a *app) getProgressOutput() io.Writer {
 	return a.stderr
 }
 
-// printRows prints each row as a line of JSON with --json, and otherwise all of them as a table.
-func printRows[T any](a *app, rows []T, header []any, formatCells func(T) []any) error {
-	if a.json {
-		for _, row := range rows {
-			if err := a.printJSON(row); err != nil {
-				return err
-			}
-		}
-		return nil
+// printItems prints the report of each item as a line of JSON with --json, and otherwise the cells of all of them as a table.
+func printItems[T any](a *app, items []T, header []any, describeItem func(T) (report any, cells []any)) error {
+	table := terminal.NewTable(a.stdout)
+	if !a.json {
+		table.AddRow(header...)
 	}
-	table := terminal.NewTable(a.stdout, header...)
-	for _, row := range rows {
-		table.AddRow(formatCells(row)...)
+	for _, item := range items {
+		if report, cells := describeItem(item); !a.json {
+			table.AddRow(cells...)
+		} else if err := a.printJSON(report); err != nil {
+			return err
+		}
 	}
 	return table.Flush()
 }
+
+// jsonObject is a JSON result that is too small to need a type of its own.
+type jsonObject = map[string]any

@@ -12,6 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/node/access"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
@@ -97,7 +98,7 @@ func (a *app) newRevokeCommand(kind string, roles []identity.Role, consequence s
 		Args:  cobra.ExactArgs(1),
 		RunE: a.withConnection(func(ctx context.Context, connection *access.Connection, arguments []string) error {
 			name := arguments[0]
-			if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, ExpectedRoles: access.EncodeRoles(roles)}); err != nil {
+			if _, err := connection.Service.RevokePrincipal(ctx, &pb.RevokePrincipalRequest{Name: name, ExpectedRoles: pbconv.ConvertStrings[string](roles)}); err != nil {
 				return err
 			}
 			return a.printResult(nameReport{name}, "Revoked %s", name)
@@ -144,7 +145,7 @@ func (a *app) printPrincipals(reports []principalReport, showUsage bool) error {
 	if showUsage {
 		header = append(header, "USED", "QUOTA")
 	}
-	return printRows(a, reports, header, func(report principalReport) []any {
-		return []any{report.Name, report.Role, report.Site, report.State, terminal.FormatSize(report.UsedBytes), formatQuota(report.QuotaBytes)}[:len(header)]
+	return printItems(a, reports, header, func(report principalReport) (any, []any) {
+		return report, []any{report.Name, report.Role, report.Site, report.State, terminal.FormatSize(report.UsedBytes), formatQuota(report.QuotaBytes)}[:len(header)]
 	})
 }

@@ -27,8 +27,8 @@ func (a *app) printDamagedFiles(ctx context.Context, c *client.Client) error {
 		if page.HasNext() {
 			continue
 		}
-		err = printRows(a, reports, []any{"LOST", "BELOW K", "PATH"}, func(file damagedFileReport) []any {
-			return []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
+		err = printItems(a, reports, []any{"LOST", "BELOW K", "PATH"}, func(file damagedFileReport) (any, []any) {
+			return file, []any{file.LostExtents, file.UnderReplicatedExtents, file.Path}
 		})
 		if err == nil && page.IsPartial {
 			return errors.New("the damage is still being counted, so this list is incomplete; run the command again shortly")

@@ -58,7 +58,7 @@ not read and what was removed before it arrived.`,
 }
 
 func (a *app) printDelivery(localPath string) error {
-	return a.printResult(map[string]string{"event": "delivered", "path": localPath}, "Delivered %s", localPath)
+	return a.printResult(jsonObject{"event": "delivered", "path": localPath}, "Delivered %s", localPath)
 }
 
 // printSubscriptionNotice ignores --quiet, because a subscription has no exit code by which to report an omission.

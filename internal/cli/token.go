@@ -15,10 +15,6 @@ import (
 
 const defaultTokenValidity = units.Duration(24 * time.Hour)
 
-type tokenReport struct {
-	Token string `json:"token"`
-}
-
 // tokenFlags describe a token to create.
 type tokenFlags struct {
 	grant    *pb.Grant
@@ -67,5 +63,5 @@ func (a *app) printNewToken(ctx context.Context, connection *access.Connection, 
 		fmt.Fprintf(a.stderr, "depotfs: %s is a new site, which counts as a failure domain of its own. Discard the token if that name is a mistake.\n", flags.grant.GetSite())
 	}
 	a.printProgress("Pass this token privately. Within %v, its holder runs: %s", flags.validity, usage)
-	return a.printResult(tokenReport{text}, "%s", text)
+	return a.printResult(jsonObject{"token": text}, "%s", text)
 }

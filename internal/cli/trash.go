@@ -60,7 +60,7 @@ func (a *app) listTrash(ctx context.Context, c *client.Client, arguments []strin
 			RemainingSeconds: item.Remaining.Round(time.Second).Seconds(),
 		})
 	}
-	return printRows(a, reports, []any{"ID", "WHEN", "ACTION", "BY", "SIZE", "KEPT FOR", "PATH"}, func(report trashReport) []any {
+	return printItems(a, reports, []any{"ID", "WHEN", "ACTION", "BY", "SIZE", "KEPT FOR", "PATH"}, func(report trashReport) (any, []any) {
 		action, shownPath := "removed", report.Path
 		if report.Overwritten {
 			action = "overwritten"
@@ -69,7 +69,7 @@ func (a *app) listTrash(ctx context.Context, c *client.Client, arguments []strin
 			shownPath += "/"
 		}
 		remaining := terminal.FormatDuration(time.Duration(report.RemainingSeconds) * time.Second)
-		return []any{report.ID, report.RemovedAt.Local().Format(time.DateTime), action, report.RemovedBy, terminal.FormatSize(report.Size), remaining, shownPath}
+		return report, []any{report.ID, report.RemovedAt.Local().Format(time.DateTime), action, report.RemovedBy, terminal.FormatSize(report.Size), remaining, shownPath}
 	})
 }
 

@@ -19,8 +19,6 @@ type uploadReport struct {
 	RemainingBytes int64              `json:"remaining_bytes"`
 	AgeSeconds     float64            `json:"age_seconds"`
 	IdleSeconds    float64            `json:"idle_seconds"`
-
-	upload client.Upload
 }
 
 func (a *app) newUploadsCommand() *cobra.Command {
@@ -54,17 +52,14 @@ func (a *app) printUploads(getUploads func(*client.Client, context.Context, stri
 		if err != nil {
 			return err
 		}
-		var reports []uploadReport
-		for _, upload := range uploads {
-			reports = append(reports, uploadReport{
+		return printItems(a, uploads, []any{"ID", "OWNER", "SITE", "STATE", "AGE", "IDLE", "LEFT", "PATH"}, func(upload client.Upload) (any, []any) {
+			report := uploadReport{
 				ID: upload.ID, pathReport: newPathReport(upload.Root), Owner: upload.Owner, State: upload.State, Site: upload.Site,
-				RemainingBytes: upload.RemainingBytes, AgeSeconds: upload.Age.Seconds(), IdleSeconds: upload.Idle.Seconds(), upload: upload,
-			})
-		}
-		return printRows(a, reports, []any{"ID", "OWNER", "SITE", "STATE", "AGE", "IDLE", "LEFT", "PATH"}, func(report uploadReport) []any {
-			return []any{
-				report.ID, report.Owner, report.Site, report.State, terminal.FormatDuration(report.upload.Age),
-				terminal.FormatDuration(report.upload.Idle), terminal.FormatSize(report.RemainingBytes), report.Path,
+				RemainingBytes: upload.RemainingBytes, AgeSeconds: upload.Age.Seconds(), IdleSeconds: upload.Idle.Seconds(),
+			}
+			return report, []any{
+				report.ID, report.Owner, report.Site, report.State, terminal.FormatDuration(upload.Age),
+				terminal.FormatDuration(upload.Idle), terminal.FormatSize(report.RemainingBytes), report.Path,
 			}
 		})
 	})

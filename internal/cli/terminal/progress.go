@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (
@@ -29,12 +31,12 @@ type ProgressBar struct {
 	output      io.Writer
 	label       string
 	interactive bool
-	stop        chan struct{}
-	drawer      sync.WaitGroup
+	stopDrawing func()
 
 	mutex      sync.Mutex // guards the fields below, and writes to output
 	progress   Progress
 	bottleneck string
+	samples    []rateSample // of the last redraws, oldest first
 }
 
 type rateSample struct {
@@ -44,8 +46,12 @@ type rateSample struct {
 
 // StartProgressBar starts drawing on output. The caller must call Stop once.
 func StartProgressBar(output io.Writer, label string) *ProgressBar {
-	bar := &ProgressBar{output: output, label: label, interactive: getColumnCount(output) > 0, stop: make(chan struct{})}
-	bar.drawer.Go(bar.drawPeriodically)
+	bar := &ProgressBar{output: output, label: label, interactive: IsTerminal(output), samples: []rateSample{{time: time.Now()}}}
+	interval := logInterval
+	if bar.interactive {
+		interval = redrawInterval
+	}
+	bar.stopDrawing = wait.RunPeriodically(interval, bar.drawLine)
 	return bar
 }
 
@@ -73,8 +79,7 @@ func (b *ProgressBar) PrintMessage(message string) {
 
 // Stop ends the redraws and erases the bar.
 func (b *ProgressBar) Stop() {
-	close(b.stop)
-	b.drawer.Wait()
+	b.stopDrawing()
 	b.eraseBar()
 }
 
@@ -84,30 +89,12 @@ func (b *ProgressBar) eraseBar() {
 	}
 }
 
-func (b *ProgressBar) drawPeriodically() {
-	interval := logInterval
-	if b.interactive {
-		interval = redrawInterval
-	}
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	samples := []rateSample{{time: time.Now()}}
-	for {
-		select {
-		case <-b.stop:
-			return
-		case <-ticker.C:
-			samples = append(samples, b.drawLine(samples[0]))
-			samples = samples[max(0, len(samples)-rateSampleCount):]
-		}
-	}
-}
-
-// drawLine draws the progress with the mean rate since oldest, and returns the current sample.
-func (b *ProgressBar) drawLine(oldest rateSample) rateSample {
+// drawLine draws the progress with the mean rate since the oldest sample.
+func (b *ProgressBar) drawLine() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	current := rateSample{time: time.Now(), bytes: b.progress.Bytes}
+	oldest, current := b.samples[0], rateSample{time: time.Now(), bytes: b.progress.Bytes}
+	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSampleCount):], current)
 	bytesPerSecond := float64(current.bytes-oldest.bytes) / current.time.Sub(oldest.time).Seconds()
 	line := b.label + " " + formatProgress(b.progress, bytesPerSecond)
 	if b.bottleneck != "" {
@@ -121,7 +108,6 @@ func (b *ProgressBar) drawLine(oldest rateSample) rateSample {
 	} else {
 		fmt.Fprintln(b.output, line)
 	}
-	return current
 }
 
 func formatProgress(progress Progress, bytesPerSecond float64) string {

@@ -2,6 +2,7 @@
 package terminal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -84,17 +85,11 @@ func (t *Table) Flush() error {
 	return t.writer.Flush()
 }
 
-// getColumnCount returns the width of output, or 0 if it is not a terminal.
+// getColumnCount returns the width of output, which must be a terminal.
 func getColumnCount(output io.Writer) int {
 	const defaultColumnCount = 80
-	file, ok := output.(*os.File)
-	if !ok || !term.IsTerminal(int(file.Fd())) {
-		return 0
-	}
-	if columnCount, _, err := term.GetSize(int(file.Fd())); err == nil && columnCount > 0 {
-		return columnCount
-	}
-	return defaultColumnCount
+	columnCount, _, _ := term.GetSize(int(output.(*os.File).Fd())) // zero if the width is unknown
+	return cmp.Or(columnCount, defaultColumnCount)
 }
 
 // IsTerminal reports whether output is a terminal.
