@@ -22,14 +22,14 @@ func limitIdleConnections(server *http.Server, connectionLimit int) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		wasCrowded := openCount > connectionLimit/2
+		wasOverThreshold := openCount > connectionLimit/2
 		if state == http.StateNew {
 			openCount++
 		} else {
 			openCount--
 		}
-		if isCrowded := openCount > connectionLimit/2; isCrowded != wasCrowded {
-			server.SetKeepAlivesEnabled(!isCrowded)
+		if isOverThreshold := openCount > connectionLimit/2; isOverThreshold != wasOverThreshold {
+			server.SetKeepAlivesEnabled(!isOverThreshold)
 		}
 	}
 }

@@ -7,8 +7,9 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
-	"sync"
 	"time"
+
+	"github.com/suvela/depotfs/internal/base/wait"
 )
 
 const (
@@ -92,12 +93,8 @@ func (r *response) sendDocument(rootName string, document any) error {
 // sendSlowDocument sends the result of an operation that can outlast the client's read timeout. As
 // in S3, status 200 and white space precede a late result. The operation must not use the response.
 func (r *response) sendSlowDocument(rootName string, operation func() (any, error)) error {
-	done := make(chan struct{})
-	var keepAlive sync.WaitGroup
-	keepAlive.Go(func() { r.sendWhiteSpace(done) })
 	document, err := func() (any, error) {
-		defer keepAlive.Wait()
-		defer close(done)
+		defer wait.RunPeriodically(keepAliveInterval, r.sendWhiteSpace)()
 		return operation()
 	}()
 	if err != nil {
@@ -106,15 +103,8 @@ func (r *response) sendSlowDocument(rootName string, operation func() (any, erro
 	return r.sendDocument(rootName, document)
 }
 
-func (r *response) sendWhiteSpace(done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case <-time.After(keepAliveInterval):
-			r.startDocument()
-			_, _ = io.WriteString(r, " ") // a disconnect cancels the operation
-			_ = r.controller.Flush()
-		}
-	}
+func (r *response) sendWhiteSpace() {
+	r.startDocument()
+	_, _ = io.WriteString(r, " ") // a disconnect cancels the operation
+	_ = r.controller.Flush()
 }
