@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"net/http"
@@ -11,28 +10,17 @@ import (
 
 // ScrapeMetrics returns a node's depotfs metrics, each summed over its labels.
 func (c *Cluster) ScrapeMetrics(ctx context.Context, member Node) (map[string]float64, error) {
-	connection, err := c.Connect(member.Site)
+	status, body, err := c.requestPath(ctx, member, "/metrics")
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.Address+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Close = true
-	response, err := connection.Dialer.NewClient(member.Role).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("metrics of %s: HTTP status %d", member.Name, response.StatusCode)
+	if status != http.StatusOK {
+		return nil, fmt.Errorf("metrics of %s: HTTP status %d", member.Name, status)
 	}
 
-	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		series, text, _ := strings.Cut(lines.Text(), " ")
+	metrics := map[string]float64{}
+	for line := range strings.SplitSeq(string(body), "\n") {
+		series, text, _ := strings.Cut(line, " ")
 		if name, _, _ := strings.Cut(series, "{"); strings.HasPrefix(name, "depotfs_") {
 			value, err := strconv.ParseFloat(text, 64)
 			if err != nil {
@@ -41,5 +29,5 @@ func (c *Cluster) ScrapeMetrics(ctx context.Context, member Node) (map[string]fl
 			metrics[name] += value
 		}
 	}
-	return metrics, lines.Err()
+	return metrics, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -93,8 +94,11 @@ func (c *Cluster) startNode(ctx context.Context, member Node) error {
 func (c *Cluster) resumeIfAlive(ctx context.Context, member Node) (isAlive bool, err error) {
 	err = pollUntil(ctx, probeTimeout, func(ctx context.Context) (bool, error) {
 		pids, err := signalNodes([]Node{member}, syscall.SIGCONT)
-		isAlive = len(pids) > 0
-		return !isAlive || c.probeNode(ctx, member) == nil, err
+		if isAlive = len(pids) > 0; !isAlive {
+			return true, err
+		}
+		_, _, probeErr := c.requestPath(ctx, member, "/") // any status is a reply
+		return probeErr == nil, err
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = ctx.Err()
@@ -102,22 +106,25 @@ func (c *Cluster) resumeIfAlive(ctx context.Context, member Node) (isAlive bool,
 	return isAlive, err
 }
 
-// probeNode succeeds if the node answers an HTTP request, with any status.
-func (c *Cluster) probeNode(ctx context.Context, member Node) error {
+// requestPath returns the HTTP status and body with which the node answers an admin's GET of urlPath.
+func (c *Cluster) requestPath(ctx context.Context, member Node, urlPath string) (status int, body []byte, err error) {
 	admin, err := c.Connect(member.Site)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+member.Address, nil)
+	defer admin.Close()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.Address+urlPath, nil)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
 	request.Close = true
 	response, err := admin.Dialer.NewClient(member.Role).Do(request)
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
-	return response.Body.Close()
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
 }
 
 // spawnProcess starts the node in its own session, so that it outlives the caller and its terminal.
