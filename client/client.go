@@ -67,10 +67,9 @@ func New(config Config) (*Client, error) {
 	config.Site = cmp.Or(config.Site, credentials.Identity.Site)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 
-	managers := managerclient.ConvertManagers[managerclient.Manager](config.Managers)
-	router := relaylist.NewRouter(config.CredentialsFile, config.Site, managers)
+	router := relaylist.NewRouter(config.CredentialsFile, config.Site, config.Managers)
 	c := &Client{config: config, dialer: config.newDialer(credentials, router, budget.Get().Connections/managerConnectionDivisor)}
-	c.managers = managerclient.New(c.dialer, managers, config.Site, config.Timeout)
+	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
 	c.depots = config.newDepotLinks(credentials, router)
 	c.loadHints()
 	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/jsonfile"
+	"github.com/suvela/depotfs/internal/transfer/managerclient"
 )
 
 const (
@@ -21,11 +22,8 @@ const (
 	DefaultTimeout = time.Minute
 )
 
-// Manager says where to reach one manager.
-type Manager struct {
-	Address string      `json:"address"`
-	Site    exnode.Site `json:"site"`
-}
+// Manager says where to reach one manager. Its fields are Address, a host:port, and Site.
+type Manager = managerclient.Manager
 
 // Config selects a cluster and an identity in it.
 type Config struct {

@@ -34,11 +34,11 @@ type depotLinks struct {
 // newDepotLinks requires c.Timeout to be set. The caller must call Close.
 func (c Config) newDepotLinks(credentials *identity.Credentials, router *transport.Router) depotLinks {
 	connectionCount := budget.Get().Connections - budget.Get().Connections/managerConnectionDivisor
-	dialer, affordableStreams := c.newDialer(credentials, router, connectionCount), max(1, connectionCount/connectionsPerStream)
+	dialer, streamLimit := c.newDialer(credentials, router, connectionCount), max(1, connectionCount/connectionsPerStream)
 	depots := depotclient.NewMultiplexed(dialer)
 	ctx, stopProbes := context.WithCancel(context.Background())
 	return depotLinks{depots, link.NewNetwork(ctx, link.Config{
-		Site: c.Site, MaxRate: c.MaxRate, MaxStreams: min(cmp.Or(c.MaxStreams, affordableStreams), affordableStreams),
+		Site: c.Site, MaxRate: c.MaxRate, MaxStreams: min(cmp.Or(c.MaxStreams, streamLimit), streamLimit),
 		MeasureRoundTrip: dialer.MeasureRoundTrip, ProbeDepot: depots.Ping, MaxProbeBackoff: min(c.Timeout/4, maxProbeBackoff),
 	}), stopProbes}
 }

@@ -114,15 +114,15 @@ func (c *Client) probeDepots(ctx context.Context, depots []DepotStatus) (problem
 		}
 	}
 	_ = probes.Wait() // the errors are in errs
-	silentNames, causes := map[exnode.Site][]string{}, map[exnode.Site]error{}
+	unreachableNames, causes := map[exnode.Site][]string{}, map[exnode.Site]error{}
 	for index, depot := range depots {
 		if errs[index] != nil {
-			silentNames[depot.Site], causes[depot.Site] = append(silentNames[depot.Site], depot.Name), errs[index]
+			unreachableNames[depot.Site], causes[depot.Site] = append(unreachableNames[depot.Site], depot.Name), errs[index]
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(causes)) {
 		problems.addProblem(CheckNetwork, fmt.Sprintf("Let this host's connections through its own firewall and that of %s.", site),
-			"this host cannot connect to %s at %s: %v", formatNames(silentNames[site]), site, classifyError(causes[site]))
+			"this host cannot connect to %s at %s: %v", formatNames(unreachableNames[site]), site, classifyError(causes[site]))
 	}
 	return problems
 }

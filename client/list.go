@@ -12,14 +12,9 @@ import (
 // maxNamedOmissions bounds the error of a listing that meets many private directories.
 const maxNamedOmissions = 10
 
-// Entry is an [exnode.File] and those of its extents that arrived with it.
-type Entry struct {
-	exnode.File
-	// FirstExtents is a prefix of a saved file's extents. It is empty unless extents were requested.
-	FirstExtents []exnode.Extent
-	// RangeExtents are consecutive extents that overlap the byte range that was requested, if any.
-	RangeExtents []exnode.Extent
-}
+// Entry embeds an [exnode.File], and has those of its extents that were requested with it: FirstExtents is
+// a prefix of them, and RangeExtents are the consecutive ones that overlap a requested byte range.
+type Entry = listing.Entry
 
 // ListOptions selects what [Client.List] returns.
 type ListOptions struct {
@@ -60,7 +55,7 @@ func (c *Client) Stat(ctx context.Context, remotePath string) (Entry, error) {
 		return Entry{}, err
 	}
 	entry, err := c.entries.Stat(ctx, remotePath)
-	return Entry(entry), classifyError(err)
+	return entry, classifyError(err)
 }
 
 // StatMarker returns the entry at remotePath if that is an unfinished marker, which [Client.Stat] does not find.
@@ -70,7 +65,7 @@ func (c *Client) StatMarker(ctx context.Context, remotePath string) (marker Entr
 		return Entry{}, false, err
 	}
 	entry, found, err := listing.Reader{Files: c.files}.StatMarker(ctx, remotePath)
-	return Entry(entry), found, classifyError(err)
+	return entry, found, classifyError(err)
 }
 
 // ResolvePath returns the canonical path that remotePath stands for once every symlink in it is followed. The result need not exist.
@@ -99,7 +94,7 @@ func (c *Client) StatRange(ctx context.Context, remotePath string, offset, lengt
 		return Entry{}, err
 	}
 	entry, err := c.exNodes.StatRange(ctx, remotePath, offset, length)
-	return Entry(entry), classifyError(err)
+	return entry, classifyError(err)
 }
 
 // List yields the entries of a directory, or the entry at remotePath if that is
@@ -115,7 +110,7 @@ func (c *Client) List(ctx context.Context, remotePath string, options ListOption
 		}
 		var omissions []error
 		for entry, err := range (listing.Reader{Files: c.files}).List(ctx, root, options.toInternal()) {
-			if !yield(Entry(entry), classifyError(err)) || err != nil {
+			if !yield(entry, classifyError(err)) || err != nil {
 				return
 			}
 			if options.Recursive && entry.Unreadable && entry.Type == exnode.TypeDirectory && len(omissions) < maxNamedOmissions {
@@ -136,7 +131,7 @@ func (c *Client) Extents(ctx context.Context, entry Entry) iter.Seq2[exnode.Exte
 
 // ExtentsFrom is [Client.Extents], starting at the extent that contains offset.
 func (c *Client) ExtentsFrom(ctx context.Context, entry Entry, offset int64) iter.Seq2[exnode.Extent, error] {
-	return classifyErrors(listing.Reader{Files: c.files}.ExtentsFrom(ctx, listing.Entry(entry), offset))
+	return classifyErrors(listing.Reader{Files: c.files}.ExtentsFrom(ctx, entry, offset))
 }
 
 func classifyErrors[T any](sequence iter.Seq2[T, error]) iter.Seq2[T, error] {

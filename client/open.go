@@ -48,7 +48,7 @@ func (c *Client) OpenEntry(ctx context.Context, entry Entry) (*File, error) {
 	if err := listing.CheckContent(entry.File); err != nil {
 		return nil, classifyError(err)
 	}
-	reader, err := c.downloads.NewReader(listing.Entry(entry))
+	reader, err := c.downloads.NewReader(entry)
 	if err != nil {
 		return nil, classifyError(err)
 	}

@@ -45,7 +45,7 @@ func (c *Client) PutStream(ctx context.Context, input io.Reader, remotePath stri
 // [Client.List], at exactly remotePath. The bytes go from depot to depot.
 func (c *Client) Copy(ctx context.Context, source Entry, remotePath string, options PutOptions) (PutResult, error) {
 	return c.runUpload(remotePath, options, func(destination upload.Destination) (upload.Result, error) {
-		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, listing.Entry(source)))
+		extents := classifyErrors(listing.Reader{Files: c.files, SkipLeaseWait: true}.Extents(ctx, source))
 		return c.uploads.Copy(ctx, exnode.ExNode{File: source.File, Extents: extents}, destination.Path, options.toInternal())
 	})
 }
@@ -96,7 +96,7 @@ func (c *Client) runUpload(remotePath string, options PutOptions, run func(uploa
 	if err != nil {
 		return PutResult{}, err
 	}
-	defer c.startUploadSpeedReports(options)()
+	defer startSpeedReports(c.depots.network.Send, options.OnSpeedReport)()
 	result, err := run(upload.Destination{Path: cleaned, IsDirectory: strings.HasSuffix(remotePath, "/")})
 	return PutResult(result), classifyError(err)
 }

@@ -76,7 +76,3 @@ func startSpeedReports(flow *link.Flow, onReport func(SpeedReport)) (stop func()
 		onReport(report)
 	}
 }
-
-func (c *Client) startUploadSpeedReports(options PutOptions) (stop func()) {
-	return startSpeedReports(c.depots.network.Send, options.OnSpeedReport)
-}

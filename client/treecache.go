@@ -60,7 +60,7 @@ func (t *TreeCache) Stat(ctx context.Context, remotePath string) (Entry, error) 
 		return Entry{}, err
 	}
 	entry, err := t.cache.Stat(ctx, remotePath)
-	return Entry(entry), classifyError(err)
+	return entry, classifyError(err)
 }
 
 // List is [Client.List] for one directory at or below the cache's root, with [ListOptions.FailOnMove].
@@ -72,7 +72,7 @@ func (t *TreeCache) List(ctx context.Context, remotePath string) iter.Seq2[Entry
 			return
 		}
 		for entry, err := range t.cache.List(ctx, directory) {
-			if !yield(Entry(entry), classifyError(err)) {
+			if !yield(entry, classifyError(err)) {
 				return
 			}
 		}

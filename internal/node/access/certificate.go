@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/rpc/pb/pbconnect"
+	"github.com/suvela/depotfs/internal/rpc/pbconv"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/relaylist"
@@ -54,7 +55,7 @@ func Enroll(ctx context.Context, enrollment Enrollment) (Membership, error) {
 	return obtainCertificate(token.authority, enrollment.Address, func(request *pb.CertificateRequest) (*pb.IssuedCertificate, error) {
 		return service.Enroll(ctx, &pb.EnrollRequest{
 			RequestId: managerclient.NewRequestID(), Secret: token.secret,
-			ExpectedRoles: EncodeRoles(enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
+			ExpectedRoles: pbconv.ConvertStrings[string](enrollment.ExpectedRoles), Name: enrollment.Name, Certificate: request,
 		})
 	})
 }
@@ -70,15 +71,6 @@ func (c *Connection) RenewCertificate(ctx context.Context, address string) (Memb
 // IsRenewalDue reports whether a third of the certificate's lifetime has passed.
 func IsRenewalDue(credentials *identity.Credentials) bool {
 	return credentials.Certificate().Leaf.NotAfter.Sub(clock.Wall()) < identity.CertificateValidity/3*2
-}
-
-// EncodeRoles converts roles to their wire form.
-func EncodeRoles(roles []identity.Role) []string {
-	names := make([]string, len(roles))
-	for index, role := range roles {
-		names[index] = string(role)
-	}
-	return names
 }
 
 func obtainCertificate(authority *x509.Certificate, address string, sendRequest func(*pb.CertificateRequest) (*pb.IssuedCertificate, error)) (Membership, error) {

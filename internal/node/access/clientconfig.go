@@ -35,7 +35,7 @@ func (m Membership) SaveClientConfig(path string) error {
 	if err := errors.Join(atomicfile.WritePrivate(credentialsPath, m.Bundle), m.Relays.Save(credentialsPath)); err != nil {
 		return err
 	}
-	return client.Config{Managers: managerclient.ConvertManagers[client.Manager](m.Managers), CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
+	return client.Config{Managers: m.Managers, CredentialsFile: filepath.Base(credentialsPath), AutoUpdate: true}.Save(path)
 }
 
 // RenewClientConfig replaces the credentials and the manager list of a client configuration.
@@ -58,7 +58,7 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 	if err := jsonfile.Read(path, &stored); err != nil {
 		return nil, err
 	}
-	stored.Managers = managerclient.ConvertManagers[client.Manager](membership.Managers)
+	stored.Managers = membership.Managers
 	return membership.Credentials, errors.Join(atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), stored.Save(path), membership.Relays.Save(config.CredentialsFile))
 }
 
@@ -90,11 +90,10 @@ func Connect(config client.Config) (*Connection, error) {
 		return nil, err
 	}
 	c := &Connection{Dialer: transport.Dialer{Credentials: credentials, SourceAddress: config.SourceAddress}}
-	managers := managerclient.ConvertManagers[managerclient.Manager](config.Managers)
 	if !credentials.Identity.Role.IsNode() {
-		c.Dialer.Router = relaylist.NewRouter(config.CredentialsFile, cmp.Or(config.Site, credentials.Identity.Site), managers)
+		c.Dialer.Router = relaylist.NewRouter(config.CredentialsFile, cmp.Or(config.Site, credentials.Identity.Site), config.Managers)
 	}
-	c.Managers = managerclient.New(c.Dialer, managers, config.Site, config.Timeout)
+	c.Managers = managerclient.New(c.Dialer, config.Managers, config.Site, config.Timeout)
 	c.Service = managerclient.NewService(c.Managers, pbconnect.NewAccessServiceClient)
 	return c, nil
 }

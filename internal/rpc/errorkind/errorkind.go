@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"iter"
 	"slices"
 	"strings"
 
@@ -67,7 +66,7 @@ func Classify(err error) error {
 		return err
 	}
 	classified := &classifiedError{message: err.Error(), cause: err}
-	for rpcErr := range findRPCErrors(err) {
+	for _, rpcErr := range findRPCErrors(err) {
 		classified.message = strings.Replace(classified.message, rpcErr.Error(), rpcErr.Message(), 1)
 		if kind := kindsByCode[rpcErr.Code()]; slices.Index(kindsBySeverity, kind) > slices.Index(kindsBySeverity, classified.kind) {
 			classified.kind = kind
@@ -86,20 +85,17 @@ func GetKind(err error) error {
 	return nil
 }
 
-// findRPCErrors yields the outermost Connect error of each branch of err's tree.
-func findRPCErrors(err error) iter.Seq[*connect.Error] {
-	return func(yield func(*connect.Error) bool) {
-		for pending := []error{err}; len(pending) > 0; pending = pending[1:] {
-			switch wrapper := pending[0].(type) { //nolint:errorlint // this walks the tree itself
-			case *connect.Error:
-				if !yield(wrapper) {
-					return
-				}
-			case interface{ Unwrap() error }:
-				pending = append(pending, wrapper.Unwrap())
-			case interface{ Unwrap() []error }:
-				pending = append(pending, wrapper.Unwrap()...)
-			}
+// findRPCErrors returns the outermost Connect error of each branch of err's tree.
+func findRPCErrors(err error) (found []*connect.Error) {
+	switch wrapper := err.(type) { //nolint:errorlint // this walks the tree itself
+	case *connect.Error:
+		return []*connect.Error{wrapper}
+	case interface{ Unwrap() error }:
+		return findRPCErrors(wrapper.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, branch := range wrapper.Unwrap() {
+			found = append(found, findRPCErrors(branch)...)
 		}
 	}
+	return found
 }

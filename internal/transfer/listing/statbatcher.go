@@ -16,8 +16,8 @@ import (
 
 // Each request costs a read index round at every manager, however few paths it has (journal/s3-gateway.md).
 const (
-	// Once maxPromptPaths are in flight, further calls form a batch that waits for their responses.
-	maxPromptPaths = 4
+	// Once maxUnbatchedPaths are in flight, further calls form a batch that waits for their responses.
+	maxUnbatchedPaths = 4
 	// maxStatBatchDelay bounds that wait, which would otherwise be a wide-area round trip or a manager's failover.
 	maxStatBatchDelay = 4 * time.Millisecond
 	maxStatBatchPaths = 256
@@ -91,7 +91,7 @@ func (b *StatBatcher) joinBatch(ctx context.Context, path string, byteRange *pb.
 	batch, index := b.unsent, len(b.unsent.paths)
 	batch.paths, batch.ranges = append(batch.paths, []byte(path)), append(batch.ranges, byteRange)
 	batch.waiterCount++
-	if b.sentPathCount < maxPromptPaths || len(batch.paths) == maxStatBatchPaths {
+	if b.sentPathCount < maxUnbatchedPaths || len(batch.paths) == maxStatBatchPaths {
 		b.startRequestLocked()
 	} else if index == 0 {
 		time.AfterFunc(maxStatBatchDelay, func() { b.flushBatch(batch) })
@@ -135,7 +135,7 @@ func (b *StatBatcher) sendBatch(batch *statBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.sentPathCount -= len(batch.paths)
-	if b.unsent != nil && b.sentPathCount < maxPromptPaths {
+	if b.unsent != nil && b.sentPathCount < maxUnbatchedPaths {
 		b.startRequestLocked()
 	}
 }

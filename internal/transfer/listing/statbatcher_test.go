@@ -85,9 +85,9 @@ func TestBatchWaitsForAnEarlierRequestUpToMaxStatBatchDelay(t *testing.T) {
 			files := &clockedFiles{roundTripTime: roundTripTime}
 			batcher, startTime := &StatBatcher{Files: files}, time.Now()
 			var callers sync.WaitGroup
-			for index := range maxPromptPaths + 5 {
+			for index := range maxUnbatchedPaths + 5 {
 				expectedLatency := roundTripTime
-				if index >= maxPromptPaths {
+				if index >= maxUnbatchedPaths {
 					expectedLatency += min(roundTripTime, maxStatBatchDelay)
 				}
 				callers.Go(func() {
@@ -98,7 +98,7 @@ func TestBatchWaitsForAnEarlierRequestUpToMaxStatBatchDelay(t *testing.T) {
 				synctest.Wait()
 			}
 			callers.Wait()
-			require.EqualValues(t, maxPromptPaths+1, files.requestCount.Load())
+			require.EqualValues(t, maxUnbatchedPaths+1, files.requestCount.Load())
 		})
 	}
 }
