@@ -32,6 +32,19 @@ func TestGatewayActsAsItsUser(t *testing.T) {
 	other.send("PUT", "added", "").requireError(403, "AccessDenied")
 	other.send("DELETE", "public", "").requireError(403, "AccessDenied")
 
+	// A copy opens nothing to the group of its destination.
+	cluster.MustRun("group", "add", "authors", "mira")
+	cluster.MustRun("group", "add", "everyone", "mira", "omar")
+	owner.mustSend("PUT", "authors/draft", "draft")
+	owner.mustSend("PUT", "everyone/note", "note")
+	mira.MustRun("chown", "-R", ":authors", "/run/authors")
+	mira.MustRun("chown", "-R", ":everyone", "/run/everyone")
+	mira.MustRun("chmod", "640", "/run/authors/draft", "/run/everyone/note")
+	owner.mustSend("PUT", "everyone/draft", "", "X-Amz-Copy-Source", "/run/authors/draft")
+	other.send("GET", "everyone/draft", "").requireError(403, "AccessDenied")
+	owner.mustSend("PUT", "everyone/copy", "", "X-Amz-Copy-Source", "/run/everyone/note")
+	other.requireContent("everyone/copy", "note")
+
 	// Parts are private and bypass the trash.
 	uploadID, target := owner.createUpload("hidden/large")
 	owner.mustSend("PUT", target+"&partNumber=1", "part")
