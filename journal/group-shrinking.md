@@ -36,3 +36,11 @@ useless when a second one failed. The group now stops at k. The price is the cas
 for good, a restart needs `manager recover`.
 
 The confirming entry and the rule for pending demotions are [replaced by joint memberships](manager-restart.md#one-rule-checked-by-simulation).
+
+`manager remove` could still go below k. It now promotes a standby first, or refuses. A dead manager of three is replaced by adding the new one before removing it.
+
+## A growing group held elections
+
+A new member's first envelope lacks the incarnations of the members that it has not met. The leader takes that as their possible restart, and in a joint membership it can
+forget their acknowledgements only by starting a new term. Ignoring absent incarnations looked unsafe, since a restarted witness has forgotten them too. So a promotion now waits
+until every member has been heard from or has failed. One that first answers later than that can still cause an election, for which `manager list` now waits.

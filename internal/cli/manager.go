@@ -52,6 +52,9 @@ func newManagerReports(group client.ManagerGroup) (reports []managerReport) {
 	return reports
 }
 
+// "manager list" waits this long for a leader, so that it does not report an election as an outage.
+const electionTimeout, electionPollInterval = 3 * time.Second, 200 * time.Millisecond
+
 func (a *app) newManagerListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
@@ -60,7 +63,12 @@ func (a *app) newManagerListCommand() *cobra.Command {
 		Example: "  depotfs manager list",
 		Args:    cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, _ []string) error {
+			deadline := time.Now().Add(min(time.Duration(a.timeout), electionTimeout))
 			group, err := c.GetManagerGroup(ctx)
+			for err == nil && !group.HasLeader && time.Now().Before(deadline) {
+				time.Sleep(electionPollInterval)
+				group, err = c.GetManagerGroup(ctx)
+			}
 			if err != nil {
 				return err
 			}

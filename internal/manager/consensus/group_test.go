@@ -36,9 +36,10 @@ const (
 type testGroup struct {
 	raisedSiteCount atomic.Int64 // replaces k = 3 if it is higher
 
-	t       *testing.T
-	network *testNetwork
-	members []*testMember
+	t         *testing.T
+	directory string
+	network   *testNetwork
+	members   []*testMember
 }
 
 type testDisk struct {
@@ -71,32 +72,38 @@ func runGroup(t *testing.T, memberCount, voterCount int, scenario func(*testing.
 func runGroupWithRetention(t *testing.T, memberCount, voterCount int, retainedLogBytes int64, scenario func(*testing.T, *testGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		group := &testGroup{t: t, network: &testNetwork{oneWayDelay: testRoundTrip / 2, listeners: map[string]*testListener{}}}
-		directory := t.TempDir()
+		group.directory = t.TempDir()
 		defer group.stopAll()
-		for i := range memberCount {
-			name := fmt.Sprintf("manager-%d", i)
-			member := &testMember{group: group, disk: newTestDisk(), config: Config{
-				Self:           Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
-				Directory:      filepath.Join(directory, name),
-				MembershipPath: filepath.Join(directory, name+".json"),
-				GetPolicy: func() Policy {
-					return Policy{SiteCount: max(3, int(group.raisedSiteCount.Load())), RepairWindow: testRepairWindow}
-				},
-				voterCount:       voterCount,
-				Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
-				retainedLogBytes: retainedLogBytes,
-			}}
-			group.members = append(group.members, member)
-			if i == 0 {
-				require.NoError(t, Bootstrap(member.getConfig()))
-			} else {
-				require.NoError(t, group.members[0].getNode().AddMember(t.Context(), member.config.Self))
-			}
-			member.startProcess()
+		for range memberCount {
+			group.addMember(voterCount, retainedLogBytes).startProcess()
 		}
-		group.waitForVoters(group.members[:voterCount]...)
+		group.waitForVoters(group.members[:min(memberCount, voterCount)]...)
 		scenario(t, group)
 	})
+}
+
+// addMember adds a member to the group without starting it.
+func (g *testGroup) addMember(voterCount int, retainedLogBytes int64) *testMember {
+	t, i := g.t, len(g.members)
+	name := fmt.Sprintf("manager-%d", i)
+	member := &testMember{group: g, disk: newTestDisk(), config: Config{
+		Self:           Member{Name: name, Site: exnode.Site(fmt.Sprintf("site-%d", i)), Address: name + ":443"},
+		Directory:      filepath.Join(g.directory, name),
+		MembershipPath: filepath.Join(g.directory, name+".json"),
+		GetPolicy: func() Policy {
+			return Policy{SiteCount: max(3, int(g.raisedSiteCount.Load())), RepairWindow: testRepairWindow}
+		},
+		voterCount:       voterCount,
+		Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+		retainedLogBytes: retainedLogBytes,
+	}}
+	g.members = append(g.members, member)
+	if i == 0 {
+		require.NoError(t, Bootstrap(member.getConfig()))
+	} else {
+		require.NoError(t, g.members[0].getNode().AddMember(t.Context(), member.config.Self))
+	}
+	return member
 }
 
 func (g *testGroup) stopAll() {

@@ -83,8 +83,12 @@ func (l *eventLoop) selectChange(members []MemberStatus) (memberChange, bool) {
 		if !change.remove || !change.member.Voter {
 			return change, true
 		}
-		// A voter is demoted first. An operator may remove it even if fewer than k others work.
-		demoted := members[findMember(l.node.Members(), change.member.Name)].Member
+		index := findMember(l.node.Members(), change.member.Name)
+		if countVoters(members) <= siteCount {
+			return planReplacement(members, index, siteCount)
+		}
+		// A voter is demoted first. An operator may remove it even if some of the k others have failed.
+		demoted := members[index].Member
 		demoted.Voter = false
 		workingSiteCount := Status{Members: members}.CountSites(func(other MemberStatus) bool { return other.Voter && !other.hasFailed && other.Name != demoted.Name })
 		return memberChange{member: demoted}, l.prepareDemotion(demoted.Name, min(siteCount, workingSiteCount))
@@ -93,8 +97,21 @@ func (l *eventLoop) selectChange(members []MemberStatus) (memberChange, bool) {
 		return change, true
 	}
 	change, isNeeded := planVoterChange(members, max(siteCount, 3), cmp.Or(l.config.voterCount, max(siteCount, DefaultVoterCount)))
-	name := change.member.Name
-	return change, isNeeded && (change.member.Voter || (checkRemoval(members, name) == nil && l.prepareDemotion(name, siteCount)))
+	if change.member.Voter {
+		return change, !l.isAnyPeerJoining()
+	}
+	return change, isNeeded && checkRemoval(members, change.member.Name) == nil && l.prepareDemotion(change.member.Name, siteCount)
+}
+
+// isAnyPeerJoining reports whether a peer's first envelope is expected. That envelope lacks the incarnations
+// of the members that the peer has not met, so it causes resetProgress, which costs an election during a promotion.
+func (l *eventLoop) isAnyPeerJoining() bool {
+	for _, peer := range l.peers {
+		if peer.status == nil && !peer.hasFailed(l.tick) {
+			return true
+		}
+	}
+	return false
 }
 
 // prepareDemotion reports whether this leader can demote the named voter. If that is itself, the next leader must.
@@ -109,7 +126,7 @@ func (l *eventLoop) prepareDemotion(name string, siteCount int) bool {
 // findRequestedChange drops the requests that have taken effect or would end the quorum, and returns the first of the others.
 func (l *eventLoop) findRequestedChange(members []MemberStatus) (memberChange, bool) {
 	for _, name := range slices.Sorted(maps.Keys(l.leader.requestedChanges)) {
-		if change, isNeeded := resolveRequest(l.leader.requestedChanges[name], l.node.Members()); isNeeded && (!change.remove || checkRemoval(members, name) == nil) {
+		if change, isNeeded := resolveRequest(l.leader.requestedChanges[name], l.node.Members()); isNeeded && (!change.remove || checkRequestedRemoval(members, name, l.config.GetPolicy().SiteCount) == nil) {
 			return change, true
 		}
 		delete(l.leader.requestedChanges, name)

@@ -232,3 +232,35 @@ func TestReadsDoNotMultiplyTheEntriesSentToAReturningLeader(t *testing.T) {
 		require.Less(t, group.network.sentBytes.Load()-sentBefore, int64(10*commandBytes))
 	})
 }
+
+func TestRemovalLeavesKVoters(t *testing.T) {
+	runGroup(t, 3, 3, func(t *testing.T, group *testGroup) {
+		node := group.members[1].getNode()
+		require.ErrorContains(t, node.RemoveMember(t.Context(), "manager-2"), "first add a manager")
+		group.members[2].cutPower()
+		time.Sleep(testOutage)
+		require.ErrorContains(t, node.RemoveMember(t.Context(), "manager-2"), "first add a manager")
+
+		group.addMember(3, 0).startProcess()
+		group.waitForVoters(group.listRunning()...)
+		require.NoError(t, node.RemoveMember(t.Context(), "manager-2"))
+	})
+}
+
+func TestGrowingGroupKeepsItsLeader(t *testing.T) {
+	for startInterval := 100 * time.Millisecond; startInterval <= 800*time.Millisecond; startInterval += 100 * time.Millisecond {
+		runGroup(t, 1, 5, func(t *testing.T, group *testGroup) {
+			group.members[0].commitCommand("first")
+			expectedTerm := group.members[0].getNode().Status().Term
+			for range 4 {
+				group.addMember(5, 0)
+			}
+			for _, member := range group.members[1:] {
+				member.startProcess()
+				time.Sleep(startInterval)
+			}
+			group.waitForVoters(group.members...)
+			require.Equal(t, expectedTerm, group.members[0].getNode().Status().Term, "startInterval %v", startInterval)
+		})
+	}
+}

@@ -10,7 +10,7 @@ import (
 	"github.com/suvela/depotfs/exnode"
 )
 
-// ErrQuorumRequired is returned for a removal after which the live voters would not be a majority.
+// ErrQuorumRequired is returned for a removal after which the live voters would not be a majority, or the voters fewer than k.
 var ErrQuorumRequired = errors.New("the member is required for a quorum")
 
 // memberChange adds, replaces or removes one member.
@@ -70,6 +70,22 @@ func checkRemoval(members []MemberStatus, name string) error {
 		return fmt.Errorf("%w: without %q, %d of %d voters are live", ErrQuorumRequired, name, liveCount, voterCount)
 	}
 	return nil
+}
+
+// checkRequestedRemoval is checkRemoval for an operator's request, which must also leave siteCount sites that vote or are ready to.
+func checkRequestedRemoval(members []MemberStatus, name string, siteCount int) error {
+	isVoter := slices.ContainsFunc(members, func(member MemberStatus) bool { return member.Name == name && member.Voter })
+	remainingCount := Status{Members: members}.CountSites(func(other MemberStatus) bool { return other.Name != name && (other.Voter || other.CaughtUp) })
+	if isVoter && remainingCount < siteCount {
+		return fmt.Errorf("%w: without %q, %d sites would have a voter, and k is %d; first add a manager, and wait until it is ready", ErrQuorumRequired, name, remainingCount, siteCount)
+	}
+	return checkRemoval(members, name)
+}
+
+// planReplacement returns the promotion of a standby that can replace the voter at index in members.
+func planReplacement(members []MemberStatus, index, siteCount int) (memberChange, bool) {
+	change, isNeeded := planVoterChange(slices.Delete(slices.Clone(members), index, index+1), siteCount, siteCount)
+	return change, isNeeded && change.member.Voter
 }
 
 // planVoterChange returns the next step toward voterCount working voters at distinct sites. All promotions

@@ -146,11 +146,11 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 }
 
 // RemoveMember removes the named member, if present. It returns
-// ErrQuorumRequired if the group would be unavailable afterwards.
+// ErrQuorumRequired if the group would be unavailable afterwards, or have fewer than k voters.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	if name == n.config.Self.Name {
 		// A removed member receives no more entries, so it could not observe the outcome.
-		if err := checkRemoval(n.Status().Members, name); err != nil {
+		if err := checkRequestedRemoval(n.Status().Members, name, n.config.GetPolicy().SiteCount); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: manager %q must be removed through another manager", ErrUnavailable, name)
@@ -158,7 +158,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	if err := n.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if err := checkRemoval(n.Status().Members, name); err != nil {
+	if err := checkRequestedRemoval(n.Status().Members, name, n.config.GetPolicy().SiteCount); err != nil {
 		return err
 	}
 	return n.changeMember(ctx, memberChange{member: Member{Name: name}, remove: true})
