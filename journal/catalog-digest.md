@@ -21,9 +21,11 @@ calling the sweep complete is not. So the small tables are checked first, and a 
 Without that count, leases lapsed by two minutes in the renewal simulation although two managers were intact.
 
 **Comparing.** Managers apply in different batches, so they record the digest at each tick of the catalog's clock. Only a majority can condemn a copy; trusting the
-leader would let one bad copy replace four good ones. This is also the only check of a copy that an earlier release had already damaged, so such a copy can answer for the first 5 to 10 s.
+leader would let one bad copy replace four good ones. This is also the only check of a copy that an earlier release had already damaged.
+At first such a copy answered for 5 to 10 s, or for ever without a majority. Now a flag in the state record, which survives restarts and snapshots, refuses requests until a majority matches.
 
 Managers that migrated from format 1 at different revisions can have different directory IDs, although each copy is right. A minority of those is rebuilt once, which makes all later
-comparisons meaningful. With no majority nothing is replaced: each logs an error hourly, until an operator empties enough data directories, one at a time.
+comparisons meaningful. With no majority nothing is replaced: the catalog is unavailable until an operator picks a copy with `manager recover --force`.
+Comparing only the tables without directory IDs would avoid that outage, but would miss lost entries.
 
 **Left out.** Stored results of commands: expiring an hour of them would need a scan, and their messages differ between releases.

@@ -17,6 +17,8 @@ import (
 const (
 	digestComparisonInterval = 5 * time.Second
 	rowVerificationInterval  = time.Hour
+	// digestConfirmationInterval replaces digestComparisonInterval while requests are refused for lack of a comparison.
+	digestConfirmationInterval = 250 * time.Millisecond
 )
 
 // runRowVerification repeats the check that the store makes when it is opened, until ctx ends.
@@ -28,19 +30,39 @@ func (m *manager) runRowVerification(ctx context.Context) {
 	}
 }
 
-// runDigestComparison treats a catalog that differs from a majority's as damaged, until ctx ends.
+// runDigestComparison confirms a catalog that equals a majority's, and treats one that differs as damaged, until ctx ends.
 func (m *manager) runDigestComparison(ctx context.Context, config Config) {
 	hourly := rate.Sometimes{Interval: time.Hour}
-	for wait.Sleep(ctx, digestComparisonInterval) == nil {
+	for wait.Sleep(ctx, m.getComparisonInterval()) == nil {
 		own := m.node.EncodeStatus()
 		own.Checkpoints = m.store.ListCheckpoints()
-		if err := compareDigests(own, m.surveyManagers(ctx)); err != nil {
+		replies := m.surveyManagers(ctx)
+		m.store.ConfirmDigest(findMajorityCheckpoint(own, replies))
+		if err := compareDigests(own, replies); err != nil {
 			config.handleFault(err)
 			hourly.Do(func() {
-				slog.Error("the managers' catalogs differ; to replace this copy, restart this manager with an empty data directory", "error", err)
+				slog.Error(`the managers' catalogs differ; stop a manager whose copy is intact, and run "depotfs manager recover --force" there`, "error", err)
 			})
 		}
 	}
+}
+
+func (m *manager) getComparisonInterval() time.Duration {
+	if m.store.CheckDigestConfirmed() != nil {
+		return digestConfirmationInterval
+	}
+	return digestComparisonInterval
+}
+
+// findMajorityCheckpoint returns one of own's checkpoints that a majority of the voters has, or nil.
+func findMajorityCheckpoint(own *pb.GetGroupStatusResponse, replies []survey.Reply) *pb.CatalogCheckpoint {
+	voters := collectVoterStatuses(own, replies)
+	for _, checkpoint := range own.GetCheckpoints() {
+		if 2*len(listDigestHolders(voters, checkpoint.GetRevision())[checkpoint.GetDigest()]) > len(voters) {
+			return checkpoint
+		}
+	}
+	return nil
 }
 
 // compareDigests returns an error if a voter's digest differs from own's at the same revision, unless a majority of the

@@ -37,6 +37,11 @@ func TestOnlyAMajorityDeclaresACatalogDamaged(t *testing.T) {
 	withStandby := newReplies(1, 1, 1, 1, 1, 2)
 	require.ErrorIs(t, compareDigests(withStandby[5].Status, withStandby), failstop.ErrDamaged)
 
+	isConfirmed := func(replies []survey.Reply) bool { return findMajorityCheckpoint(replies[0].Status, replies) != nil }
+	require.True(t, isConfirmed(newReplies(1, 1, 1, 2, 2)))
+	require.False(t, isConfirmed(newReplies(1, 1)))
+	require.False(t, isConfirmed(newReplies(1, 1, 2, 2, 3, 1, 1, 1, 1)), "standbys must not confirm a digest")
+
 	rebuiltSeparately := newReplies(2, 1, 1, 1)
 	rebuiltSeparately[0].Status.Leader = "0"
 	require.NoError(t, compare(rebuiltSeparately))

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -88,7 +89,7 @@ func (m *manager) trackRequests(handler http.Handler) http.Handler {
 
 // serveReadiness answers 200 if this manager can serve a linearizable read.
 func (m *manager) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := m.node.ReadBarrier(request.Context()); err != nil {
+	if err := cmp.Or(m.node.ReadBarrier(request.Context()), m.store.CheckDigestConfirmed()); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -75,11 +75,12 @@ func (c Config) newFileSystem() vfs.FS {
 
 func (c Config) buildStoreConfig(registerer prometheus.Registerer) catalog.StoreConfig {
 	return catalog.StoreConfig{
-		Directory:    filepath.Join(c.DataDirectory, catalogDirectory),
-		FileSystem:   c.newFileSystem(),
-		ReadOnly:     c.fault.Kind != "",
-		OnCorruption: c.handleFault,
-		Registerer:   registerer,
+		Directory:              filepath.Join(c.DataDirectory, catalogDirectory),
+		FileSystem:             c.newFileSystem(),
+		ReadOnly:               c.fault.Kind != "",
+		OnCorruption:           c.handleFault,
+		Registerer:             registerer,
+		RequireConfirmedDigest: true,
 	}
 }
 

@@ -11,6 +11,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -74,6 +75,9 @@ func (c *Catalog) commitCommand(ctx context.Context, command *pb.Command) (*pb.C
 	if caller := GetCaller(ctx); caller != nil {
 		command.Caller = caller
 	}
+	if err := c.store.CheckDigestConfirmed(); err != nil && command.GetAdvanceTime() == nil { // digests are compared at ticks
+		return nil, err
+	}
 	if err := c.checkDiskSpace(ctx, command); err != nil {
 		return nil, err
 	}
@@ -123,7 +127,7 @@ func (c *Catalog) OpenStaleView(ctx context.Context) (*View, error) {
 		view.Close()
 		return nil, wrapUnavailable(err)
 	}
-	if err := view.checkNotRevoked(GetCaller(ctx)); err != nil {
+	if err := cmp.Or(c.store.checkViewConfirmed(view), view.checkNotRevoked(GetCaller(ctx))); err != nil {
 		view.Close()
 		return nil, err
 	}

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/cespare/xxhash/v2"
@@ -46,7 +48,8 @@ type verification struct {
 	residentErr error
 	cancel      context.CancelFunc
 	done        chan struct{}
-	err         error // valid once done is closed
+	err         error       // valid once done is closed
+	isConfirmed atomic.Bool // by ConfirmDigest
 }
 
 func (v *verification) waitForResult(ctx context.Context) error {
@@ -133,4 +136,28 @@ func (s *Store) ListCheckpoints() []*pb.CatalogCheckpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clone(s.checkpoints)
+}
+
+// ConfirmDigest records that a majority of the voters has checkpoint, which came from ListCheckpoints.
+// It has no effect if the rows have been restored since. The next command stores the confirmation.
+func (s *Store) ConfirmDigest(checkpoint *pb.CatalogCheckpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if slices.Contains(s.checkpoints, checkpoint) {
+		s.latest.verification.isConfirmed.Store(true)
+	}
+}
+
+// CheckDigestConfirmed returns CodeUnavailable while the store must not answer, for lack of ConfirmDigest.
+func (s *Store) CheckDigestConfirmed() error {
+	view := s.OpenView()
+	defer view.Close()
+	return s.checkViewConfirmed(view)
+}
+
+func (s *Store) checkViewConfirmed(view *View) error {
+	if s.config.RequireConfirmedDigest && view.isDigestUnconfirmed && !view.verification.isConfirmed.Load() {
+		return wrapUnavailable(errors.New("this manager's upgraded copy has not yet matched those of a majority of the voters; if this lasts, see its log"))
+	}
+	return nil
 }

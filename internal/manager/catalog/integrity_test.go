@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
@@ -168,4 +169,34 @@ func BenchmarkVerifyRows(b *testing.B) {
 		require.NoError(b, s.Store.VerifyRows(b.Context(), 4))
 	}
 	b.ReportMetric(float64(int64(b.N)*s.GetView().Counters().Allocations)/b.Elapsed().Seconds(), "allocations/s")
+}
+
+func TestRowsOfAnEarlierReleaseAreRefusedUntilTheirDigestIsConfirmed(t *testing.T) {
+	config := catalog.StoreConfig{Directory: "catalog", FileSystem: vfs.NewMem(), RequireConfirmedDigest: true}
+	fixture := catalogtest.Open(t, config)
+	reloadRows := func() { require.NoError(t, fixture.Store.Restore(bytes.NewReader(encodeSnapshot(t, fixture.Store)))) }
+	advanceTime := func(seconds time.Duration) *pb.CatalogCheckpoint {
+		fixture.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_AdvanceTime{AdvanceTime: &pb.AdvanceTimeCommand{Time: int64(seconds * time.Second)}}})
+		return fixture.Store.ListCheckpoints()[0]
+	}
+	requireRefusal := func() {
+		_, err := fixture.OpenView(t.Context())
+		require.ErrorContains(t, err, "has not yet matched")
+		_, err = fixture.Propose(t.Context(), &pb.Command{Operation: &pb.Command_Configure{Configure: catalog.DefaultSettings.Encode()}})
+		require.ErrorContains(t, err, "has not yet matched")
+	}
+	stateWithoutDigest, err := proto.Marshal(&pb.StateRecord{FormatVersion: 2, CommandFormat: 2, Revision: 1, Settings: catalog.DefaultSettings.Encode()})
+	require.NoError(t, cmp.Or(err, fixture.Store.OverwriteRow([]byte("m"), stateWithoutDigest)))
+	reloadRows()
+	requireRefusal()
+
+	replacedCheckpoint := advanceTime(1) // which stores a digest
+	reloadRows()
+	fixture.Store.ConfirmDigest(replacedCheckpoint)
+	requireRefusal()
+
+	fixture.Store.ConfirmDigest(advanceTime(2))
+	fixture.AddSites(1)
+	reloadRows()
+	require.Len(t, fixture.GetView().Depots().List(), 1)
 }

@@ -80,6 +80,8 @@ type state struct {
 	uploadRows    uploadTable
 	// digest is replaced, never modified. It is nil for the rows of an earlier release, until they have been scanned.
 	digest *rowstore.Digest
+	// isDigestUnconfirmed means that digest began with such rows, which may have been damaged already. See [Store.ConfirmDigest].
+	isDigestUnconfirmed bool
 	// lastUnsettled is the last revision that added to the unsettled set. It is not stored.
 	lastUnsettled Revision
 
@@ -110,21 +112,22 @@ func (s *state) predatesFormat(format uint32) bool { return s.commandFormat < fo
 
 func (s *state) encodeRecord() *pb.StateRecord {
 	return &pb.StateRecord{
-		RowDigest:       s.digest.Encode(),
-		FormatVersion:   s.format,
-		CommandFormat:   s.commandFormat,
-		IsMigrating:     s.isMigrating,
-		MigrationCursor: []byte(s.migrationCursor),
-		LastDirectoryId: uint64(s.lastDirectory),
-		LastTrashId:     uint64(s.lastTrash),
-		Revision:        uint64(s.revision),
-		Time:            int64(s.time),
-		Settings:        s.settings.Encode(),
-		LastContentId:   uint64(s.lastContent),
-		FileCount:       s.counters.Files,
-		FileBytes:       s.counters.Bytes,
-		ExtentCount:     s.counters.Extents,
-		Ledger:          s.ledger.encode(),
+		RowDigest:           s.digest.Encode(),
+		IsDigestUnconfirmed: s.isDigestUnconfirmed,
+		FormatVersion:       s.format,
+		CommandFormat:       s.commandFormat,
+		IsMigrating:         s.isMigrating,
+		MigrationCursor:     []byte(s.migrationCursor),
+		LastDirectoryId:     uint64(s.lastDirectory),
+		LastTrashId:         uint64(s.lastTrash),
+		Revision:            uint64(s.revision),
+		Time:                int64(s.time),
+		Settings:            s.settings.Encode(),
+		LastContentId:       uint64(s.lastContent),
+		FileCount:           s.counters.Files,
+		FileBytes:           s.counters.Bytes,
+		ExtentCount:         s.counters.Extents,
+		Ledger:              s.ledger.encode(),
 	}
 }
 
@@ -150,6 +153,7 @@ func (r *reader) loadState() error {
 	if r.digest, err = rowstore.DecodeDigest(record.GetRowDigest()); err != nil {
 		return err
 	}
+	r.isDigestUnconfirmed = r.digest == nil || record.GetIsDigestUnconfirmed()
 	return cmp.Or(r.loadDepots(), r.loadUploadRows())
 }
 

@@ -30,6 +30,8 @@ type StoreConfig struct {
 	ReadOnly bool
 	// IgnoreDigest accepts the rows as they are, and computes their digest anew. It salvages a damaged last copy.
 	IgnoreDigest bool
+	// RequireConfirmedDigest refuses requests to the rows of an earlier release until [Store.ConfirmDigest] is called.
+	RequireConfirmedDigest bool
 	// OnCorruption is called by any goroutine that reads a damaged table. If it
 	// returns, the read fails. If it is nil, the read panics.
 	OnCorruption func(error)

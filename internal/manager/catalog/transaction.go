@@ -66,6 +66,7 @@ func (s *Store) commitTransaction(t *transaction) error {
 	t.flushFrees()
 	t.recordDiscardedRevisions(s.state.revision)
 	chargeErr := cmp.Or(t.flushDirectories(), t.flushCharges())
+	t.isDigestUnconfirmed = t.isDigestUnconfirmed && !s.verification.isConfirmed.Load()
 	t.setMessage(newKey(tableState), t.encodeRecord())
 	if err := cmp.Or(chargeErr, rowstore.WrapError(t.writeErr)); err != nil {
 		return err

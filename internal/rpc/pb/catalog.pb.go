@@ -1937,24 +1937,25 @@ func (x *ConcatenateCommand) GetConfirmation() *Confirmation {
 }
 
 type StateRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Revision        uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Time            int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Settings        *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	LastContentId   uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
-	FileCount       int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	FileBytes       int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
-	ExtentCount     int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
-	LastDirectoryId uint64                 `protobuf:"varint,9,opt,name=last_directory_id,json=lastDirectoryId,proto3" json:"last_directory_id,omitempty"`
-	LastTrashId     uint64                 `protobuf:"varint,10,opt,name=last_trash_id,json=lastTrashId,proto3" json:"last_trash_id,omitempty"`
-	CommandFormat   uint32                 `protobuf:"varint,11,opt,name=command_format,json=commandFormat,proto3" json:"command_format,omitempty"`      // the highest Command.format that has been applied
-	IsMigrating     bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
-	MigrationCursor []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
-	Ledger          *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	RowDigest       []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"` // see rowstore.Digest; absent from the catalogs of earlier releases
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion       uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Revision            uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Time                int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Settings            *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	LastContentId       uint64                 `protobuf:"varint,5,opt,name=last_content_id,json=lastContentId,proto3" json:"last_content_id,omitempty"`
+	FileCount           int64                  `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	FileBytes           int64                  `protobuf:"varint,7,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	ExtentCount         int64                  `protobuf:"varint,8,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	LastDirectoryId     uint64                 `protobuf:"varint,9,opt,name=last_directory_id,json=lastDirectoryId,proto3" json:"last_directory_id,omitempty"`
+	LastTrashId         uint64                 `protobuf:"varint,10,opt,name=last_trash_id,json=lastTrashId,proto3" json:"last_trash_id,omitempty"`
+	CommandFormat       uint32                 `protobuf:"varint,11,opt,name=command_format,json=commandFormat,proto3" json:"command_format,omitempty"`      // the highest Command.format that has been applied
+	IsMigrating         bool                   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`            // rows of format 1 remain
+	MigrationCursor     []byte                 `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"` // the last of them that has been migrated
+	Ledger              *Ledger                `protobuf:"bytes,20,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	RowDigest           []byte                 `protobuf:"bytes,30,opt,name=row_digest,json=rowDigest,proto3,oneof" json:"row_digest,omitempty"`                            // see rowstore.Digest; absent from the catalogs of earlier releases
+	IsDigestUnconfirmed bool                   `protobuf:"varint,31,opt,name=is_digest_unconfirmed,json=isDigestUnconfirmed,proto3" json:"is_digest_unconfirmed,omitempty"` // row_digest began with the rows of an earlier release, and no majority has matched it yet
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StateRecord) Reset() {
@@ -2090,6 +2091,13 @@ func (x *StateRecord) GetRowDigest() []byte {
 		return x.RowDigest
 	}
 	return nil
+}
+
+func (x *StateRecord) GetIsDigestUnconfirmed() bool {
+	if x != nil {
+		return x.IsDigestUnconfirmed
+	}
+	return false
 }
 
 // Ledger sums the sizes of all contents by policy.
@@ -3795,7 +3803,7 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"completion\"\x8c\x01\n" +
 	"\x12ConcatenateCommand\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.depotfs.v1.ConcatenateRequestR\arequest\x12<\n" +
-	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xc3\x04\n" +
+	"\fconfirmation\x18\x02 \x01(\v2\x18.depotfs.v1.ConfirmationR\fconfirmation\"\xf7\x04\n" +
 	"\vStateRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -3815,7 +3823,8 @@ const file_depotfs_v1_catalog_proto_rawDesc = "" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12*\n" +
 	"\x06ledger\x18\x14 \x01(\v2\x12.depotfs.v1.LedgerR\x06ledger\x12\"\n" +
 	"\n" +
-	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01B\r\n" +
+	"row_digest\x18\x1e \x01(\fH\x00R\trowDigest\x88\x01\x01\x122\n" +
+	"\x15is_digest_unconfirmed\x18\x1f \x01(\bR\x13isDigestUnconfirmedB\r\n" +
 	"\v_row_digest\"Z\n" +
 	"\x06Ledger\x12&\n" +
 	"\x04live\x18\x01 \x01(\v2\x12.depotfs.v1.DemandR\x04live\x12(\n" +
