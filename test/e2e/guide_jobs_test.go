@@ -83,7 +83,7 @@ func (s guideShell) startScript(ctx context.Context, script string, variables ..
 func testJobChainOfTheGuide(t *testing.T, user harness.User) {
 	shell, firstScratch, lastScratch := newGuideShell(t, user), "SCRATCH="+t.TempDir(), t.TempDir()
 	job, follow := shell.readScript("## From a batch script"), shell.readScript("follows the run")
-	checksums := "depotfs get /runs/42 run-42 --partial\n" + shell.readScript("### Checksums")
+	checksums := "depotfs get /runs/42 run-42 --partial\n" + shell.readScript("## Checksums")
 
 	require.Equal(t, 1, shell.startScript(t.Context(), job, firstScratch, "CRASH=3")())
 	require.Equal(t, 1, shell.startScript(t.Context(), strings.TrimSpace(follow)+" --timeout 3s")())
