@@ -84,15 +84,16 @@ The tick of the catalog's clock and a follower's poll still visit every upload.
 A manager peaked at 1,442, 1,440 and 1,444 MiB in 19b02c2, and at 1,082, 1,073 and 1,075 MiB in 4a63b2a, whose soft limit is 1,088 MiB instead of 1,792.
 Loading took 46 to 48 s, and then 57 to 59 s. The limit, the queue and the digest may each cause that; they were not separated.
 
-### Toward 50 million allocations
+### 50 million allocations
 
 The fear was that the collector would thrash under the lower limit. One run each of ad0e7e9, without cgo, on tmpfs, at nice 19 on a machine that also ran builds and tests. 19b02c2 was not run beside them.
 
 | `go run ./bench/scale catalog` | Outcome |
 |---|---|
-| `-files 1000000 -duration 40s`, 20 cores, `GODEBUG=gctrace=1` | 40 million allocations after 332 s, with a peak of 1,119 MiB |
+| `-files 1000000 -duration 40s`, 20 cores, `GODEBUG=gctrace=1` | 50 million allocations after 571 s, with a peak of 1,133 MiB. The leader was paused for 10 s after 40 million, and replaced in 1.9 s. No lease lapsed, and no replica was missing |
 | 10 million files, four cores | 2 million files after 693 s. **After about 3.7 million, a put failed because no manager answered within 60 s.** The benchmark deletes its logs, so the cause is unknown; other programs may have taken the cores |
 
-In the first run, the live heap reached 600 MB at about 30 million allocations and then varied from 530 to 780 MB. The collector ran about once a second, and had used 3% of the 20 cores for each manager
-at 40 million. So it does not thrash, but the margin is small: it aims at a heap of 900 MB. Pebble's caches and memtables, which are on the Go heap without cgo, were 483 of the 716 MB in one profile.
-A block cache smaller than 384 MiB would widen the margin, and is untried. Each 10 million allocations took longer (51, 61, 87 and 133 s), while the machine's load average rose from 14 to 207.
+In the first run, the live heap reached 600 MB at about 30 million allocations and then varied from 530 to 820 MB. The collector ran about once a second, and had used 5 to 6% of the 20 cores for each manager
+by the end. So it does not thrash, but the margin is small: it aims at a heap of 900 MB. Pebble's caches and memtables, which are on the Go heap without cgo, were 483 of the 716 MB in one profile.
+A block cache smaller than 384 MiB would widen the margin, and is untried. Each 10 million allocations took longer (51, 61, 87, 133 and 239 s), while the machine's load average rose from 14 to 207.
+The two causes were not separated. Over half of the 1,000 depots got no allocation, and the fullest got 1.6 million; that was not investigated.
