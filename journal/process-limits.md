@@ -18,8 +18,12 @@ two blocks. An open file that has not been read for a second gives its buffers b
 
 The second row leaves a small heap the same 64 MiB between collections. A mount with 500 open files peaked at 435 MiB.
 
+The ballast is gone, for the first reason below. The allowance is now set after each collection, from the live heap, to the same values.
+
 ## Wrong guesses
 
+- **An untouched ballast takes no memory.** The runtime clears the whole of a new span if any of its pages was used before. A program of ten lines
+  had its 256 MiB ballast resident in 48 of 100 runs, and the gateway above peaked at 768 and 783 MiB in some runs and at 507 to 516 in others.
 - **`ulimit -d` limits the heap.** In a build with cgo it also counts 8 MiB of stack for each thread, and `pthread_create` failed first.
   The limit is now divided between threads and heap.
 - **`main` is early enough to lower `GOMAXPROCS`.** Package initialization allocates enough to start a collection, which starts a thread for

@@ -54,7 +54,7 @@ func (a *app) runAgent(ctx context.Context, c *client.Client, _ []string) error 
 	if err := a.printResult(jsonObject{"socket": socketPath}, "%s", socketPath); err != nil || listener == nil {
 		return err
 	}
-	defer budget.Get().ReduceGarbage()()
+	budget.ReduceGarbage()
 	return (&agent.Server{Client: c, ClusterID: clusterID}).Serve(ctx, listener)
 }
 

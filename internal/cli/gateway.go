@@ -112,7 +112,7 @@ func (a *app) runGateway(ctx context.Context, c *client.Client, f gatewayFlags) 
 	if err := a.printResult(endpoint, "Serving S3 at %s", cmp.Or(endpoint.URL, endpoint.Socket)); err != nil {
 		return err
 	}
-	defer budget.Get().ReduceGarbage()()
+	budget.ReduceGarbage()
 	return server.Serve(ctx)
 }
 

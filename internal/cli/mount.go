@@ -30,7 +30,7 @@ A directory that an upload has not finished shows what is saved, and a file name
 		Args: cobra.ExactArgs(2),
 		RunE: a.withClient(func(ctx context.Context, c *client.Client, arguments []string) error {
 			config.Client, config.RemotePath, config.Directory = c, arguments[0], arguments[1]
-			defer budget.Get().ReduceGarbage()()
+			budget.ReduceGarbage()
 			return mount.Run(ctx, config)
 		}),
 	}

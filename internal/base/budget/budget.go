@@ -60,18 +60,3 @@ func (b Budget) ConfigureRuntime() {
 	}
 	debug.SetMemoryLimit(min(b.heapBytes, debug.SetMemoryLimit(-1)))
 }
-
-// ReduceGarbage is for a server whose heap is mostly buffers. Those hold no pointers and cost the garbage collector
-// nothing, yet by default it lets the heap grow to twice their size. ReduceGarbage allows a quarter instead, and keeps
-// collections of a small heap rare with an untouched ballast, which lasts until restore is called (journal/process-limits.md).
-func (b Budget) ReduceGarbage() (restore func()) {
-	const garbagePercent, maxBallastBytes = 25, 256 << 20
-	if os.Getenv("GOGC") != "" {
-		return func() {}
-	}
-	ballast, previousPercent := make([]byte, min(maxBallastBytes, b.heapBytes/8)), debug.SetGCPercent(garbagePercent)
-	return func() {
-		runtime.KeepAlive(ballast)
-		debug.SetGCPercent(previousPercent)
-	}
-}
