@@ -85,7 +85,12 @@ const (
 )
 
 func (f *Fetcher) rankSource(candidate source, avoidedSites []exnode.Site, isLocalSiteSlow bool) rank {
-	switch condition, site := f.health.GetCondition(candidate.Depot), candidate.Depot.Site; {
+	// A cache was healthy when it was chosen. If it has failed since, the next cache should replace it, not a replica.
+	condition := link.Healthy
+	if candidate.kind == kindReplica {
+		condition = f.health.GetCondition(candidate.Depot)
+	}
+	switch site := candidate.Depot.Site; {
 	case candidate.State == exnode.StateAbsent || candidate.State == exnode.StateCorrupt:
 		return rankBad
 	case candidate.State == exnode.StateUnreachable || condition == link.Unreachable:
