@@ -43,7 +43,11 @@ func (c *Catalog) proposeTicks(ctx context.Context, current Time, previous time.
 			return false
 		}
 		now := time.Now()
-		current, previous = current.Add(min(now.Sub(previous), maxTickIntervals*interval)), now
+		step := min(now.Sub(previous), maxTickIntervals*interval)
+		if c.store.CheckDigestConfirmed() != nil {
+			step = time.Nanosecond // heartbeats are refused, but only a tick that advances records a digest to compare
+		}
+		current, previous = current.Add(step), now
 		if !c.IsLeader() {
 			return true
 		}

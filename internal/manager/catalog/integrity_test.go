@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -185,9 +186,7 @@ func TestRowsOfAnEarlierReleaseAreRefusedUntilTheirDigestIsConfirmed(t *testing.
 		_, err = fixture.Propose(t.Context(), &pb.Command{Operation: &pb.Command_Configure{Configure: catalog.DefaultSettings.Encode()}})
 		require.ErrorContains(t, err, "has not yet matched")
 	}
-	stateWithoutDigest, err := proto.Marshal(&pb.StateRecord{FormatVersion: 2, CommandFormat: 2, Revision: 1, Settings: catalog.DefaultSettings.Encode()})
-	require.NoError(t, cmp.Or(err, fixture.Store.OverwriteRow([]byte("m"), stateWithoutDigest)))
-	reloadRows()
+	removeDigest(t, fixture.Store)
 	requireRefusal()
 
 	replacedCheckpoint := advanceTime(1) // which stores a digest
@@ -199,4 +198,29 @@ func TestRowsOfAnEarlierReleaseAreRefusedUntilTheirDigestIsConfirmed(t *testing.
 	fixture.AddSites(1)
 	reloadRows()
 	require.Len(t, fixture.GetView().Depots().List(), 1)
+}
+
+// removeDigest makes an empty store look like one that an earlier release wrote.
+func removeDigest(t *testing.T, store *catalog.Store) {
+	state, err := proto.Marshal(&pb.StateRecord{FormatVersion: 2, CommandFormat: 2, Revision: 1, Settings: catalog.DefaultSettings.Encode()})
+	require.NoError(t, cmp.Or(err, store.OverwriteRow([]byte("m"), state)))
+	require.NoError(t, store.Restore(bytes.NewReader(encodeSnapshot(t, store))))
+}
+
+func TestClockStandsStillUntilTheDigestIsConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := catalogtest.Open(t, catalog.StoreConfig{Directory: "catalog", FileSystem: vfs.NewMem(), RequireConfirmedDigest: true})
+		removeDigest(t, fixture.Store)
+		go fixture.RunClock(t.Context())
+		measureCatalogTime := func() time.Duration {
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			view := fixture.OpenLocalView()
+			defer view.Close()
+			return view.Time().Sub(0)
+		}
+		require.Less(t, measureCatalogTime(), time.Millisecond)
+		fixture.Store.ConfirmDigest(fixture.Store.ListCheckpoints()[0])
+		require.InDelta(t, time.Minute, measureCatalogTime(), float64(time.Millisecond))
+	})
 }
