@@ -79,7 +79,7 @@ func (g ManagerGroup) ListProblems() []Problem {
 func (m ManagerStatus) addProblems(problems *problemList, hasLeader bool) {
 	switch {
 	case m.State == ManagerUnreachable:
-		problems.addProblem(CheckManagers, fmt.Sprintf(`Start it, or open its port. If it is gone for good, run "depotfs manager remove %s" and add another.`, m.Name),
+		problems.addProblem(CheckManagers, fmt.Sprintf(`Start it, or open its port. If it is gone for good, add another manager, and then run "depotfs manager remove %s".`, m.Name),
 			"%s at %s (%s) does not answer", m.Name, m.Site, m.Address)
 	case m.State == ManagerRenewingOnly:
 		problems.addProblem(CheckManagers, "Free space on its disk, or repair the disk. The manager then rejoins by itself.",

@@ -40,11 +40,17 @@ func (m *manager) runDigestComparison(ctx context.Context, config Config) {
 		m.store.ConfirmDigest(findMajorityCheckpoint(own, replies))
 		if err := compareDigests(own, replies); err != nil {
 			config.handleFault(err)
-			hourly.Do(func() {
-				slog.Error(`the managers' catalogs differ; stop a manager whose copy is intact, and run "depotfs manager recover --force" there`, "error", err)
-			})
+			hourly.Do(func() { slog.Error(describeDivergence(err, m.store.CheckDigestConfirmed() == nil), "error", err) })
 		}
 	}
+}
+
+// describeDivergence advises a recovery, which discards the other copies, only for an outage that cannot end without one.
+func describeDivergence(comparisonErr error, isDigestConfirmed bool) string {
+	if isDigestConfirmed || failstop.IsDamage(comparisonErr) {
+		return "the managers' catalogs differ; a copy that differs from a majority's is rebuilt"
+	}
+	return `the managers' catalogs differ; if all voters are up, stop a manager whose copy is intact, and run "depotfs manager recover --force" there`
 }
 
 func (m *manager) getComparisonInterval() time.Duration {

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -45,4 +46,11 @@ func TestOnlyAMajorityDeclaresACatalogDamaged(t *testing.T) {
 	rebuiltSeparately := newReplies(2, 1, 1, 1)
 	rebuiltSeparately[0].Status.Leader = "0"
 	require.NoError(t, compare(rebuiltSeparately))
+}
+
+func TestRecoveryIsAdvisedOnlyForAnUnconfirmedDigestWithoutAMajority(t *testing.T) {
+	errNoMajority := errors.New("neither has a majority")
+	require.Contains(t, describeDivergence(errNoMajority, false), "recover --force")
+	require.NotContains(t, describeDivergence(errNoMajority, true), "recover")
+	require.NotContains(t, describeDivergence(failstop.ErrDamaged, false), "recover")
 }
