@@ -56,7 +56,7 @@ type Collector struct {
 
 type timedStatus struct {
 	*pb.GetStatusResponse
-	startedAt time.Time
+	countedAt time.Time // when the count of the damage began
 }
 
 // New returns a Collector, which needs [Collector.Run].
@@ -73,7 +73,7 @@ func (c *Collector) Run(ctx context.Context) {
 		case done := <-c.requests:
 			startedAt := time.Now()
 			if status, err := c.config.GetStatus(ctx, &pb.GetStatusRequest{AllowStale: true}); err == nil {
-				c.latest.Store(&timedStatus{status, startedAt})
+				c.latest.Store(&timedStatus{status, startedAt.Add(-time.Duration(status.GetDamageAgeNanos()))})
 			} else if ctx.Err() == nil {
 				c.config.Logger.Warn("cluster metrics update failed", "error", err)
 			}
@@ -108,7 +108,7 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(admissibleBytes, status.GetRepair().GetAdmissibleBytes())
 		sendGauge(uploadsRefused, indicator[status.GetRepair().GetUploadRefusal() != ""])
 		metrics <- prometheus.MustNewConstMetric(lapsedLeases, prometheus.CounterValue, float64(status.GetLapsedLeases()))
-		metrics <- prometheus.MustNewConstMetric(statusAge, prometheus.GaugeValue, time.Since(status.startedAt).Seconds())
+		metrics <- prometheus.MustNewConstMetric(statusAge, prometheus.GaugeValue, time.Since(status.countedAt).Seconds())
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
+const damageAge = 7 * time.Second
+
 // startCollector returns a function that scrapes a collector whose nth status has n lost extents.
 func startCollector(t *testing.T, statusDuration time.Duration) (scrapeGauges func() map[string]float64) {
 	var callCount int64
@@ -23,7 +25,7 @@ func startCollector(t *testing.T, statusDuration time.Duration) (scrapeGauges fu
 			case <-ctx.Done():
 			}
 			callCount++
-			return &pb.GetStatusResponse{LostExtents: callCount}, ctx.Err()
+			return &pb.GetStatusResponse{LostExtents: callCount, DamageAgeNanos: int64(damageAge)}, ctx.Err()
 		},
 		ListDepots: func() []*pb.DepotInfo { return nil },
 		Logger:     slog.New(slog.DiscardHandler),
@@ -60,7 +62,7 @@ func TestSlowStatusDoesNotBlockAScrape(t *testing.T) {
 		time.Sleep(time.Minute)
 		gauges := scrapeGauges()
 		require.EqualValues(t, 1, gauges["depotfs_cluster_lost_extents"])
-		require.Equal(t, time.Since(startedAt).Seconds(), gauges["depotfs_cluster_status_age_seconds"])
+		require.Equal(t, (time.Since(startedAt) + damageAge).Seconds(), gauges["depotfs_cluster_status_age_seconds"])
 	})
 }
 
