@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -21,11 +23,10 @@ func (a *Authority) IssueRelayTicket(site exnode.Site, validity time.Duration) (
 
 // AcceptsRelayTicket reports whether the holder's authority has issued ticket for the holder's site, and it has not expired.
 func (c *Credentials) AcceptsRelayTicket(ticket string) bool {
-	var expirySeconds int64
-	var encodedSignature string
-	_, scanErr := fmt.Sscanf(ticket, "%d.%s", &expirySeconds, &encodedSignature)
+	encodedExpiry, encodedSignature, _ := strings.Cut(ticket, ".")
+	expirySeconds, parseErr := strconv.ParseInt(encodedExpiry, 10, 64)
 	signature, err := base64.RawURLEncoding.DecodeString(encodedSignature)
-	return scanErr == nil && err == nil && clock.Wall().Unix() <= expirySeconds &&
+	return parseErr == nil && err == nil && clock.Wall().Unix() <= expirySeconds &&
 		c.Authority.CheckSignature(x509.ECDSAWithSHA256, encodeTicketClaim(c.Identity.Site, expirySeconds), signature) == nil
 }
 
