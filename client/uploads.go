@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -43,8 +46,18 @@ func (c *Client) AbortUploads(ctx context.Context, remotePath string) ([]Upload,
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{RequestId: managerclient.NewRequestID(), Path: []byte(remotePath)})
-	return decodeUploads(response.GetUploads()), classifyError(err)
+	var aborted []*pb.UploadInfo
+	for {
+		batch, err := c.uploadService.AbortUploads(ctx, &pb.AbortUploadsRequest{RequestId: managerclient.NewRequestID(), Path: []byte(remotePath), IsBatched: true})
+		if code := connect.CodeOf(err); len(aborted) > 0 && (code == connect.CodeNotFound || code == connect.CodePermissionDenied) {
+			err = nil // the previous batch was the last
+		}
+		// Batches go in order of ID, and one can continue the last upload of the previous one.
+		aborted = slices.CompactFunc(append(aborted, batch.GetUploads()...), func(a, b *pb.UploadInfo) bool { return a.GetId() == b.GetId() })
+		if !batch.GetHasMore() {
+			return decodeUploads(aborted), classifyError(err)
+		}
+	}
 }
 
 func decodeUploads(messages []*pb.UploadInfo) (uploads []Upload) {

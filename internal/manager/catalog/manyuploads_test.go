@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/internal/manager/catalog"
+	"github.com/suvela/depotfs/internal/manager/catalog/catalogtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
@@ -74,4 +76,27 @@ func TestMarksOfManyUploadsFollowTheirTree(t *testing.T) {
 	hasEntries, err := s.GetView().HasPurgedEntries()
 	require.NoError(t, err)
 	require.False(t, hasEntries)
+}
+
+func TestAbortOfManyUploadsOrMarksTakesSeveralCommands(t *testing.T) {
+	s := startSession(t)
+	s.interruptUploads(catalog.BatchLimit / 4)
+	wide := s.startTree("/wide", "source")
+	for index := range catalog.BatchLimit + 10 {
+		wide.mustSaveFile(catalogtest.NewFile(fmt.Sprintf("/wide/%d/file", index), 0))
+	}
+	for _, path := range []string{"/runs", "/wide"} {
+		newCommand := func() *pb.Command {
+			return &pb.Command{Operation: &pb.Command_AbortUploads{AbortUploads: &pb.AbortUploadsRequest{Path: []byte(path), IsBatched: true}}}
+		}
+		for hasMore := s.MustPropose(s.ctx, newCommand()).GetAbortUploads().GetHasMore(); ; {
+			require.True(t, hasMore)
+			require.NotEmpty(t, s.listMarks(path))
+			checkInvariants(t, s.GetView())
+			if hasMore = s.MustPropose(s.ctx, newCommand()).GetAbortUploads().GetHasMore(); !hasMore {
+				break
+			}
+		}
+		require.Empty(t, s.listMarks(path))
+	}
 }

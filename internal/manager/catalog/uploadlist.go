@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,9 @@ import (
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
+
+// abortRowCount is what the end of one upload counts toward BatchLimit.
+const abortRowCount = 8
 
 // ListUploads describes the uploads whose root is at or below a path, or which have a mark
 // there, in order of ID. It omits others' uploads to paths that the caller may not see.
@@ -95,18 +99,24 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.AbortUploadsResponse{}
+	response, rowBudget := &pb.AbortUploadsResponse{}, math.MaxInt
+	if request.GetIsBatched() {
+		rowBudget = BatchLimit
+	}
 	for _, info := range infos {
 		isBelowPath := exnode.IsWithin(string(info.GetRoot()), path)
 		if !exists && !isBelowPath {
 			continue // it only may yet create path
 		}
-		isAborted, err := t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner))
+		isAborted, err := t.abortListedUpload(info, path, exists && entry.IsDirectory() && t.access.IsOwner(entry.Owner), &rowBudget)
 		if err != nil {
 			return nil, err
 		}
 		if isAborted {
 			response.Uploads = append(response.Uploads, info)
+		}
+		if response.HasMore = rowBudget <= 0; response.HasMore {
+			break
 		}
 	}
 	if len(response.GetUploads()) == 0 {
@@ -118,17 +128,20 @@ func (t *transaction) abortUploads(request *pb.AbortUploadsRequest) (*pb.AbortUp
 
 // abortListedUpload reports whether the caller may act on the upload. The
 // owner of the directory at path may clear the marks that others have left there.
-func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDirectory bool) (bool, error) {
+func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDirectory bool, rowBudget *int) (bool, error) {
 	id, isOwn := UploadID(info.GetId()), t.access.IsOwner(info.GetOwner())
 	if !isOwn && (!ownsDirectory || info.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE) {
 		return false, nil
 	}
 	if !isOwn {
-		return t.clearMarksInOwnDirectories(id, path)
+		return t.clearListedMarks(id, path, false, rowBudget)
 	}
 	upload, isOpen, err := t.GetUpload(id)
 	if err == nil && isOpen && (exnode.IsWithin(upload.Root, path) || !upload.Interrupted) {
-		err = t.abortUpload(upload)
+		// An upload's pending files are those in flight, which its client bounds. They go with it.
+		pending, _, scanErr := Collect(t.ScanPending(id, ""), BatchLimit)
+		*rowBudget -= abortRowCount + len(pending)
+		err = cmp.Or(scanErr, t.abortUpload(upload))
 	}
 	if string(info.GetRoot()) == path { // the mark of a single file is on its parent
 		mark, markErr := t.getMark(id)
@@ -137,19 +150,27 @@ func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDi
 			path, _ = splitPath(path)
 		}
 	}
-	return true, cmp.Or(err, t.clearMarksWithin(id, path))
+	_, clearErr := t.clearListedMarks(id, path, true, rowBudget)
+	return true, cmp.Or(err, clearErr)
 }
 
-func (t *transaction) clearMarksInOwnDirectories(upload UploadID, path string) (hasCleared bool, err error) {
+// clearListedMarks clears an upload's marks at or below path, until rowBudget is used up. Unless the upload is the caller's own, it skips others' directories.
+func (t *transaction) clearListedMarks(upload UploadID, path string, isOwn bool, rowBudget *int) (hasCleared bool, err error) {
 	for directory, err := range t.scanMarkedDirectories(upload) {
-		if err == nil && directory.path != "" && exnode.IsWithin(directory.path, path) {
+		shouldClear := err == nil && directory.path != "" && exnode.IsWithin(directory.path, path)
+		if shouldClear && !isOwn {
 			var entry Entry
-			if entry, _, err = t.GetEntry(directory.path); err == nil && t.access.IsOwner(entry.Owner) {
-				hasCleared, err = true, t.clearMark(directory.id, upload)
-			}
+			entry, _, err = t.GetEntry(directory.path)
+			shouldClear = err == nil && t.access.IsOwner(entry.Owner)
 		}
-		if err != nil {
-			return false, err
+		if shouldClear {
+			*rowBudget--
+			hasCleared, err = true, t.clearMark(directory.id, upload)
+		} else if err == nil && isOwn {
+			err = t.reviewMarks(directory.id) // it may be marked only for a subdirectory's sake
+		}
+		if err != nil || shouldClear && *rowBudget <= 0 {
+			return hasCleared, err
 		}
 	}
 	return hasCleared, nil

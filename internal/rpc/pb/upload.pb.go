@@ -1687,6 +1687,7 @@ type AbortUploadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	IsBatched     bool                   `protobuf:"varint,3,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"` // stop after a bounded number of rows; the caller repeats the request while has_more is set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1735,9 +1736,17 @@ func (x *AbortUploadsRequest) GetPath() []byte {
 	return nil
 }
 
+func (x *AbortUploadsRequest) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
+	}
+	return false
+}
+
 type AbortUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       []*UploadInfo          `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"` // as they were
+	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,6 +1786,13 @@ func (x *AbortUploadsResponse) GetUploads() []*UploadInfo {
 		return x.Uploads
 	}
 	return nil
+}
+
+func (x *AbortUploadsResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type ConcatenateRequest struct {
@@ -2088,13 +2104,16 @@ const file_depotfs_v1_upload_proto_rawDesc = "" +
 	"\tage_nanos\x18\a \x01(\x03R\bageNanos\x12\x1d\n" +
 	"\n" +
 	"idle_nanos\x18\b \x01(\x03R\tidleNanos\x12)\n" +
-	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\"H\n" +
+	"\x10registered_bytes\x18\x1e \x01(\x03R\x0fregisteredBytes\"g\n" +
 	"\x13AbortUploadsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"H\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
+	"\n" +
+	"is_batched\x18\x03 \x01(\bR\tisBatched\"c\n" +
 	"\x14AbortUploadsResponse\x120\n" +
-	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\"\x83\x02\n" +
+	"\auploads\x18\x01 \x03(\v2\x16.depotfs.v1.UploadInfoR\auploads\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x83\x02\n" +
 	"\x12ConcatenateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12?\n" +
