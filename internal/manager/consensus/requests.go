@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/manager/consensus/peerstream"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -150,7 +151,7 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	if name == n.config.Self.Name {
 		// A removed member receives no more entries, so it could not observe the outcome.
-		if err := checkRequestedRemoval(n.Status().Members, name, n.config.GetPolicy().SiteCount); err != nil {
+		if err := n.waitUntilRemovable(ctx, name); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: manager %q must be removed through another manager", ErrUnavailable, name)
@@ -158,10 +159,21 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	if err := n.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if err := checkRequestedRemoval(n.Status().Members, name, n.config.GetPolicy().SiteCount); err != nil {
+	if err := n.waitUntilRemovable(ctx, name); err != nil {
 		return err
 	}
 	return n.changeMember(ctx, memberChange{member: Member{Name: name}, remove: true})
+}
+
+// waitUntilRemovable refuses only after a few heartbeats, because this member may not have heard yet that a replacement is ready.
+func (n *Node) waitUntilRemovable(ctx context.Context, name string) error {
+	const pollInterval, pollCount = 100 * time.Millisecond, 30
+	for index := 0; ; index++ {
+		err := checkRequestedRemoval(n.Status().Members, name, n.config.GetPolicy().SiteCount)
+		if err == nil || index == pollCount || wait.Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
 }
 
 func (n *Node) changeMember(ctx context.Context, change memberChange) error {
