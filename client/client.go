@@ -70,6 +70,7 @@ func New(config Config) (*Client, error) {
 	router := relaylist.NewRouter(config.CredentialsFile, config.Site, config.Managers)
 	c := &Client{config: config, dialer: config.newDialer(credentials, router, budget.Get().Connections/managerConnectionDivisor)}
 	c.managers = managerclient.New(c.dialer, config.Managers, config.Site, config.Timeout)
+	c.managers.FollowMembership(config.OnNewManagers)
 	c.depots = config.newDepotLinks(credentials, router)
 	c.loadHints()
 	observeCalls := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.hints.ObserveCalls), newReleaseCheck(managerclient.NewService(c.managers, pbconnect.NewFileServiceClient)))

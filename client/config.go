@@ -37,6 +37,8 @@ type Config struct {
 	SourceAddress netip.Addr `json:"source_address,omitzero"`
 	// AutoUpdate lets the command line keep Managers and the certificate up to date.
 	AutoUpdate bool `json:"auto_update,omitempty"`
+	// OnNewManagers, if set, receives all the managers that a client knows, whenever it has learned of another.
+	OnNewManagers func([]Manager) `json:"-"`
 	// MaxStreams, if positive, limits the number of streams that one upload or download runs at
 	// once. By default the number follows the path, from a few on a congested link to hundreds on a long, lossy one.
 	MaxStreams int `json:"max_streams,omitempty"`

@@ -101,6 +101,9 @@ func (a *app) withClient(run func(ctx context.Context, c *client.Client, argumen
 		if err != nil {
 			return err
 		}
+		if path, _ := a.findConfigPath(); access.MayUpdate(config, path) {
+			config.OnNewManagers = func(managers []client.Manager) { _ = access.SaveManagers(path, managers) } // the daily renewal tries again
+		}
 		c, err := client.New(config)
 		if err != nil {
 			return err

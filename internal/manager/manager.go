@@ -175,7 +175,7 @@ func (m *manager) runComponents(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error {
 		m.access.LoadRevocations()
-		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: m.announceLeader(m.newHandler(ctx.Done()))}
+		server := transport.Server{Credentials: config.Dialer.Credentials, Revocations: m.access.Revocations, Handler: m.announceGroup(m.newHandler(ctx.Done()))}
 		return server.Serve(serverCtx, config.Listener)
 	})
 	for _, runLoop := range []func(context.Context){

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -154,4 +155,29 @@ func TestNodesRenewTheirCertificates(t *testing.T) {
 		require.False(t, access.IsRenewalDue(stored))
 	}
 	cluster.WaitUntilReady()
+}
+
+func TestSubscriptionOutlivesAllOfItsFirstManagers(t *testing.T) {
+	t.Parallel()
+	cluster, allocateAddress := harness.StartCluster(t, localcluster.Options{Sites: 3, Managers: 3}), harness.NewAddressAllocator(t)
+	admin, reader := logInNewUser(t, cluster.User, "deputy", "--admin"), logInNewUser(t, cluster.User, "mira")
+	saveOutput := func(name string) {
+		admin.Command("put", "-", "/run/"+name).WithStdin(strings.NewReader(name)).Run().RequireExitCode(0)
+	}
+	saveOutput("first")
+	subscription := startSubscriber(t, reader, "/run")
+	for _, retired := range cluster.Managers() {
+		token := admin.MustRun("token", "create", "--role", "manager", "--site", "new-"+string(retired.Site)).Stdout
+		address := allocateAddress()
+		startDaemon(t, harness.NewUser(t, ""), "manager", "run", "--token", token, "--name", "new-"+retired.Name, "--address", address)
+		harness.WaitUntil(t, "the new manager votes", func() bool {
+			rows := harness.DecodeLines[managerRow](admin.Run("manager", "list", "--json"))
+			return len(rows) == 4 && !slices.ContainsFunc(rows, func(row managerRow) bool { return row.State != "ready" || row.Role == "standby" })
+		})
+		admin.MustRun("manager", "remove", retired.Name)
+		cluster.Kill(retired)
+		saveOutput(retired.Name)
+		waitForFile(t, subscription.localDirectory+"/"+retired.Name)
+	}
+	require.Equal(t, "first", reader.MustRun("cat", "/run/first").Stdout, "a new process must find the new managers")
 }

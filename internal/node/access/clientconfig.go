@@ -54,23 +54,32 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 	if err != nil {
 		return nil, err
 	}
+	return membership.Credentials, errors.Join(
+		atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), SaveManagers(path, membership.Managers), membership.Relays.Save(config.CredentialsFile))
+}
+
+// SaveManagers replaces the manager list of a client configuration.
+func SaveManagers(path string, managers []client.Manager) error {
 	var stored client.Config // keeps a relative credentials path relative
 	if err := jsonfile.Read(path, &stored); err != nil {
-		return nil, err
+		return err
 	}
-	stored.Managers = membership.Managers
-	return membership.Credentials, errors.Join(atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), stored.Save(path), membership.Relays.Save(config.CredentialsFile))
+	stored.Managers = managers
+	return stored.Save(path)
+}
+
+// MayUpdate reports whether this process may rewrite config, which was read from path. Replacing another account's files would make them unreadable to it.
+func MayUpdate(config client.Config, path string) bool {
+	var file unix.Stat_t
+	return config.AutoUpdate && unix.Stat(path, &file) == nil && int(file.Uid) == os.Geteuid()
 }
 
 // IsUpdateDue reports whether config, which was read from path, should be renewed automatically. A short manager
 // list dates from a cluster that was still being set up, and losing those managers would disconnect the client.
 func IsUpdateDue(config client.Config, path string) bool {
 	const updateInterval, minManagerCount = 24 * time.Hour, 3
-	var file unix.Stat_t
-	if !config.AutoUpdate || unix.Stat(path, &file) != nil || int(file.Uid) != os.Geteuid() {
-		return false // replacing another account's files would make them unreadable to it
-	}
-	return len(config.Managers) < minManagerCount || clock.Wall().Sub(time.Unix(file.Mtim.Unix())) > updateInterval
+	file, err := os.Stat(path)
+	return err == nil && MayUpdate(config, path) && (len(config.Managers) < minManagerCount || clock.Wall().Sub(file.ModTime()) > updateInterval)
 }
 
 // Connection is a principal's connection to the managers, for the calls that package client does not offer.

@@ -17,3 +17,6 @@ func NewHandlerOptions(maxRequestBytes int) connect.HandlerOption {
 
 // LeaderHeader has, in a manager's response, the address of the manager that it takes for the leader.
 const LeaderHeader = "Depotfs-Leader"
+
+// MemberHeader occurs in a manager's response once for each member of its group, with the address, a space and the site.
+const MemberHeader = "Depotfs-Member"

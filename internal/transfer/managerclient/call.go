@@ -40,11 +40,13 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 	failures := c.client.startFailureLog(parent, serverTime)
 	defer failures.stop()
 
-	firstIndex, managerCount := int(c.client.preferred.Load()), len(c.client.endpoints)
+	firstIndex := int(c.client.preferred.Load())
 	for index, failureCount, moveCount := firstIndex, 0, 0; retryCtx.Err() == nil; {
+		managerCount := len(c.client.listEndpoints())
 		response, err := c.runAttempt(attemptCtx, retryCtx, index, failureCount+moveCount >= managerCount, moveCount)
 		if err == nil {
 			c.client.preferred.CompareAndSwap(int64(firstIndex), int64(index)) // keeps a choice made meanwhile
+			c.client.learnManagers(response.Header)
 			c.client.followLeader(index, response.Header.Get(transport.LeaderHeader))
 			return response, nil
 		}
@@ -73,7 +75,7 @@ func (moveError) Error() string { return "another manager is more responsive" }
 func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bool, moveCount int) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	current := c.client.endpoints[index]
+	current := c.client.listEndpoints()[index]
 	searchCtx, stopSearch := context.WithCancel(retryCtx)
 	defer stopSearch()
 	defer time.AfterFunc(probeInterval, func() {
@@ -104,7 +106,7 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 
 // computeRetryDelay is random, so that the clients of a group that has been unavailable do not return at once.
 func (c call) computeRetryDelay(roundIndex int) time.Duration {
-	sendTime := time.Duration(len(c.body)*len(c.client.endpoints)) * time.Second / retryBytesPerSecond
+	sendTime := time.Duration(len(c.body)*len(c.client.listEndpoints())) * time.Second / retryBytesPerSecond
 	delay := wait.ComputeBackoff(minRetryDelay, roundIndex, min(maxSmallRetryDelay+sendTime, maxRetryDelay))
 	return delay - rand.N(delay/2)
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/transport"
 )
 
@@ -21,6 +22,7 @@ const statusCanceled = 499
 // endpoint is one manager.
 type endpoint struct {
 	address   string
+	site      exnode.Site
 	transport http.RoundTripper
 
 	isAtClientSite bool

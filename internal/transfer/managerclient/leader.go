@@ -29,7 +29,7 @@ func (c *Client) GetHistory() History {
 	if leader := c.distantLeader.Load(); leader != nil {
 		history.Leader = leader.address
 	}
-	for _, endpoint := range c.endpoints {
+	for _, endpoint := range c.listEndpoints() {
 		if endpoint.isAvoided() {
 			if history.FailedAt == nil {
 				history.FailedAt = map[string]time.Time{}
@@ -43,7 +43,7 @@ func (c *Client) GetHistory() History {
 // RestoreHistory makes calls start at a manager at the client's site, or else at the leader, unless that manager
 // has just failed. It must precede the first call. It ignores addresses that are not among the client's managers.
 func (c *Client) RestoreHistory(history History) {
-	for _, endpoint := range c.endpoints {
+	for _, endpoint := range c.listEndpoints() {
 		if failedAt, hasFailed := history.FailedAt[endpoint.address]; hasFailed {
 			endpoint.failedAt.Store(&failedAt)
 		}
@@ -56,7 +56,7 @@ func (c *Client) RestoreHistory(history History) {
 		func(e *endpoint) bool { return e.address == history.Leader },
 		func(*endpoint) bool { return true },
 	} {
-		if index := slices.IndexFunc(c.endpoints, func(e *endpoint) bool { return isSuitable(e) && !e.isAvoided() }); index >= 0 {
+		if index := slices.IndexFunc(c.listEndpoints(), func(e *endpoint) bool { return isSuitable(e) && !e.isAvoided() }); index >= 0 {
 			c.preferred.Store(int64(index))
 			return
 		}
@@ -66,11 +66,11 @@ func (c *Client) RestoreHistory(history History) {
 // followLeader handles the reply of the manager at index. A distant follower adds a round trip to each
 // request, so later calls start at the leader, once a connection to it is open.
 func (c *Client) followLeader(index int, leaderAddress string) {
-	leaderIndex := slices.IndexFunc(c.endpoints, func(e *endpoint) bool { return e.address == leaderAddress })
-	if leaderIndex < 0 || c.endpoints[index].isNear() {
+	leaderIndex := slices.IndexFunc(c.listEndpoints(), func(e *endpoint) bool { return e.address == leaderAddress })
+	if leaderIndex < 0 || c.listEndpoints()[index].isNear() {
 		return
 	}
-	leader := c.endpoints[leaderIndex]
+	leader := c.listEndpoints()[leaderIndex]
 	c.distantLeader.Store(leader)
 	if leaderIndex == index || leader.isAvoided() || c.isSelectedByLatency.Load() || !c.isMoving.CompareAndSwap(false, true) {
 		return
@@ -104,7 +104,7 @@ func (c *Client) timeDials(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		startedAt := time.Now()
 		conn, err := dial(ctx, network, address)
-		for _, endpoint := range c.endpoints {
+		for _, endpoint := range c.listEndpoints() {
 			if err == nil && endpoint.address == address {
 				endpoint.dialDuration.Store(int64(time.Since(startedAt)))
 			}

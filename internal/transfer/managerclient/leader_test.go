@@ -20,7 +20,7 @@ func newGroupClient(t *testing.T, dialDuration time.Duration, leader *fakeManage
 	follower := newDistantManager(followerLatency)
 	follower.leaderAddress, leader.leaderAddress = "manager-1.invalid", "manager-1.invalid"
 	client := newTestClient(t, follower, leader)
-	for index, endpoint := range client.endpoints {
+	for index, endpoint := range client.listEndpoints() {
 		endpoint.address = fmt.Sprintf("manager-%d.invalid", index)
 		endpoint.dialDuration.Store(int64(dialDuration))
 	}
@@ -52,7 +52,7 @@ func TestOnlyTheClientOfADistantFollowerMovesToTheLeader(t *testing.T) {
 		requireLatencies(t, next, leaderLatency)
 
 		atFollowersSite := newGroupClient(t, 80*time.Millisecond, newDistantManager(leaderLatency))
-		atFollowersSite.endpoints[0].isAtClientSite = true
+		atFollowersSite.listEndpoints()[0].isAtClientSite = true
 		atFollowersSite.RestoreHistory(distant.GetHistory())
 		requireLatencies(t, atFollowersSite, followerLatency, followerLatency)
 	})

@@ -31,6 +31,10 @@ import (
 // ReadyPath answers 200 on a manager that can serve a linearizable read.
 const ReadyPath = "/readyz"
 
+// A long poll sends nothing by itself. A ping after pingInterval lets the kernel find a dead manager within its timeout
+// for unacknowledged data. pingTimeout applies where it cannot, as behind a relay, and leaves a busy manager time to answer.
+const pingInterval, pingTimeout = 4 * time.Second, 20 * time.Second
+
 // Manager says where to reach one manager.
 type Manager struct {
 	Address string      `json:"address"`
@@ -39,11 +43,17 @@ type Manager struct {
 
 // Client is a [connect.HTTPClient] for a group of managers. It is safe for concurrent use.
 type Client struct {
-	transport  *http.Transport
+	transport interface {
+		http.RoundTripper
+		CloseIdleConnections()
+	}
 	timeout    time.Duration
 	stopProbes context.CancelFunc
-	endpoints  []*endpoint
-	preferred  atomic.Int64 // index of the endpoint at which calls start
+	lifetime   context.Context // of probes
+	site       exnode.Site
+	endpoints  atomic.Pointer[[]*endpoint] // only ever appended to, so an index stays valid
+	membership *membership                 // nil without FollowMembership
+	preferred  atomic.Int64                // index of the endpoint at which calls start
 
 	reportedAt atomic.Pointer[time.Time] // of the last wait
 
@@ -59,13 +69,30 @@ func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout 
 	lifetime, stopProbes := context.WithCancel(context.Background())
 	managers = slices.Clone(managers)
 	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
-	client := &Client{transport: httpTransport, timeout: timeout, stopProbes: stopProbes}
+	client := &Client{transport: httpTransport, timeout: timeout, stopProbes: stopProbes, lifetime: lifetime, site: site}
 	httpTransport.DialContext = client.timeDials(httpTransport.DialContext)
-	for _, manager := range managers {
-		client.endpoints = append(client.endpoints, &endpoint{address: manager.Address, isAtClientSite: site != "" && manager.Site == site, transport: httpTransport, lifetime: lifetime})
-	}
+	httpTransport.HTTP2.SendPingTimeout, httpTransport.HTTP2.PingTimeout = pingInterval, pingTimeout
+	client.endpoints.Store(new([]*endpoint))
+	client.addEndpoints(managers)
 	client.RestoreHistory(History{})
 	return client
+}
+
+func (c *Client) listEndpoints() []*endpoint { return *c.endpoints.Load() }
+
+// addEndpoints skips the managers whose address is known, and reports whether it added any. Calls must not overlap.
+func (c *Client) addEndpoints(managers []Manager) bool {
+	known := c.listEndpoints()
+	extended := slices.Clip(known)
+	for _, manager := range managers {
+		if !slices.ContainsFunc(known, func(e *endpoint) bool { return e.address == manager.Address }) {
+			extended = append(extended, &endpoint{
+				address: manager.Address, site: manager.Site, isAtClientSite: c.site != "" && manager.Site == c.site, transport: c.transport, lifetime: c.lifetime,
+			})
+		}
+	}
+	c.endpoints.Store(&extended)
+	return len(extended) > len(known)
 }
 
 // NewService returns a generated service client that calls through client:
@@ -92,11 +119,12 @@ func WithServerTime(ctx context.Context, duration time.Duration) context.Context
 
 // Do implements [connect.HTTPClient].
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
-	if len(c.endpoints) == 0 {
+	if len(c.listEndpoints()) == 0 {
 		return nil, errors.New("no manager address is configured")
 	}
 	if isStream(request) {
-		return c.endpoints[c.preferred.Load()].openStream(request)
+		index := c.preferred.Load() // before the list, which may grow
+		return c.listEndpoints()[index].openStream(request)
 	}
 	source := cmp.Or[io.ReadCloser](request.Body, http.NoBody)
 	defer source.Close()
@@ -109,10 +137,9 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 }
 
 // ListAddresses returns the addresses of the managers that the client calls.
-func (c *Client) ListAddresses() []string {
-	addresses := make([]string, len(c.endpoints))
-	for index, endpoint := range c.endpoints {
-		addresses[index] = endpoint.address
+func (c *Client) ListAddresses() (addresses []string) {
+	for _, endpoint := range c.listEndpoints() {
+		addresses = append(addresses, endpoint.address)
 	}
 	return addresses
 }

@@ -43,10 +43,11 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func newTestClient(t *testing.T, managers ...*fakeManager) *Client {
-	client := &Client{timeout: time.Minute}
+	client, endpoints := &Client{timeout: time.Minute, lifetime: t.Context()}, []*endpoint{}
 	for _, manager := range managers {
-		client.endpoints = append(client.endpoints, &endpoint{address: "manager.invalid", transport: manager, lifetime: t.Context()})
+		endpoints = append(endpoints, &endpoint{address: "manager.invalid", transport: manager, lifetime: t.Context()})
 	}
+	client.endpoints.Store(&endpoints)
 	return client
 }
 

@@ -110,38 +110,39 @@ func (e *endpoint) hasAnsweredWithin(duration time.Duration) bool {
 // It finds none if ctx ends or the first turns out ready or answers another call.
 // Load that slows all managers therefore moves no call.
 func (c *Client) findSuccessor(ctx context.Context, index, moveCount int) (successor int, isFound bool) {
-	if c.endpoints[index].hasAnsweredWithin(probeInterval / 2) {
+	if c.listEndpoints()[index].hasAnsweredWithin(probeInterval / 2) {
 		return 0, false
 	}
-	own := c.endpoints[index].startProbe()
+	own := c.listEndpoints()[index].startProbe()
 	if own.waitForResult(ctx, probeTimeout/2) == ready {
 		return 0, false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	successors := make(chan int, len(c.endpoints))
-	for offset := range len(c.endpoints) - 1 {
+	managerCount := len(c.listEndpoints())
+	successors := make(chan int, managerCount)
+	for offset := range managerCount - 1 {
 		go func() {
-			other := (index + 1 + offset) % len(c.endpoints)
+			other := (index + 1 + offset) % managerCount
 			// Each first probe costs a handshake, so they start one after another.
-			if wait.Sleep(ctx, time.Duration(offset)*probeInterval/2) == nil && c.endpoints[other].waitUntilBetter(ctx, own, moveCount) {
+			if wait.Sleep(ctx, time.Duration(offset)*probeInterval/2) == nil && c.listEndpoints()[other].waitUntilBetter(ctx, own, moveCount) {
 				successors <- other
 			}
 		}()
 	}
 	go func() {
 		if own.waitForResult(ctx, time.Since(own.silentSince)+maxProbeTime) != ready {
-			_ = wait.Sleep(ctx, time.Duration(len(c.endpoints))*probeInterval) // lets every other manager answer
+			_ = wait.Sleep(ctx, time.Duration(managerCount)*probeInterval) // lets every other manager answer
 		}
 		cancel()
 	}()
 	select {
 	case successor = <-successors:
-		if c.endpoints[index].hasAnsweredWithin(probeTimeout) {
+		if c.listEndpoints()[index].hasAnsweredWithin(probeTimeout) {
 			return 0, false
 		}
 		if !own.isDone() {
-			c.endpoints[index].recordFailure()
+			c.listEndpoints()[index].recordFailure()
 		}
 		return successor, true
 	case <-ctx.Done():

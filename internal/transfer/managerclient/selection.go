@@ -17,17 +17,18 @@ const (
 // SelectFastest times a linearizable read at each manager, and makes calls start at the fastest
 // if that saves minLatencyGain. A follower needs a round trip to the leader for each read.
 func (c *Client) SelectFastest(ctx context.Context) {
-	if len(c.endpoints) < 2 {
+	preferred, endpoints := c.preferred.Load(), c.listEndpoints()
+	if len(endpoints) < 2 {
 		return
 	}
 	c.isSelectedByLatency.Store(true)
-	latencies := make([]time.Duration, len(c.endpoints))
+	latencies := make([]time.Duration, len(endpoints))
 	var probes sync.WaitGroup
-	for index, endpoint := range c.endpoints {
+	for index, endpoint := range endpoints {
 		probes.Go(func() { latencies[index] = endpoint.measureReadLatency(ctx) })
 	}
 	probes.Wait()
-	if lowest := slices.Min(latencies); latencies[c.preferred.Load()]-lowest >= minLatencyGain {
+	if lowest := slices.Min(latencies); latencies[preferred]-lowest >= minLatencyGain {
 		c.preferred.Store(int64(slices.Index(latencies, lowest)))
 	}
 }
