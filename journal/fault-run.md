@@ -182,4 +182,5 @@ beyond the cluster's sites never succeeds, and counts its refusal as due. The wo
 
 With the earlier draw of faults, 19b02c2 passed these seeds at 4 minutes each: 1013 to 1015, 1043 to 1048, 1051 to 1058, and each of those plus 100.
 
-On 53ab93e, seeds 2000 to 2033 ran one round each, and all but 2019 passed. That one failed "extents are back at k within W", and its cause is unknown. It had passed on 8c74032.
+On 53ab93e, seeds 2000 to 2033 ran one round each, and all but 2019 passed. That one failed "extents are back at k within W", and had passed on 8c74032. Its repair kept waiting for purges of the trash, whose space
+other work took; b9fd0bb [fixed that](reconciler.md#a-repair-that-waited-for-the-trash).
