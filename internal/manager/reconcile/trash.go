@@ -36,12 +36,15 @@ type trashPurger struct {
 // purgeForSpace purges trash if space is short. It reports whether other ways to make room should wait for the result.
 func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shortages []shortage) (isPending bool, err error) {
 	now := time.Now()
+	if len(p.freed) > 0 && now.Before(p.collectedAt) {
+		if isCollecting, err := current.isCollecting(); err != nil {
+			return false, err
+		} else if isCollecting {
+			p.reportedAt = now.Add(p.getFreeReportDelay())
+		}
+	}
 	if now.After(p.reportedAt) {
 		p.freed = siteBytes{}
-	} else if isCollecting, err := hasUncollectedFiles(current.view); err != nil {
-		return false, err
-	} else if isCollecting && now.Before(p.collectedAt) {
-		p.reportedAt = now.Add(p.getFreeReportDelay())
 	}
 	hasTrash, err := current.view.HasTrash()
 	if err != nil || !hasTrash && len(p.freed) == 0 || current.hasUnreportedDepot() {
@@ -66,7 +69,8 @@ func (p *trashPurger) purgeItems(ctx context.Context, view *catalog.View, needs 
 		return err
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
-	p.freed, p.reportedAt, p.collectedAt = freed, time.Now().Add(p.getFreeReportDelay()), time.Now().Add(view.Settings().RepairWindow/graceDivisor)
+	p.freed, p.reportedAt = freed, time.Now().Add(p.getFreeReportDelay())
+	p.collectedAt = time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/graceDivisor))
 	return nil
 }
 
@@ -173,8 +177,14 @@ func (s *snapshot) hasUnreportedDepot() bool {
 	})
 }
 
-func hasUncollectedFiles(view *catalog.View) (bool, error) {
-	hasEntries, entriesErr := view.HasPurgedEntries()
-	_, hasGarbage, err := catalog.Collect(view.ScanGarbage(), 0)
-	return hasEntries || hasGarbage, cmp.Or(entriesErr, err)
+// isCollecting reports whether the collector has files to delist, or allocations to free on a depot that is online.
+func (s *snapshot) isCollecting() (bool, error) {
+	hasEntries, entriesErr := s.view.HasPurgedEntries()
+	_, hasGarbage, garbageErr := catalog.Collect(s.view.ScanGarbage(), 0)
+	depots, err := s.view.ListDepotsWithFrees()
+	hasFrees := slices.ContainsFunc(depots, func(number catalog.DepotNumber) bool {
+		depot, _ := s.view.Depots().Get(number)
+		return s.resolver.Directory.Get(depot.ID).Online
+	})
+	return hasEntries || hasGarbage || hasFrees, cmp.Or(entriesErr, garbageErr, err)
 }

@@ -58,6 +58,38 @@ func TestShortageThatOutgrowsAPurgeDoesNotWaitForIt(t *testing.T) {
 	require.False(t, isPending(1<<20))
 }
 
+func TestSlowFreesCauseNoSecondPurge(t *testing.T) {
+	f := newFixture(t, 3)
+	f.SetRepairWindow(4 * time.Hour)
+	for _, path := range []string{"/older", "/newer"} {
+		f.SaveFile(path, 1, 1, 2, 3)
+		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
+	}
+	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
+	requireOneItemAfterPass := func() {
+		current := d.newSnapshot(f.Catalog.GetView())
+		defer current.Close()
+		_, err := purger.purgeForSpace(t.Context(), current, []shortage{{sites: current.space.sites, missingBytes: 1}})
+		require.NoError(t, err)
+		items, _, err := catalog.Collect(f.Catalog.GetView().ScanTrash("/", ""), 2)
+		require.NoError(t, err)
+		require.Len(t, items, 1)
+		purger.reportedAt = time.Time{} // the usual delay has passed
+	}
+
+	requireOneItemAfterPass()
+	requireOneItemAfterPass()
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
+	command := &pb.CollectGarbageCommand{}
+	for content, err := range f.Catalog.GetView().ScanGarbage() {
+		require.NoError(t, err)
+		command.Contents = append(command.Contents, uint64(content))
+	}
+	require.Len(t, command.Contents, 1)
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
+	requireOneItemAfterPass()
+}
+
 // purgeAndListTrash runs one pass, and returns the paths of the items that are left.
 func (f *fixture) purgeAndListTrash(t *testing.T, shortages ...shortage) (paths []string) {
 	current, purger := newDispatcher(f.reconciler).newSnapshot(f.Catalog.GetView()), trashPurger{Reconciler: f.reconciler}
