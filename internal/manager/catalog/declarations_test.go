@@ -162,6 +162,18 @@ func TestReceiptMakesAnOnlyCopyThatCommitsAndRenamesPreserve(t *testing.T) {
 	checkInvariants(t, s.GetView())
 }
 
+// Another host's rename has taken the directory away, so the commit creates it again, private until its mode arrives.
+func TestMergeOfAnImplicitParentKeepsTheModesOfItsFiles(t *testing.T) {
+	s := startSession(t).startDeclaredTree("/run", "watch", "").declare("/run", opened).declare("/run/plt1", opened)
+	late := catalogtest.NewFile("/run/plt1.temp/late", 1)
+	late.Commit.Attributes.Mode = 0o644
+	s.mustSaveFile(late)
+	require.Zero(t, s.saveFile(&pb.FileUpdate{Path: []byte("/run/plt1"), RenamedFrom: []byte("/run/plt1.temp"), MergesDirectory: true}).GetErrorMessage())
+	merged, err := s.GetView().RequireEntry("/run/plt1/late")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o644, merged.Attributes.GetMode())
+}
+
 // The model is a set of reasons, each with its directory and its upload. A directory is unfinished if one is at or below it.
 func TestMarksAgreeWithAModelOfTheirReasons(t *testing.T) {
 	type reason struct {

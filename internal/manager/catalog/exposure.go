@@ -112,7 +112,8 @@ func (t *transaction) restrictEntry(entry, parent Entry, former []protection) (E
 
 // restrictMovedEntry is restrictEntry for an entry that is moved or restored into parent.
 func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
-	former := listProtections(entry.above)
+	// An upload's rename does not count a directory that is private only until its open mode arrives.
+	former := slices.DeleteFunc(listProtections(entry.above), func(p protection) bool { return t.saving.result != nil && p.modePendingFrom == anyUpload })
 	if len(former) == 0 || t.predatesFormat(3) {
 		return entry, nil
 	}
