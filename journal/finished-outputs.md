@@ -35,10 +35,19 @@ Declared names cannot cover what a simulation writes after its watch is killed. 
 | Declare `./NAME` beside each file | Chosen. Only a walk that finds NAME confirms it, so it needs no state in the client. It doubles the rows of an open output |
 
 The price: a job that is killed on a scratch disk of its own leaves its open directory outputs unfinished, even if all was saved, until a later job rewrites them
-or their owner decides. A watch that is told of a crash walks the tree first, so it leaves no such doubt.
+or their owner decides.
+
+**Wrong guess:** that a watch that is told of a crash leaves no such doubt, because it walks the tree first. All that the simulation wrote is then saved, but that
+is half a checkpoint, and the next completion made it whole. The last pass of a failed run now declares `./NAME` as any other step of a watch does.
+
+`./b.tmp` could never be confirmed once the next job had renamed the file. The catalog has no identity for an unsaved file, and sending all missing names to
+the client is unbounded. So `./NAME` uses the final name, and a watch declares no temporary name as missing: its directory is open anyway. Only a bare suffix counts
+as temporary, since `temp_0001` and `data.part3` are real outputs. Other renames of saved files are found by identity, as those of directories are.
 
 A vanished file used to be withdrawn at once, so an output that was deleted mid-upload read as whole. Withdrawing only when the output closes would leave every
 temporary file missing after a kill. So the decision comes a second later: the names stay if the output is gone, empty or was finished, and the catalog has only a part.
+A deletion that took longer than that second still read as whole, because its first files passed for temporary ones. The watch now remembers, until an output
+closes, that it has lost an unsaved file, and closes none within `--min-age` of a deletion in it. A run that succeeds in the middle of the deletion is still not caught.
 
 ## Is this output finished?
 
@@ -65,6 +74,8 @@ a rename that no watch saw, the lost word must be one like `tmp`. **Wrong guess:
 
 Two hosts that each renamed their part of `plt1.temp` displaced each other's files. Refusing the rename while another upload is active broke job chains, since a killed
 job counts as active for 10 s. Now a directory is replaced only if all its files are known to be from this source, and is otherwise merged, as by any `put`.
+That left the files of an earlier job's `chk5` in the next job's. Merging only into an unfinished directory would lose the part of a fast host, which is finished
+before a slow one begins. So a directory is also merged if it has changed since the `put` began. A host that starts after another has finished counts as a later job.
 
 A first version declared each new file of any output that it had compared. A job that fetched its checkpoint into the watched directory would
 thereby have reopened it. Now only an output that has a mark gets such early declarations.
@@ -114,3 +125,7 @@ last commit (two round trips), the open that skips the lookup (two more), and th
 It now also draws lost scratch space, deleted outputs, deleted backups, filters, a second host and runs without removal, and goes on after a wrong answer.
 On fc3fe49, all six seeds with one host found parts that read as whole, and two found the reused inode. On 19b02c2, both seeds with one host and no removal found
 such parts, and one found a crashed run that reads as finished.
+
+With crashes onto a new scratch disk, unrelated puts of a directory, slow deletions, rewritten outputs and renames of files after a kill, 3 of 36 seeds found one
+more fault at a load of 80: a commit that follows another host's rename creates its directory again as private, and the merge then closed the file for good.
+72 seeds passed after that fix.

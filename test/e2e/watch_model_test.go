@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,9 @@ import (
 )
 
 var runSeedCount = flag.Uint64("run-seeds", 3, "number of seeds of the model of a watched run")
+
+// rewrittenOutput is in a series of its own, and any job may write it again.
+const rewrittenOutput = "plt-slice1"
 
 // runModel is a simulation whose outputs a watch saves and removes, while its job fails and other users interfere.
 // It knows what the simulation has written, and nothing of how depotfs decides.
@@ -32,6 +36,8 @@ type runModel struct {
 	written map[string]string // the content by relative path
 	// deleted has the files of each output whose source is gone. Such an output may be absent or unfinished.
 	deleted map[string]map[string]string
+	// abandoned has those of them that their job never completed. They must be absent or unfinished.
+	abandoned map[string]bool
 	// temporarySuffix ends the name of an output until it is complete.
 	temporarySuffix string
 	outputCount     int // all but the last are complete
@@ -44,7 +50,7 @@ func testRunsAgainstModel(t *testing.T, admin harness.User) {
 			t.Parallel()
 			m := &runModel{
 				watchedRun: newWatchedRun(t, owner.ForTest(t), fmt.Sprint("/model-", seed)), colleague: colleague.ForTest(t), random: rand.New(rand.NewPCG(seed, 0)),
-				written: map[string]string{}, deleted: map[string]map[string]string{}, temporarySuffix: []string{"", ".temp", ".temp"}[seed%3],
+				written: map[string]string{}, deleted: map[string]map[string]string{}, abandoned: map[string]bool{}, temporarySuffix: []string{"", ".temp", ".temp"}[seed%3],
 				flags: [][]string{{"--remove-source"}, nil, {"--remove-source", "--exclude", "*.lock"}}[seed/3%3],
 			}
 			if m.hosts = []watchedRun{m.watchedRun}; seed%3 == 2 {
@@ -59,6 +65,7 @@ func testRunsAgainstModel(t *testing.T, admin harness.User) {
 				m.addOutputFile, m.addOutputFile, m.startNextOutput, m.startNextOutput, m.appendToLog, m.rewriteRestartFile, m.compute, m.compute,
 				m.startJob, m.startJob, m.killJob, m.crashSimulation, m.putUnrelatedFiles, m.damageRemoteCopy,
 				m.waitForScans, m.deleteCurrentOutput, m.loseScratch, m.replaceBackup,
+				m.renameFileAfterKill, m.rewriteOutputInNextJob, m.closeRunByUnrelatedPut, m.removeAbandonedOutput,
 			}
 			for range 30 {
 				operations[m.random.IntN(len(operations))]()
@@ -140,21 +147,98 @@ func (m *runModel) deleteCurrentOutput() {
 	m.waitForScans()
 	m.written[m.getCurrentOutput()+"/unsaved"] = ""
 	m.writeUnsavedFile(m.getCurrentOutput() + "/unsaved")
+	if m.random.IntN(2) == 0 { // the deletion is slow
+		require.NoError(m.t, os.Remove(m.source+"/"+m.getCurrentOutput()+"/unsaved"))
+		time.Sleep(1800 * time.Millisecond)
+	}
 	m.deleteOutput(m.getCurrentOutput())
 	m.addOutput()
 }
 
-// loseScratch lets the simulation outlive its watches for a moment. The next job gets only the logs back.
+// stopJob ends a job whose watches have seen the current output.
+func (m *runModel) stopJob() {
+	if m.waitForScans(); m.random.IntN(2) == 0 {
+		m.killJob()
+	} else {
+		m.crashSimulation()
+	}
+}
+
+// loseScratch may let the simulation outlive its watches for a moment. The next job gets only the logs back, perhaps at another path.
 func (m *runModel) loseScratch() {
-	m.waitForScans()
-	m.killJob()
-	m.addOutputFile()
+	if m.stopJob(); m.random.IntN(2) == 0 {
+		m.addOutputFile()
+	}
+	m.abandoned[m.getCurrentOutput()] = true
 	for name := range m.written {
 		if output, _, isInOutput := strings.Cut(name, "/"); isInOutput {
 			m.deleteOutput(output)
 		}
 	}
+	if m.random.IntN(2) == 0 {
+		m.t.Log("move to a new scratch directory")
+		for index := range m.hosts {
+			moved := m.t.TempDir() + "/" + filepath.Base(m.hosts[index].source)
+			require.NoError(m.t, os.Rename(m.hosts[index].source, moved))
+			m.hosts[index].source = moved
+		}
+		m.watchedRun = m.hosts[0]
+	}
 	m.addOutput()
+}
+
+// closeRunByUnrelatedPut states that no more is to come, which must not finish the current output.
+func (m *runModel) closeRunByUnrelatedPut() {
+	m.stopJob()
+	notes := newWatchedRun(m.t, m.user, m.remotePath)
+	notes.writeFile("note-c", "")
+	require.NoError(m.t, os.Chmod(notes.source, 0o777))
+	m.t.Log("unrelated put:", m.user.MustRun("put", notes.source, m.remotePath).Stderr)
+}
+
+// removeAbandonedOutput is what the owner does about an output that keeps the run unfinished. A job may be running.
+func (m *runModel) removeAbandonedOutput() {
+	for _, output := range slices.Sorted(maps.Keys(m.abandoned)) {
+		m.checkOutput(output, nil)
+		m.waitForScans()
+		m.t.Log("remove", output, "exits", m.user.Run("rm", "-r", m.remotePath+"/"+output).ExitCode)
+		delete(m.abandoned, output)
+		m.waitForScans()
+	}
+}
+
+// renameFileAfterKill gives a saved or an unsaved file its final name while no watch is running.
+func (m *runModel) renameFileAfterKill() {
+	m.startJob()
+	name := []string{"", m.getCurrentOutput() + "/"}[m.random.IntN(2)] + "dump-" + string(rune('a'+m.random.IntN(3)))
+	if m.random.IntN(2) == 0 {
+		m.setContent(m.watchedRun, name+".tmp")
+		m.waitUntilSaved(name+".tmp", []byte(m.written[name+".tmp"]))
+	} else {
+		closeFile := m.writeUnsavedFile(name + ".tmp")
+		defer closeFile()
+	}
+	m.killJob()
+	m.t.Log("rename", name+".tmp")
+	m.renameEntry(name+".tmp", name)
+	m.written[name] = m.written[name+".tmp"]
+	delete(m.written, name+".tmp")
+}
+
+// rewriteOutputInNextJob replaces a finished output, whose source is gone, by one with other files.
+func (m *runModel) rewriteOutputInNextJob() {
+	m.killJob()
+	m.deleteOutput(rewrittenOutput)
+	delete(m.deleted, rewrittenOutput)
+	m.waitForScans()
+	name := fmt.Sprint("/data", m.random.Uint32())
+	m.writeFile(rewrittenOutput+".temp"+name, name)
+	m.waitUntilSaved(rewrittenOutput+".temp"+name, []byte(name))
+	m.renameEntry(rewrittenOutput+".temp", rewrittenOutput)
+	m.written[rewrittenOutput+name] = name
+	m.waitUntilSaved(rewrittenOutput+name, []byte(name))
+	harness.WaitUntil(m.t, rewrittenOutput+" is finished", func() bool { return m.runGet(rewrittenOutput).ExitCode == 0 })
+	m.checkOutput(rewrittenOutput, m.selectWritten(rewrittenOutput))
 }
 
 // replaceBackup deletes a backup of the next output just before that appears, and perhaps gets its inode.
@@ -259,6 +343,7 @@ func (m *runModel) checkNoPartReadsAsWhole() {
 // checkOutput requires a successful download to have all files.
 func (m *runModel) checkOutput(output string, expected map[string]string) {
 	if destination := m.t.TempDir(); m.colleague.Run("get", m.remotePath+"/"+output, destination).ExitCode == 0 {
+		assert.False(m.t, m.abandoned[output], "%s reads as whole, but was never completed", output)
 		assert.Equal(m.t, expected, readFiles(m.t, destination), "%s reads as whole", output)
 	}
 }
@@ -276,6 +361,6 @@ func (m *runModel) finishRun() {
 		m.user.Run("rm", "-r", m.remotePath+"/"+output)
 	}
 	destination := m.t.TempDir()
-	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*")
+	m.colleague.MustRun("get", m.remotePath, destination, "--exclude", "note-*", "--exclude", rewrittenOutput+".~*")
 	require.Equal(m.t, m.written, readFiles(m.t, destination), "the finished run")
 }

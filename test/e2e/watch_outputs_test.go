@@ -264,11 +264,13 @@ func (r watchedRun) waitForScan() {
 }
 
 // writeUnsavedFile returns once the watch has seen a file that it cannot save, because the file stays open for writing.
-func (r watchedRun) writeUnsavedFile(name string) {
+func (r watchedRun) writeUnsavedFile(name string) (closeFile func()) {
 	writer, err := os.Create(r.source + "/" + name)
 	require.NoError(r.t, err)
-	r.t.Cleanup(func() { writer.Close() })
+	closeFile = func() { writer.Close() }
+	r.t.Cleanup(closeFile)
 	r.waitForScan()
+	return closeFile
 }
 
 func testDeletedOutputStaysUnfinished(t *testing.T, user harness.User) {

@@ -86,8 +86,16 @@ func TestWatch(t *testing.T) {
 		"hard link is no rename":                            testHardLinkIsNoRename,
 		"partial put into a directory":                      testPartialPutIntoDirectory,
 		"merged directories stay private":                   testMergedDirectoriesGetTheStrictestMode,
-		"model":                                             testRunsAgainstModel,
-		"job chain of the guide":                            testJobChainOfTheGuide,
+		"crashed output needs its source":                   testCrashedOutputNeedsItsSource,
+		"crashed output is deleted":                         testDeletionOfCrashedOutputLeavesItUnfinished,
+		"slowly deleted output stays unfinished":            testSlowlyDeletedOutputStaysUnfinished,
+		"rename replaces the output of an earlier job":      testRenameReplacesOutputOfEarlierJob,
+		"slow host adds to a finished output":               testSlowHostAddsToFinishedOutput,
+		"files are renamed after a kill":                    testFilesAreRenamedAfterKill,
+		"removal of an abandoned output finishes the run":   testRemovalOfAbandonedOutputFinishesRun,
+		"watch outlasts the removal of an output":           testWatchOutlastsRemovalOfAbandonedOutput,
+		"model":                  testRunsAgainstModel,
+		"job chain of the guide": testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,9 @@
 package upload
 
 import (
+	"cmp"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,8 +15,19 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
-// siblingsPrefix, before the name of a file, stands for all that the source has beside that file; see [pb.Declaration].
-const siblingsPrefix = "./"
+// temporarySuffixPattern matches the names that a writer gives a file until it is complete, and captures the final name.
+var temporarySuffixPattern = regexp.MustCompile(`(?is)^\.?([^.].*)[._-]` + localsource.TemporaryWord + `$`)
+
+// getFinalName returns name unless that is temporary. It drops a leading dot, since ".a.tmp" may become "a" or ".a".
+func getFinalName(name string) string {
+	if match := temporarySuffixPattern.FindStringSubmatch(name); match != nil {
+		return match[1]
+	}
+	return cmp.Or(strings.TrimLeft(name, "."), name)
+}
+
+// getSiblingsName returns the name that stands for all that the source has beside a file; see [pb.Declaration]. The file's rename into place keeps it.
+func getSiblingsName(fileName string) string { return "./" + getFinalName(fileName) }
 
 // declarations collects what an upload tells the catalog about directories before it saves
 // into them; see [pb.Declaration]. All its paths are relative to the upload's root.
@@ -92,30 +105,33 @@ func (d *declarations) addDirectory(relativePath string, source *sourceFile, isW
 func (d *declarations) confirmSiblings(relativePath string) {
 	if parentPath := localsource.GetParent(relativePath); d.marked[parentPath] {
 		parent := d.getDirectory(parentPath)
-		parent.ConfirmedNames = append(parent.ConfirmedNames, siblingsPrefix+path.Base(relativePath))
+		parent.ConfirmedNames = append(parent.ConfirmedNames, getSiblingsName(path.Base(relativePath)))
 	}
 }
 
-// declareSiblings keeps each output unfinished until an upload walks a source that has its files. The end of
-// the run is not enough: the source may have got more files after a kill, and then have been lost.
-func (d *declarations) declareSiblings() {
-	for _, directory := range d.ordered {
-		if outputs.FindDirectoryOutput(directory.relativePath) == "" {
-			continue
-		}
-		for _, name := range slices.Concat(directory.Names, directory.ConfirmedNames) {
-			if !strings.HasSuffix(name, "/") {
-				directory.Names = append(directory.Names, siblingsPrefix+name)
+// expectMore makes a declaration hold for a run that goes on after its watch has ended. A temporary name is not declared, because it
+// may never be saved. An output stays unfinished until an upload walks a source that has its files. The end of the
+// run is not enough: the output may be half written, and its source lost.
+func (d *declaredDirectory) expectMore(byAge bool) {
+	if !byAge && outputs.FindDirectoryOutput(d.relativePath) != "" {
+		for _, name := range slices.Concat(d.Names, d.ConfirmedNames) {
+			if !strings.Contains(name, "/") {
+				d.Names = append(d.Names, getSiblingsName(name))
 			}
 		}
 	}
+	d.Names = slices.DeleteFunc(d.Names, func(name string) bool {
+		return !strings.Contains(name, "/") && temporarySuffixPattern.MatchString(name)
+	})
 }
 
-// withdrawFile takes back the declarations of a file, if there were any.
-func (d *declarations) withdrawFile(relativePath string) {
+// withdrawFile takes back the declarations of a file, if there were any. keepsSiblings leaves the one that it shares with its final name.
+func (d *declarations) withdrawFile(relativePath string, keepsSiblings bool) {
 	if relativePath != "" {
 		parent, name := d.getDirectory(localsource.GetParent(relativePath)), path.Base(relativePath)
-		parent.WithdrawnNames = append(parent.WithdrawnNames, name, siblingsPrefix+name)
+		if parent.WithdrawnNames = append(parent.WithdrawnNames, name); !keepsSiblings {
+			parent.WithdrawnNames = append(parent.WithdrawnNames, getSiblingsName(name))
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ const maxPassCount = 3
 type pass struct {
 	*pipeline
 	mayRepeat    bool
+	hasRunFailed bool // at the start of the pass
 	declarations *declarations
 	tasks        []task // the files and symbolic links that need a commit
 	unchanged    Progress
@@ -38,24 +39,27 @@ type pass struct {
 
 // saveTree saves all that the tree has now, makes the result count exactly that, and removes the sources that may go.
 func (p *pipeline) saveTree() error {
-	for passCount := 1; ; passCount++ {
-		if p.wasUnfinished || passCount > 1 {
+	passCount := 0
+	for needsRepeat := true; needsRepeat; {
+		if passCount++; p.wasUnfinished || passCount > 1 {
 			if err := p.repeatEarlierRenames(); err != nil {
 				return err
 			}
 		}
 		p.resetResults(p.removals.getTotals())
-		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, declarations: newDeclarations(p.marked)}
-		if needsRepeat, err := current.runStages(); err != nil {
+		current := &pass{pipeline: p, mayRepeat: passCount < maxPassCount, hasRunFailed: p.checkRunStatus() != nil, declarations: newDeclarations(p.marked)}
+		var err error
+		if needsRepeat, err = current.runStages(); err != nil {
 			return err
-		} else if !needsRepeat {
-			break
+		} else if err := p.checkRunStatus(); err != nil {
+			p.recordError(err)
+			needsRepeat = needsRepeat || !current.hasRunFailed
 		}
 	}
-	if err := p.checkRunStatus(); err != nil {
-		p.recordError(err)
+	if p.watch == nil && passCount == 1 {
+		return nil // this pass has counted each file before its removal
 	}
-	return nil
+	return p.checkRemovedFiles()
 }
 
 func (p *pass) runStages() (needsRepeat bool, err error) {
@@ -94,6 +98,9 @@ func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	if !t.IsDir() {
 		if d.addFile(t.RelativePath, t.saved != nil); isWalked {
 			d.confirmSiblings(t.RelativePath)
+			if oldPath, isRenamed := p.formerPaths[t.RelativePath]; isRenamed {
+				d.confirmSiblings(oldPath)
+			}
 		}
 		return
 	}
@@ -157,7 +164,7 @@ func (p *pass) planTree() error {
 		}
 	}
 	if p.watch != nil {
-		p.watch.setLastExpectations(p.declarations)
+		p.watch.setLastExpectations(p.declarations, p.hasRunFailed)
 	}
 	if p.options.Partial {
 		p.declarations.addWork("").Expectation = pb.Expectation_EXPECTATION_OPEN

@@ -56,7 +56,7 @@ func TestDeclarationsNameOnlyWhatIsMissingAndConfirmOnlyBelowMarks(t *testing.T)
 	d.addDirectory("empty", &sourceFile{}, true)
 	d.addDirectory("marked", &sourceFile{comparison: comparison{saved: &savedEntry{}, isMarked: true}}, true)
 	d.addFile("marked/saved", true)
-	d.withdrawFile("marked/gone")
+	d.withdrawFile("marked/gone", false)
 	var lines []string
 	for _, directory := range d.ordered {
 		lines = append(lines, strings.Join(slices.Concat([]string{directory.relativePath + ":"}, directory.Names, []string{"|"}, directory.ConfirmedNames, []string{"|"}, directory.WithdrawnNames), " "))

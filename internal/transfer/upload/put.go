@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -34,6 +35,11 @@ type put struct {
 	// The catalog has not been told of these yet.
 	vanished            vanishedFiles
 	vanishedDirectories []string
+	openOutputs         map[string]*openOutput // by relative path
+	// formerPaths has, by its new path, the old one of each renamed file that another upload may have declared.
+	formerPaths map[string]string
+	// startVersion is the catalog's revision at the start of the first session.
+	startVersion exnode.Version
 }
 
 // pipeline is one session of a Put. Every entry passes the same stages, whether it is new, resumed, appended to or watched:
@@ -65,7 +71,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		result, err := p.runSession(e, destination)
 		result.TransferredBytes += earlier.TransferredBytes
 		result.RepeatedBytes += earlier.RepeatedBytes
-		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err)) {
+		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err)) {
 			return result, errors.Join(err, state.removals.getError())
 		}
 		if earlier = result; p.session != nil || !isWaiting {
@@ -75,6 +81,17 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 			return result, context.Cause(ctx)
 		}
 	}
+}
+
+// hasEndedBelowRoot reports whether err is the end of the upload by a removal, move or abort that has left its root, with its mark.
+func (p *pipeline) hasEndedBelowRoot(ctx context.Context, err error) bool {
+	if p.session == nil || connect.CodeOf(err) != connect.CodeAborted {
+		return false
+	}
+	root, err := p.reader.Stat(ctx, p.root, false)
+	return err == nil && slices.ContainsFunc(root.Tree.GetDirectMarks(), func(mark exnode.UnfinishedMark) bool {
+		return mark.Upload == p.session.GetUploadID() && mark.State == exnode.UploadEnded
+	})
 }
 
 func newPut(localPaths []string, destination Destination, options Options) (_ *put, err error) {
@@ -87,7 +104,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if err != nil {
 		return nil, err
 	}
-	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}}, localsource.OpenTree
+	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{}}, localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
 	}
@@ -132,7 +149,7 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 	} else if p.options.DryRun {
 		return p.reportPlan()
 	}
-	p.leavesRootOpen = p.options.Partial
+	p.leavesRootOpen, p.startVersion = p.options.Partial, cmp.Or(p.startVersion, p.session.GetOpenVersion())
 	return p.run(func() error {
 		if err := p.resumePendingFiles(); err != nil {
 			return err

@@ -65,7 +65,7 @@ func (l *removalLog) getTotals() (totals Result) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, file := range l.files {
-		totals.addFile(file.size, file.isExpiring)
+		totals.countFile(1, file.size, file.isExpiring)
 	}
 	return totals
 }
@@ -81,19 +81,18 @@ func (l *removalLog) chooseRereadBytes(contents []exnode.ContentID, byteCount in
 }
 
 // checkRemovedFiles fails the Put if the cluster no longer has a file whose source it has removed, at any path.
-// Such files leave the totals. The remove stage must be idle.
+// Such files leave the totals. All stages must be idle.
 func (p *pipeline) checkRemovedFiles() error {
-	isLost := map[exnode.ContentID]bool{}
-	var example string
+	var lost entryCount
 	for file, err := range mapPages(p.ctx, slices.Values(p.removals.files), func(removedFile) int64 { return 0 }, p.findLostFiles) {
 		if err != nil {
 			return err
 		}
-		isLost[file.content], example = true, p.getRemotePath(file.relativePath)
+		lost.addEntry(p.getRemotePath(file.relativePath))
+		p.totals.countFile(-1, file.size, file.isExpiring)
 	}
-	if len(isLost) > 0 {
-		p.removals.files = slices.DeleteFunc(p.removals.files, func(file removedFile) bool { return isLost[file.content] })
-		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; see: depotfs trash ls %q", len(isLost), example, p.root))
+	if lost.count > 0 {
+		p.removals.addError(fmt.Errorf("%d of the files whose sources were removed, such as %s, have since been removed, replaced or expired; see: depotfs trash ls %q", lost.count, lost.firstPath, p.root))
 	}
 	return nil
 }

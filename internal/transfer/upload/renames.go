@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
 // repeatRename makes a local rename a remote one. If the catalog rejects that, the new path is simply saved anew.
@@ -31,24 +33,17 @@ func (p *pipeline) repeatRename(rename localsource.Rename) error {
 func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath}, false)
+	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath}, false)
 	if err != nil {
 		return err
 	}
 	remote := remotes[0]
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
+	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
+		return p.renameSavedDirectory(rename, entry, remote.Type != "", remotes[1].Tree)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
-	case remote.Type == exnode.TypeDirectory:
-		// A directory with files from elsewhere, such as another host's part of the output, is not replaced.
-		isShared, err := p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
-			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
-		})
-		if err != nil {
-			return err
-		}
-		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), isShared)
 	case !isFile || err == nil && entry.GetIdentity() == saved:
 		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), false)
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:
@@ -56,6 +51,30 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	}
 	_, err = p.cluster.Files.Remove(p.ctx, &pb.RemoveRequest{RequestId: managerclient.NewRequestID(), Path: []byte(p.getRemotePath(rename.OldPath)), IfVersion: uint64(remote.Version)})
 	return err
+}
+
+// renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
+// files from elsewhere, and is unfinished or has changed during this Put. Unless isSaved, the directory is created from entry first.
+func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, isSaved bool, existing exnode.Tree) (err error) {
+	oldPath, isShared := p.getRemotePath(rename.OldPath), false
+	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion {
+		isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
+			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
+		})
+	}
+	if err == nil && !isSaved {
+		if hasStaleFiles, err := p.hasForeignFiles(rename.NewPath, p.hasLocalFile); err != nil || isShared || !hasStaleFiles {
+			return cmp.Or[error](err, connect.NewError(connect.CodeNotFound, nil))
+		}
+		attributes, _ := readAttributes(entry) // only a symbolic link can fail
+		empty := &session.Declaration{Path: oldPath, Commit: p.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
+		p.session.StartDeclarations([]*session.Declaration{empty})
+		_, err = empty.Wait()
+	}
+	if err != nil {
+		return err
+	}
+	return p.session.Rename(p.ctx, oldPath, p.getRemotePath(rename.NewPath), isShared)
 }
 
 // hasForeignFiles reports whether isOwn rejects the relative path of a file below a remote directory.
@@ -70,7 +89,7 @@ func (p *pipeline) hasForeignFiles(directory string, isOwn func(relativePath str
 	return false, nil
 }
 
-// repeatEarlierRenames finds the unfinished directories whose sources were renamed while no upload was looking.
+// repeatEarlierRenames finds the unfinished directories, and the files in such, whose sources were renamed while no upload was looking.
 func (p *pipeline) repeatEarlierRenames() error {
 	if !p.tree.IsDirectory() {
 		return nil
@@ -87,7 +106,11 @@ func (p *pipeline) repeatEarlierRenames() error {
 	for _, rename := range finder.TakeRenames() {
 		// An entry at the new path may have been saved after the rename. It gives way only to files that will be compared with their sources again.
 		existing, err := p.statPaths(p.ctx, []string{rename.NewPath}, false)
-		isBlocked := err != nil || existing[0].Type != ""
+		isFile := p.hasLocalFile(rename.NewPath)
+		isBlocked := err != nil || existing[0].Type != "" && !isFile
+		if isFile {
+			p.formerPaths[rename.NewPath] = rename.OldPath
+		}
 		if err == nil && existing[0].Type == exnode.TypeDirectory {
 			isBlocked, err = p.hasForeignFiles(rename.OldPath, func(relativePath string) bool {
 				return p.hasLocalFile(rename.NewPath + strings.TrimPrefix(relativePath, rename.OldPath))
@@ -103,7 +126,7 @@ func (p *pipeline) repeatEarlierRenames() error {
 	return nil
 }
 
-// addGoneEntries adds the unfinished directories below remotePath that have no source, with their contents.
+// addGoneEntries adds the files of remotePath and the unfinished directories below it that have no source, with their contents.
 func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath string, isGone bool) error {
 	for remote, err := range p.reader.List(p.ctx, remotePath, listing.Options{Brief: true, Recursive: isGone, Prefetch: true}) {
 		if connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied {
@@ -116,6 +139,10 @@ func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath s
 		switch {
 		case isGone && (hasIdentity || remote.Type == exnode.TypeDirectory):
 			finder.AddGone(relativePath, identity, !hasIdentity)
+		case hasIdentity && !fingerprint.IsMarkedForRemoval(remote.SourceFingerprint):
+			if _, err := p.tree.Lookup(relativePath); localsource.IsAbsent(err) {
+				finder.AddGone(relativePath, identity, false)
+			}
 		case len(remote.Tree.Unfinished) > 0:
 			_, lookupErr := p.tree.Lookup(relativePath)
 			if localsource.IsAbsent(lookupErr) {

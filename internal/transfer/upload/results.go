@@ -84,18 +84,19 @@ func (o *operation) countEntry(source *sourceFile, saved session.Saved) {
 		o.private.addEntry(source.path)
 	}
 	if source.attributes.Type == exnode.TypeFile {
-		o.totals.addFile(source.size, o.options.Retention > 0 && !source.isPermanent())
+		o.totals.countFile(1, source.size, o.options.Retention > 0 && !source.isPermanent())
 		if source.path == o.root {
 			o.totals.Version, o.totals.Content = saved.Version, saved.Content
 		}
 	}
 }
 
-func (r *Result) addFile(size int64, isExpiring bool) {
-	r.Files++
-	r.Bytes += size
+// countFile adds a file if sign is 1, and subtracts it if sign is -1.
+func (r *Result) countFile(sign, size int64, isExpiring bool) {
+	r.Files += sign
+	r.Bytes += sign * size
 	if isExpiring {
-		r.ExpiringFiles++
+		r.ExpiringFiles += sign
 	}
 }
 

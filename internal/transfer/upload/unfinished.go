@@ -32,11 +32,12 @@ func (o *operation) reportUnfinished() error {
 			isSilent := upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && upload.GetIdleNanos() >= idleNanos[upload.GetId()]
 			isUndecided, idleNanos[upload.GetId()] = isUndecided || isSilent && string(upload.GetRoot()) == o.root, upload.GetIdleNanos()
 		}
+		if isUndecided && time.Now().Before(deadline) && wait.Sleep(o.ctx, uploadPollInterval) == nil {
+			continue
+		}
 		reason := fmt.Sprintf("more is to come from %s", root.Tree.Unfinished[0])
 		if missing := listed.GetMissingPaths(); len(missing) > 0 {
 			reason = fmt.Sprintf("entries that another upload has declared are missing, such as %q", missing)
-		} else if isUndecided && time.Now().Before(deadline) && wait.Sleep(o.ctx, uploadPollInterval) == nil {
-			continue
 		}
 		o.sendNotice(fmt.Sprintf("%s is still unfinished: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, reason, o.root))
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,7 @@ import (
 // This file decides which declarations an upload may withdraw. Those of a temporary file go. Those
 // of an output that was deleted with only a part of it saved stay, and keep that part unfinished.
 
-// withdrawalDelay lets a recursive deletion proceed, so that its first files are not taken for temporary ones.
+// withdrawalDelay lets a recursive deletion end, so that an output with nothing saved is withdrawn at once.
 const withdrawalDelay = time.Second
 
 // vanishedFile is a file or symbolic link that may have been declared, and has left its path.
@@ -32,6 +33,22 @@ type vanishedFile struct {
 
 // vanishedFiles is keyed by the relative path at which the catalog has the declaration.
 type vanishedFiles map[string]vanishedFile
+
+// openOutput is what is remembered of an output, or of another directory, while it has a mark.
+type openOutput struct {
+	// hasLostFile means that a file has vanished unsaved. That was a temporary one only if the others stay.
+	hasLostFile bool
+	// isInherited means that an earlier job has left the output unfinished.
+	isInherited    bool
+	lastDeletionAt time.Time
+}
+
+func (p *put) getOpenOutput(directory string) *openOutput {
+	if p.openOutputs[directory] == nil {
+		p.openOutputs[directory] = &openOutput{}
+	}
+	return p.openOutputs[directory]
+}
 
 // applyRename follows the catalog, which moves the declarations in a directory with it.
 func (v vanishedFiles) applyRename(rename localsource.Rename) {
@@ -66,7 +83,8 @@ func (p *pipeline) withdrawVanished(cutoff time.Time) error {
 			continue
 		}
 		for _, relativePath := range relativePaths {
-			d.withdrawFile(relativePath)
+			directoryPath, name := path.Split(relativePath)
+			d.withdrawFile(relativePath, p.hasLocalFile(directoryPath+getFinalName(name)))
 		}
 	}
 	for _, relativePath := range p.vanishedDirectories {
@@ -86,26 +104,30 @@ func (p *pipeline) withdrawVanished(cutoff time.Time) error {
 	return nil
 }
 
-// isPartlySaved reports whether the catalog has a part of directory, but lacks one of its vanished files that was not temporary.
+// isPartlySaved reports whether the catalog has a part of directory, but lacks one of its files that was not temporary.
 func (p *pipeline) isPartlySaved(directory string, vanishedPaths []string) (bool, error) {
 	isDeleted, isFinished := p.isSourceDeleted(directory), p.watch != nil && p.watch.outputs.IsFinished(directory)
-	required := slices.DeleteFunc(slices.Clone(vanishedPaths), func(relativePath string) bool {
-		entry := p.vanished[relativePath]
-		return entry.isRenamed || !isDeleted && (!isFinished || !entry.wasFinished)
-	})
-	for page := range slices.Chunk(required, maxPageEntries-1) {
+	output, isOutput := p.getOpenOutput(directory), outputs.FindDirectoryOutput(directory) != ""
+	isPartial, hasFiles := isDeleted && (output.hasLostFile || output.isInherited && !isFinished), false
+	for page := range slices.Chunk(vanishedPaths, maxPageEntries-1) {
 		remotes, err := p.statPaths(p.ctx, append(page, directory), false)
-		if err != nil || remotes[len(page)].Tree.Files == 0 {
+		if err != nil {
 			return false, err
 		}
+		hasFiles = remotes[len(page)].Tree.Files > 0
 		for index, relativePath := range page {
+			entry := p.vanished[relativePath]
 			saved, hasIdentity := fingerprint.GetIdentity(remotes[index].SourceFingerprint)
-			if remotes[index].Type == "" || hasIdentity && saved != p.vanished[relativePath].identity {
-				return true, nil
+			if !entry.isRenamed && (remotes[index].Type == "" || hasIdentity && saved != entry.identity) {
+				isPartial = isPartial || isDeleted || isFinished && entry.wasFinished
+				output.hasLostFile = output.hasLostFile || isOutput && !temporarySuffixPattern.MatchString(path.Base(relativePath))
 			}
 		}
 	}
-	return false, nil
+	if isDeleted {
+		delete(p.openOutputs, directory)
+	}
+	return isPartial && hasFiles, nil
 }
 
 // isSourceDeleted reports whether directory is gone, or is an output that another process has emptied.

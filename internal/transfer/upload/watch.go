@@ -107,10 +107,7 @@ func (w *watch) followRun(p *pipeline) error {
 		return err
 	}
 	// "echo $? > FILE" creates the file before it writes the status.
-	if err := cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree()); err != nil {
-		return err
-	}
-	return w.checkRemovedFiles()
+	return cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
 }
 
 func (w *watch) followUntilEnd() error {
@@ -156,12 +153,17 @@ func (w *watch) recheckDeclared() {
 	}
 }
 
-// setLastExpectations leaves the outputs open that only the success of the run can finish.
-func (w *watch) setLastExpectations(d *declarations) {
+// setLastExpectations leaves the outputs open that only the success of the run can finish. After a failure, that must be a run that has their sources.
+func (w *watch) setLastExpectations(d *declarations, hasRunFailed bool) {
 	d.openDirectories()
 	for _, directory := range d.ordered {
-		if w.outputs.IsFinished(outputs.FindDirectoryOutput(directory.relativePath)) {
+		output := outputs.FindDirectoryOutput(directory.relativePath)
+		if w.outputs.IsFinished(output) {
 			directory.Expectation = pb.Expectation_EXPECTATION_CLOSED
+		} else if hasRunFailed && (directory.hasWork || d.marked[directory.relativePath]) {
+			directory.expectMore(w.options.Watch.ByAge)
+			// The output may have no file yet.
+			directory.HasUnknownNames = directory.HasUnknownNames || output != "" && output == directory.relativePath && !w.options.Watch.ByAge
 		}
 	}
 }
@@ -171,6 +173,8 @@ func (w *watch) scanTree() error {
 	w.applyResults()
 	for _, rename := range w.scanner.Scan() {
 		w.outputs.RecordFinished(rename.NewPath)
+		delete(w.openOutputs, rename.OldPath)
+		delete(w.openOutputs, rename.NewPath)
 		w.renames = append(w.renames, rename)
 	}
 	w.hasScanned = true
@@ -221,6 +225,7 @@ func (w *watch) recordGone(relativePath string, identity fingerprint.Identity, i
 	}
 	if directory := cmp.Or(outputs.FindDirectoryOutput(parentPath), parentPath); w.marked[directory] {
 		w.vanished[relativePath] = vanishedFile{identity: identity, wasFinished: w.finished[directory], noticedAt: time.Now()}
+		w.getOpenOutput(directory).lastDeletionAt = time.Now()
 	}
 }
 

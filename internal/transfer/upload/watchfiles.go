@@ -43,8 +43,9 @@ func (w *watch) openRootDirectory() error {
 }
 
 func (w *watch) declareAndOpen(d *declarations) error {
-	if d.openDirectories(); !w.options.Watch.ByAge {
-		d.declareSiblings()
+	d.openDirectories()
+	for _, directory := range d.ordered {
+		directory.expectMore(w.options.Watch.ByAge)
 	}
 	return w.startDeclarations(d)(w.recordDirectory)
 }
@@ -120,6 +121,7 @@ func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tas
 		}
 		if output := outputs.FindDirectoryOutput(t.RelativePath); output != "" && !w.marked[output] && (t.saved == nil || t.isMarked) {
 			w.undeclared[output] = true
+			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
 		}
 		w.addTask(d, t, false)
 		tasks = append(tasks, t)

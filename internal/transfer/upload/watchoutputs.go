@@ -3,6 +3,7 @@ package upload
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -80,7 +81,9 @@ func (w *watch) closeFinishedDirectories() error {
 	var entries []*localsource.Entry
 	for directory := range w.marked {
 		var found []*localsource.Entry
-		if w.finished[directory] = !byAge && w.outputs.IsFinished(directory); w.finished[directory] && w.confirmUnchanged(directory) {
+		if w.finished[directory] = !byAge && w.outputs.IsFinished(directory); w.finished[directory] && w.mayBeInDeletion(directory) {
+			w.hasChanged = true
+		} else if w.finished[directory] && w.confirmUnchanged(directory) {
 			found = w.listEntriesAt(directory)
 		} else if byAge && directory != "" && w.scanner.IsSaved(directory) {
 			// Its files were finished one by one. Comparing them all after each would take quadratic time.
@@ -111,5 +114,11 @@ func (w *watch) closeFinishedDirectories() error {
 		return err
 	}
 	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
+	maps.DeleteFunc(w.openOutputs, func(directory string, _ *openOutput) bool { return isWhole[directory] })
 	return nil
+}
+
+// mayBeInDeletion reports whether a file has vanished from an output so recently that the others may follow.
+func (w *watch) mayBeInDeletion(output string) bool {
+	return time.Since(w.getOpenOutput(output).lastDeletionAt) < max(w.options.Watch.MinAge, withdrawalDelay)
 }

@@ -78,9 +78,10 @@ func (f *RenameFinder) mayBeSameDirectory(oldPath, newPath string) bool {
 var affixesPattern = regexp.MustCompile(`^(\.?|\.?[A-Za-z]+[._-])/([._-][A-Za-z].*)?$`)
 
 // temporaryWordPattern tells the affixes of a temporary name from those of a backup, such as ".bak" and ".old".
-var temporaryWordPattern = regexp.MustCompile(`(?i)^\.?(` + temporaryWord + `[._-])?/([._-]` + temporaryWord + `[._0-9-]*)?$`)
+var temporaryWordPattern = regexp.MustCompile(`(?i)^\.?(` + TemporaryWord + `[._-])?/([._-]` + TemporaryWord + `[._0-9-]*)?$`)
 
-const temporaryWord = `(te?mp|part(ial)?|new|in.?progress|incomplete|writing)`
+// TemporaryWord is a regular expression for the words by which a name says that its entry is incomplete.
+const TemporaryWord = `(te?mp|part(ial)?|new|in.?progress|incomplete|writing)`
 
 // isRenamedTo takes an entry that may have g's inode number. If that was created after g was last modified, the
 // number has been reused. Where this cannot be known, g's name must say that it is temporary.
@@ -102,12 +103,22 @@ func (f *RenameFinder) addRename(oldPath, newPath string) {
 
 // TakeRenames returns the renames in an order in which each path is left before it is used again. It omits exchanges, which have no such order.
 func (f *RenameFinder) TakeRenames() (renames []Rename) {
+	taken := map[string]string{}
 	var takeRename func(oldPath string)
 	takeRename = func(oldPath string) {
 		if newPath, isFound := f.renames[oldPath]; isFound && f.renames[newPath] != oldPath {
 			delete(f.renames, oldPath)
 			takeRename(newPath)
-			renames = append(renames, Rename{oldPath, newPath})
+			taken[oldPath] = newPath
+			for parent := GetParent(oldPath); parent != ""; parent = GetParent(parent) {
+				if newParent, isTaken := taken[parent]; isTaken { // its directory has been renamed too
+					oldPath = newParent + oldPath[len(parent):]
+					break
+				}
+			}
+			if oldPath != newPath {
+				renames = append(renames, Rename{oldPath, newPath})
+			}
 		}
 	}
 	for _, oldPath := range f.order {

@@ -187,6 +187,12 @@ func (t *Tracker) IsFinished(outputPath string) bool {
 	return o != nil && o.isFinished
 }
 
+// IsInherited reports whether outputPath is that of an output that has not changed since the tracker started.
+func (t *Tracker) IsInherited(outputPath string) bool {
+	o := t.outputs[outputPath]
+	return o != nil && o.origin == originInherited
+}
+
 // ListRemovable returns the paths of the finished outputs that still have files, and are not among those to keep.
 func (t *Tracker) ListRemovable() (outputPaths []string) {
 	for s := range t.candidates {

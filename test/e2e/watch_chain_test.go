@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/suvela/depotfs/internal/node/localcluster"
+	"github.com/suvela/depotfs/test/harness"
+)
+
+func (r watchedRun) crashJob(watch *harness.Command) {
+	r.t.Helper()
+	require.NoError(r.t, os.WriteFile(r.untilFile, []byte("139\n"), 0o644))
+	watch.Wait().RequireExitCode(1)
+	require.NoError(r.t, os.Remove(r.untilFile))
+}
+
+func (r watchedRun) renameEntry(oldName, newName string) {
+	r.t.Helper()
+	require.NoError(r.t, os.Rename(r.source+"/"+oldName, r.source+"/"+newName))
+}
+
+func (r watchedRun) requireExitCodes(expectedByName map[string]int) {
+	r.t.Helper()
+	for name, expected := range expectedByName {
+		require.Equal(r.t, expected, r.runGet(name).ExitCode, "get of %q", name)
+	}
+}
+
+func testCrashedOutputNeedsItsSource(t *testing.T, user harness.User) {
+	crashed, next := newWatchedRun(t, user, "/crash-chain"), newWatchedRun(t, user, "/crash-chain")
+	watch := crashed.startWatch()
+	crashed.writeAndWait("chk1/state", "chk2/half")
+	crashed.writeFile("slice1/half", "saved only by the last pass")
+	require.NoError(t, os.MkdirAll(crashed.source+"/plt1/Level_0", 0o755))
+	crashed.crashJob(watch)
+
+	next.writeFile("notes", "notes")
+	expected := map[string]int{"chk1": 0, "chk2": 6, "slice1": 6, "plt1": 6, "": 6}
+	runPut(user, next.source, next.remotePath)
+	next.requireExitCodes(expected)
+	require.NoError(t, os.Mkdir(next.source+"/chk2", 0o755))
+	next.endWatch(next.startWatch())
+	next.requireExitCodes(expected)
+
+	crashed.endWatch(crashed.startWatch())
+	crashed.runGet("").RequireExitCode(0)
+}
+
+func testDeletionOfCrashedOutputLeavesItUnfinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/crash-cleanup")
+	run.writeFile("chk1/half", "half")
+	run.crashJob(run.startWatch())
+	watch := run.startWatch()
+	run.waitForScan()
+	require.NoError(t, os.RemoveAll(run.source+"/chk1"))
+	run.waitForScan()
+	run.endWatch(watch)
+	run.runGet("chk1").RequireExitCode(6)
+}
+
+// The watch withdraws the declarations of both vanished files at once, so the absence of "marker1" shows that it has handled "unsaved".
+func testSlowlyDeletedOutputStaysUnfinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/slowly-deleted")
+	watch := run.startWatch()
+	run.writeAndWait("plt1/saved", "marker1/saved")
+	user.MustRun("rm", run.remotePath+"/marker1/saved")
+	run.writeUnsavedFile("plt1/unsaved")
+	require.NoError(t, errors.Join(os.Remove(run.source+"/plt1/unsaved"), os.RemoveAll(run.source+"/marker1")))
+	harness.WaitUntil(t, "the declarations are withdrawn", func() bool { return user.Run("stat", run.remotePath+"/marker1").ExitCode == 3 })
+	require.NoError(t, os.RemoveAll(run.source+"/plt1"))
+	run.waitForScan()
+	run.endWatch(watch)
+	run.runGet("plt1").RequireExitCode(6)
+}
+
+func testRenameReplacesOutputOfEarlierJob(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/rewritten"), newWatchedRun(t, user, "/rewritten")
+	for _, name := range []string{"chk5/stale", "chk5/new", "plt5/stale"} {
+		first.writeFile(name, "first job")
+	}
+	runPut(user, first.source, first.remotePath)
+	watch := second.startWatch()
+	second.writeAndWait("chk5.temp/new")
+	second.renameEntry("chk5.temp", "chk5")
+	// Nothing of this output is saved before its rename.
+	require.NoError(t, os.Mkdir(second.source+"/plt5.temp", 0o755))
+	second.writeUnsavedFile("plt5.temp/new")
+	second.renameEntry("plt5.temp", "plt5")
+	second.endWatch(watch)
+	require.Equal(t, map[string]string{"new": "chk5.temp/new"}, downloadFiles(t, user, "/rewritten/chk5"))
+	require.Equal(t, []string{"new"}, listRemoteNames(user, "/rewritten/plt5"))
+	user.MustRun("trash", "restore", "/rewritten/chk5/stale", "/rewritten-restored/")
+}
+
+func testSlowHostAddsToFinishedOutput(t *testing.T, user harness.User) {
+	fast, slow := newWatchedRun(t, user, "/slow-host"), newWatchedRun(t, user, "/slow-host")
+	fastWatch, slowWatch := fast.startWatch(), slow.startWatch()
+	slow.waitForScan()
+	fast.writeAndWait("plt1.temp/fast")
+	fast.renameEntry("plt1.temp", "plt1")
+	fast.endWatch(fastWatch)
+	slow.writeAndWait("plt1.temp/slow")
+	slow.renameEntry("plt1.temp", "plt1")
+	slow.endWatch(slowWatch)
+	require.Equal(t, []string{"fast", "slow"}, listRemoteNames(user, "/slow-host/plt1"))
+}
+
+func testFilesAreRenamedAfterKill(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/renamed-files")
+	watch := run.startWatch("--bwlimit", "10K")
+	run.writeAndWait("restart", "restart.tmp", "plt1/a.tmp", "plt1/.b.tmp", "plt1/old", "slice1.temp/a.tmp")
+	run.writeUnsavedFile("plt1/unsaved.tmp")
+	harness.WriteRandomFile(t, run.source+"/chk1.tmp", 4<<20)
+	harness.WaitUntil(t, "chk1.tmp is being sent", func() bool {
+		return harness.DecodeLastLine[struct {
+			RemainingBytes int64 `json:"remaining_bytes"`
+		}](user.MustRun("uploads", "ls", "--json", run.remotePath)).RemainingBytes > 1<<20
+	})
+	killCommand(t, watch)
+	for oldName, newName := range map[string]string{
+		"restart.tmp": "restart", "chk1.tmp": "chk1", "plt1/a.tmp": "plt1/a", "plt1/.b.tmp": "plt1/b", "plt1/old": "plt1/other", "plt1/unsaved.tmp": "plt1/unsaved",
+	} {
+		run.renameEntry(oldName, newName)
+	}
+	run.renameEntry("slice1.temp/a.tmp", "slice1.temp/a")
+	run.renameEntry("slice1.temp", "slice1")
+	run.endWatch(run.startWatch())
+	run.runGet("").RequireExitCode(0)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}
+
+func testRemovalOfAbandonedOutputFinishesRun(t *testing.T, user harness.User) {
+	killed, next := newWatchedRun(t, user, "/abandoned"), newWatchedRun(t, user, "/abandoned")
+	watch := killed.startWatch()
+	killed.writeAndWait("chk1/half")
+	killCommand(t, watch)
+	next.endWatch(next.startWatch())
+	user.MustRun("rm", "-r", "/abandoned/chk1")
+	next.runGet("").RequireExitCode(0)
+}
+
+func testWatchOutlastsRemovalOfAbandonedOutput(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/cleaned")
+	watch := run.startWatch()
+	run.writeAndWait("chk1/half")
+	killCommand(t, watch)
+	require.NoError(t, os.RemoveAll(run.source+"/chk1"))
+	watch = run.startWatch()
+	run.writeAndWait("plt1/first")
+	user.MustRun("rm", "-r", "/cleaned/chk1", "/cleaned/plt1")
+	run.writeAndWait("plt1/second")
+	run.endWatch(watch)
+	run.runGet("").RequireExitCode(0)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+
+	for _, arguments := range [][]string{{"uploads", "abort", "/cleaned"}, {"rm", "-r", "/cleaned"}} {
+		require.NoError(t, os.RemoveAll(run.untilFile))
+		watch = run.startWatch()
+		run.waitForScan()
+		user.MustRun(arguments...)
+		watch.Wait().RequireExitCode(6)
+	}
+}
+
+// Only the last pass saves an empty directory, and a file that is open for writing. The paused depots keep it from ending.
+func TestWatchReportsOnlyCopyRemovedDuringItsLastPass(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, DepotsPerSite: 1})
+	run := newWatchedRun(t, cluster.User, "/run")
+	watch := run.startWatch("--remove-source", "--by-age", "--keep-last", "0")
+	run.writeAndWait("out1")
+	run.waitUntilRemoved("out1")
+	cluster.Pause(cluster.Depots()...)
+	writer, err := os.Create(run.source + "/log")
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("log")
+	require.NoError(t, errors.Join(err, os.Mkdir(run.source+"/empty", 0o755), os.WriteFile(run.untilFile, nil, 0o644)))
+	harness.WaitUntil(t, "the last pass has begun", func() bool { return cluster.Run("stat", "/run/empty").ExitCode == 0 })
+	cluster.MustRun("rm", "/run/out1")
+	cluster.Resume(cluster.Depots()...)
+	result := watch.Wait().RequireExitCode(1)
+	require.Contains(t, result.Stdout+result.Stderr, "1 of the files whose sources were removed, such as /run/out1,")
+}
