@@ -75,3 +75,7 @@ the output is removed. What is prefetched of an unsaved file is not in the posit
 | **A record for each directory, written before its first incomplete entry** | Chosen. A cleanup removes what neither the backlog nor a prefetch needs, whatever left it there |
 
 This was decided by argument. The records are not synced, so a power cut can still lose one; the next delivery into that directory restores it.
+
+The first cleanup judged by age and locks. With no minimum age it could delete the live file of a `get` on another host, and with one it left its own for
+half an hour after a writer's rename. Now the hidden names carry the subscription's tag, and it removes exactly its own. The first poll lists the pending
+files, so that a restart keeps what it had prefetched of those.

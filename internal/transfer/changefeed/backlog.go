@@ -259,6 +259,13 @@ func (f *Feed) recheckAbsentPath(itemPath string) {
 	}
 }
 
+// IsInBacklog reports whether a unit waits for its delivery, or is being delivered.
+func (f *Feed) IsInBacklog(unit string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.backlog[unit] != nil
+}
+
 // IsIdle reports whether the consumer has no delivery running.
 func (f *Feed) IsIdle() bool { return !f.hasItem(func(i *item) bool { return i.isRunning }) }
 

@@ -69,6 +69,7 @@ type Feed struct {
 	consumer   Consumer
 	moves      map[string]move // of the present poll, by destination
 	entryCount int64
+	hasPolled  bool // so the consumer has been offered the files that were pending at the start
 
 	mutex        sync.Mutex
 	resolvedRoot string // root, with its symlinks followed at the first poll
@@ -131,11 +132,12 @@ func (f *Feed) Poll(ctx context.Context, consumer Consumer, maxWait time.Duratio
 	if err := f.runScans(ctx); err != nil {
 		return Status{}, err
 	}
-	if response.GetRecheckRequired() && response.GetActiveUploads() > 0 {
+	if (response.GetRecheckRequired() || !f.hasPolled) && response.GetActiveUploads() > 0 {
 		if err := f.prefetchPending(ctx); err != nil {
 			return Status{}, err
 		}
 	}
+	f.hasPolled = true
 	return Status{
 		EntryCount: f.entryCount, Marks: pbconv.DecodeMarks(response.GetUnfinished()),
 		ActiveUploads: int(response.GetActiveUploads()), InterruptedUploads: int(response.GetInterruptedUploads()),

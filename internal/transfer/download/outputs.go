@@ -65,6 +65,7 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 			prefetched: map[string]*stagedOutput{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
 		f.isDiskFull.Store(isDiskFull)
+		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
 		t.discardsPartial = func(err error) bool {
 			return !f.isDiskFull.Load() && affectsEveryFile(errors.Join(err, context.Cause(ctx)))
 		}
@@ -85,7 +86,8 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 		startedCount := f.startedCount
 		status, err := f.pollChanges(ctx, f, changefeed.MaxPollWait)
 		if err == nil {
-			f.removeAbandoned(status)
+			f.releaseUnsavedPrefetches(status)
+			f.removeAbandoned()
 		}
 		if err == nil && f.startedCount == startedCount {
 			f.isDiskFull.Store(false)
@@ -103,9 +105,26 @@ func (f *outputFollower) pollUntilCancelled(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// removeAbandoned deletes, in the dirty directories that are due, the incomplete entries of the outputs that are neither
+// releaseUnsavedPrefetches deletes what was prefetched and never saved, once no upload is left that could save it.
+func (f *outputFollower) releaseUnsavedPrefetches(status changefeed.Status) {
+	if status.ActiveUploads+status.InterruptedUploads > 0 {
+		return
+	}
+	for output := range f.pending {
+		if !f.feed.IsInBacklog(output) {
+			f.closePendingFile(output, false)
+		}
+	}
+	for output := range f.prefetched {
+		if !f.feed.IsInBacklog(output) {
+			f.DiscardUnit(output)
+		}
+	}
+}
+
+// removeAbandoned deletes, in the dirty directories that are due, the subscription's incomplete entries of the outputs that are neither
 // in the backlog nor being prefetched. It runs between two polls, so no download can start meanwhile.
-func (f *outputFollower) removeAbandoned(status changefeed.Status) {
+func (f *outputFollower) removeAbandoned() {
 	directories := f.dirty.takeDue()
 	if len(directories) == 0 {
 		return
@@ -119,13 +138,9 @@ func (f *outputFollower) removeAbandoned(status changefeed.Status) {
 		name := f.getLocalName(output)
 		keptNames[path.Dir(name)] = append(keptNames[path.Dir(name)], path.Base(name))
 	}
-	var minAge time.Duration
-	if status.ActiveUploads > 0 { // one may still save what an earlier process has prefetched
-		minAge = prefetchTimeout
-	}
 	for _, directory := range directories {
-		keptCount, err := f.tree.RemoveAbandoned(directory, keptNames[directory], minAge)
-		if err == nil && keptCount+len(keptNames[directory]) == 0 {
+		err := f.tree.RemoveAbandoned(directory, keptNames[directory])
+		if err == nil && len(keptNames[directory]) == 0 {
 			err = f.dirty.removeDirectory(directory)
 		}
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/suvela/depotfs/internal/fetch/fetchtest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 	"github.com/suvela/depotfs/internal/transfer/changefeed"
+	"github.com/suvela/depotfs/internal/transfer/download/destination"
 )
 
 // startSubscriber returns a function that stops the subscriber, and leaves in f.localRoot what a kill would have left.
@@ -68,11 +69,47 @@ func TestSubscriberKeepsPrefetchesUntilTheirTimeout(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		defer f.startSubscriber()()
 		f.uploadWithoutCommit()
-		f.setUploadState(nil)
+		f.setUploadState(&pb.PollChangesResponse{InterruptedUploads: 1})
 		time.Sleep(prefetchTimeout - time.Minute)
 		f.requireIncompleteCount(2)
 		time.Sleep(prefetchTimeout / 2)
 		f.requireIncompleteCount(0)
 		f.requireLocalFiles(nil)
+	})
+}
+
+// A writer has renamed both outputs, so their uploads have been discarded.
+func TestSubscriberRemovesPrefetchesThatNoUploadCanSave(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		kill := f.startSubscriber()
+		f.uploadWithoutCommit()
+		kill()
+		f.changes = nil
+		defer f.startSubscriber()()
+		f.requireIncompleteCount(0)
+
+		f.uploadWithoutCommit()
+		f.setUploadState(nil)
+		time.Sleep(time.Second)
+		f.requireIncompleteCount(0)
+	})
+}
+
+// The other download holds no lock, as on a file system whose locks do not reach other hosts.
+func TestSubscriberKeepsThePartialFilesOfOtherDownloads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		kill := f.startSubscriber()
+		f.uploadWithoutCommit()
+		kill()
+		f.setUploadState(nil)
+		tree, err := destination.OpenTree(f.localRoot, destination.Options{Syncer: destination.DeferredSyncer{}})
+		require.NoError(t, err)
+		partial := tree.NewPartial("sub/other", "content", 0o600)
+		require.NoError(t, partial.Write(0, []byte("data")))
+		partial.Close()
+		require.NoError(t, tree.Finish())
+		defer f.startSubscriber()()
+		time.Sleep(2 * prefetchTimeout)
+		f.requireIncompleteCount(1)
 	})
 }

@@ -44,6 +44,8 @@ type treeDownload struct {
 	remoteRoot, localPath string
 	results               *resultCollector
 
+	// owner is as in [destination.Options].
+	owner string
 	// directory is the local path of tree. The first entry sets it, since its type decides what localPath means.
 	directory string
 	// tree stays nil in a dry run whose destination does not exist.
@@ -151,7 +153,7 @@ func (t *treeDownload) openDestination(first exnode.File) (err error) {
 	}
 	directory := t.localPath
 	t.rootName = destination.RootName
-	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, OnWarning: t.results.reportNotice}
+	options := destination.Options{Syncer: destination.DiskSyncer{}, RootMode: fs.ModePerm, Owner: t.owner, OnWarning: t.results.reportNotice}
 	if first.Path == t.remoteRoot && first.Type != exnode.TypeDirectory {
 		if directory, t.rootName, err = resolveFileDestination(t.localPath, first); err != nil {
 			return err

@@ -2,28 +2,36 @@ package destination
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"regexp"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// incompletePattern matches partial files, temporary entries and staging directories, and captures their hidden
-// prefix. It does not match the former version of an output, which may hold files of the user.
-var incompletePattern = regexp.MustCompile(`^(\.depotfs-[0-9a-f]{24})\.(?:partial-.*|staging)$`)
+// incompletePattern matches the partial files and staging directories of a tree with an owner, and captures their hidden
+// prefix and the owner. It does not match the former version of an output, which may hold files of the user.
+var incompletePattern = regexp.MustCompile(`^(\.depotfs-[0-9a-f]{24})(?:\.partial-[0-9a-f]{16}(-[0-9a-f]+)|(-[0-9a-f]+)\.staging)$`)
 
-// RemoveAbandoned deletes the incomplete entries of one directory, except those that belong to a base name in keptNames,
-// were modified within minAge, or are locked by another download. It returns how many it has kept.
-func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string, minAge time.Duration) (keptCount int, _ error) {
+// getOwnerTag returns what tells this tree's incomplete entries from those of other downloads.
+func (t *Tree) getOwnerTag() string {
+	if t.options.Owner == "" {
+		return ""
+	}
+	return fmt.Sprintf("-%.4x", sha256.Sum256([]byte(t.options.Owner)))
+}
+
+// RemoveAbandoned deletes the incomplete entries that [Options.Owner] has in one directory, except those that belong to a base name in keptNames.
+func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string) error {
 	directory, err := t.openDirectory(directoryName, os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
-		return 0, nil
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	defer directory.Close()
 	keptPrefixes := map[string]bool{}
@@ -32,28 +40,11 @@ func (t *Tree) RemoveAbandoned(directoryName string, keptNames []string, minAge 
 	}
 	names, err := directory.Readdirnames(-1)
 	for _, name := range names {
-		switch match := incompletePattern.FindStringSubmatch(name); {
-		case match == nil:
-		case keptPrefixes[match[1]] || isInUse(entry{parent: directory, name: name}, minAge):
-			keptCount++
-		default:
+		if match := incompletePattern.FindStringSubmatch(name); match != nil && match[2]+match[3] == t.getOwnerTag() && !keptPrefixes[match[1]] {
 			err = cmp.Or(err, t.removeIncomplete(path.Join(directoryName, name)))
 		}
 	}
-	return keptCount, err
-}
-
-func isInUse(hidden entry, minAge time.Duration) bool {
-	if stat, err := hidden.stat(); err != nil || time.Since(time.Unix(stat.Mtim.Unix())).Abs() < minAge {
-		return true
-	}
-	file, err := hidden.open(os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return errors.Is(err, fs.ErrPermission) // it belongs to another user
-	}
-	defer file.Close()
-	_, isLocked := lockPartial(hidden, file, unix.LOCK_SH)
-	return !isLocked
+	return err
 }
 
 func (t *Tree) removeIncomplete(name string) error {

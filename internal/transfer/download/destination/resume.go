@@ -47,7 +47,7 @@ func (p *Partial) openHidden(final entry) (err error) {
 	const maxAttempts = 8
 	contentKey := p.contentKey
 	for range maxAttempts {
-		hidden := final.getSibling(formatPartialName(final.name, contentKey))
+		hidden := final.getSibling(formatPartialName(final.name, contentKey) + p.tree.getOwnerTag())
 		if p.file, p.size, err = p.tree.openOwnPartial(hidden, p.mode); !errors.Is(err, errTaken) {
 			p.hiddenName = hidden.name
 			break

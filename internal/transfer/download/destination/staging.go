@@ -16,8 +16,8 @@ import (
 // A directory that must appear all at once is assembled in a hidden sibling, its staging
 // directory. That holds only downloads, so unlike any other entry it may be deleted.
 
-func getStagingName(name string) string {
-	return path.Join(path.Dir(name), formatHiddenPrefix(path.Base(name))+".staging")
+func (t *Tree) getStagingName(name string) string {
+	return path.Join(path.Dir(name), formatHiddenPrefix(path.Base(name))+t.getOwnerTag()+".staging")
 }
 
 // Manifest is the set of the names of a directory's entries, relative to it, including [RootName].
@@ -30,7 +30,7 @@ func (t *Tree) OpenStaging(name string) (*Tree, error) {
 		return nil, err
 	}
 	var staging *Tree
-	err := t.withEntry(getStagingName(name), func(hidden entry) error {
+	err := t.withEntry(t.getStagingName(name), func(hidden entry) error {
 		isNew, createErr := t.createDirectory(hidden, ownerAccess)
 		root, err := hidden.open(searchOnly|unix.O_DIRECTORY, 0)
 		if err == nil {
@@ -59,13 +59,13 @@ func (t *Tree) LinkFrom(source *Tree, sourceName, name string) {
 
 // DiscardStaging deletes the staging directory of name, if there is one.
 func (t *Tree) DiscardStaging(name string) error {
-	return t.pruneTree(getStagingName(name), RootName, func(string) bool { return true })
+	return t.pruneTree(t.getStagingName(name), RootName, func(string) bool { return true })
 }
 
 // PublishStaging gives a finished staging directory its name, with exactly the entries of manifest. What had the name leaves
 // it first, so it never has a mixture of two versions. Its entries that manifest lacks are kept in NAME.~version~.
 func (t *Tree) PublishStaging(name string, manifest Manifest, version exnode.Version) error {
-	stagingName := getStagingName(name)
+	stagingName := t.getStagingName(name)
 	formerName := stagingName + ".former"
 	retireFormer := func() error {
 		if err := t.pruneTree(formerName, RootName, func(child string) bool { return manifest[child] }); err != nil || !t.HasEntry(formerName) {
@@ -143,8 +143,8 @@ func (t *Tree) MoveEntry(source, destination string) error {
 		return exnode.IsWithin(name, source) || exnode.IsWithin(name, destination)
 	})
 	t.RecheckPath(destination)
-	if t.HasEntry(getStagingName(source)) {
-		_ = t.renameEntry(getStagingName(source), getStagingName(destination)) // a failure only repeats a download
+	if t.HasEntry(t.getStagingName(source)) {
+		_ = t.renameEntry(t.getStagingName(source), t.getStagingName(destination)) // a failure only repeats a download
 	}
 	if err != nil || !t.HasEntry(source) && !t.HasEntry(destination) {
 		return err

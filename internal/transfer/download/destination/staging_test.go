@@ -53,7 +53,7 @@ func TestStagedDirectoryNeverShowsTwoVersions(t *testing.T) {
 	// A crash between the two renames leaves the former version, with a file of the user, under its hidden name.
 	require.NoError(t, os.WriteFile(root+"/output/b/analysis", []byte("result"), 0o644))
 	require.NoError(t, os.Chmod(root+"/output", 0o755))
-	require.NoError(t, os.Rename(root+"/output", root+"/"+getStagingName("output")+".former"))
+	require.NoError(t, os.Rename(root+"/output", root+"/"+tree.getStagingName("output")+".former"))
 	require.NoError(t, tree.PublishStaging("output", stageVersion(t, tree, "third"), 7))
 	requireNames(t, root, "output", "output.~7~")
 	requireNames(t, root+"/output.~7~/b", "analysis")

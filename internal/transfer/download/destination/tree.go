@@ -49,6 +49,8 @@ type Options struct {
 	Syncer Syncer
 	// RootMode has the permissions of the root directory if it has to be created.
 	RootMode fs.FileMode
+	// Owner, if set, is part of the hidden names of incomplete entries. Only one process at a time may use it in a directory.
+	Owner string
 	// OnWarning is told, once for each kind, what the destination did not allow.
 	OnWarning func(message string)
 }
