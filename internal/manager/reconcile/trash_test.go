@@ -12,7 +12,7 @@ import (
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
 
-func TestDepotsThatHaveNotReportedDoNotCostTheTrash(t *testing.T) {
+func TestTrashIsKeptUntilAllDepotsHaveReported(t *testing.T) {
 	f := newFixture(t, 3)
 	f.SaveFile("/removed", 1, 1, 2, 3)
 	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
