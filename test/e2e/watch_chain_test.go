@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,17 +110,54 @@ func testSlowHostAddsToFinishedOutput(t *testing.T, user harness.User) {
 	require.Equal(t, []string{"fast", "slow"}, listRemoteNames(user, "/slow-host/plt1"))
 }
 
+// No scan of the second job sees the temporary name.
+func testRewrittenOutputTakesOverItsLeftover(t *testing.T, user harness.User) {
+	killed, next := newWatchedRun(t, user, "/leftover"), newWatchedRun(t, user, "/leftover")
+	watch := killed.startWatch()
+	killed.writeAndWait("plt1.temp/first")
+	killed.writeUnsavedFile("plt1.temp/second")
+	killCommand(t, watch)
+	watch = next.startWatch("--remove-source", "--keep-last", "0")
+	next.waitForScan()
+	complete := newWatchedRun(t, user, "")
+	complete.writeFile("plt1/first", "new")
+	complete.writeFile("plt1/second", "new")
+	require.NoError(t, os.Rename(complete.source+"/plt1", next.source+"/plt1"))
+	next.waitUntilSaved("plt1/second", []byte("new"))
+	next.writeAndWait("plt2/first")
+	next.waitUntilRemoved("plt1/first")
+	next.endWatch(watch)
+	next.runGet("").RequireExitCode(0)
+	require.Equal(t, map[string]string{"first": "new", "second": "new"}, downloadFiles(t, user, "/leftover/plt1"))
+}
+
+// Another k has the same effect as a site that is down: the file is sent again.
+func testResendingLeavesOutputFinished(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/resent")
+	harness.WriteRandomFile(t, run.source+"/chk1/state", 4<<20)
+	runPut(user, run.source, run.remotePath, "--replicas", "2")
+	watch := run.startWatch("--replicas", "3", "--bwlimit", "10K")
+	run.waitUntilSending()
+	killCommand(t, watch)
+	run.runGet("chk1").RequireExitCode(0)
+}
+
+func (r watchedRun) waitUntilSending() {
+	harness.WaitUntil(r.t, "a large file is being sent", func() bool {
+		return slices.ContainsFunc(harness.DecodeLines[map[string]any](r.user.MustRun("uploads", "ls", "--json", r.remotePath)), func(upload map[string]any) bool {
+			remainingBytes, _ := upload["remaining_bytes"].(float64)
+			return remainingBytes > 1<<20
+		})
+	})
+}
+
 func testFilesAreRenamedAfterKill(t *testing.T, user harness.User) {
 	run := newWatchedRun(t, user, "/renamed-files")
 	watch := run.startWatch("--bwlimit", "10K")
 	run.writeAndWait("restart", "restart.tmp", "plt1/a.tmp", "plt1/.b.tmp", "plt1/old", "slice1.temp/a.tmp")
 	run.writeUnsavedFile("plt1/unsaved.tmp")
 	harness.WriteRandomFile(t, run.source+"/chk1.tmp", 4<<20)
-	harness.WaitUntil(t, "chk1.tmp is being sent", func() bool {
-		return harness.DecodeLastLine[struct {
-			RemainingBytes int64 `json:"remaining_bytes"`
-		}](user.MustRun("uploads", "ls", "--json", run.remotePath)).RemainingBytes > 1<<20
-	})
+	run.waitUntilSending()
 	killCommand(t, watch)
 	for oldName, newName := range map[string]string{
 		"restart.tmp": "restart", "chk1.tmp": "chk1", "plt1/a.tmp": "plt1/a", "plt1/.b.tmp": "plt1/b", "plt1/old": "plt1/other", "plt1/unsaved.tmp": "plt1/unsaved",

@@ -94,8 +94,10 @@ func TestWatch(t *testing.T) {
 		"files are renamed after a kill":                    testFilesAreRenamedAfterKill,
 		"removal of an abandoned output finishes the run":   testRemovalOfAbandonedOutputFinishesRun,
 		"watch outlasts the removal of an output":           testWatchOutlastsRemovalOfAbandonedOutput,
-		"model":                  testRunsAgainstModel,
-		"job chain of the guide": testJobChainOfTheGuide,
+		"rewritten output takes over its leftover":          testRewrittenOutputTakesOverItsLeftover,
+		"resending leaves an output finished":               testResendingLeavesOutputFinished,
+		"model":                                             testRunsAgainstModel,
+		"job chain of the guide":                            testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

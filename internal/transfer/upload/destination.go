@@ -56,6 +56,9 @@ func (p *savedPrefix) getLength() int64 {
 
 func (c comparison) isUnchanged() bool { return c.saved != nil && !c.saved.needsCommit }
 
+// hasContent reports whether readers find the source's bytes at the destination, even if they must be sent again for more replicas.
+func (c comparison) hasContent() bool { return c.saved != nil || c.isSameContent }
+
 // isPermanent reports whether the destination has this content without a retention, which no upload then adds.
 func (c comparison) isPermanent() bool {
 	return c.saved != nil && c.saved.isPermanent || c.isSameContent && c.replacedPolicy.Retention == 0

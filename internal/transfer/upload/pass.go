@@ -96,7 +96,7 @@ func (p *pipeline) waitForStages() {
 // addTask passes one result of the compare stage to the declare stage. isWalked is as in addDirectory.
 func (p *pipeline) addTask(d *declarations, t task, isWalked bool) {
 	if !t.IsDir() {
-		if d.addFile(t.RelativePath, t.saved != nil); isWalked {
+		if d.addFile(t.RelativePath, t.hasContent()); isWalked {
 			d.confirmSiblings(t.RelativePath)
 			if oldPath, isRenamed := p.formerPaths[t.RelativePath]; isRenamed {
 				d.confirmSiblings(oldPath)

@@ -38,6 +38,8 @@ type put struct {
 	openOutputs         map[string]*openOutput // by relative path
 	// formerPaths has, by its new path, the old one of each renamed file that another upload may have declared.
 	formerPaths map[string]string
+	// leftovers has the unfinished remote directories that have a temporary name and no source. A job may write them again.
+	leftovers []string
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
 }

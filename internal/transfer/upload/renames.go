@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -41,7 +42,7 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	saved, isFile := fingerprint.GetIdentity(remote.SourceFingerprint)
 	switch entry, err := p.tree.Lookup(rename.NewPath); {
 	case remote.Type == exnode.TypeDirectory || remote.Type == "" && remotes[1].Type == exnode.TypeDirectory && err == nil && entry.IsDir():
-		return p.renameSavedDirectory(rename, entry, remote.Type != "", remotes[1].Tree)
+		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].Tree)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
 	case !isFile || err == nil && entry.GetIdentity() == saved:
@@ -54,10 +55,10 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 }
 
 // renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
-// files from elsewhere, and is unfinished or has changed during this Put. Unless isSaved, the directory is created from entry first.
-func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, isSaved bool, existing exnode.Tree) (err error) {
-	oldPath, isShared := p.getRemotePath(rename.OldPath), false
-	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion {
+// files from elsewhere, and is unfinished or has changed since source or the start of this Put. If source is absent, it is created from entry first.
+func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing exnode.Tree) (err error) {
+	oldPath, isSaved, isShared := p.getRemotePath(rename.OldPath), source.Type != "", false
+	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion || isSaved && existing.Version > source.Tree.Version {
 		isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
 			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
 		})
@@ -95,6 +96,7 @@ func (p *pipeline) repeatEarlierRenames() error {
 		return nil
 	}
 	finder := localsource.NewRenameFinder()
+	p.leftovers = nil
 	if err := p.addGoneEntries(finder, p.root, false); err != nil || finder.IsEmpty() {
 		return err
 	}
@@ -115,6 +117,7 @@ func (p *pipeline) repeatEarlierRenames() error {
 			isBlocked, err = p.hasForeignFiles(rename.OldPath, func(relativePath string) bool {
 				return p.hasLocalFile(rename.NewPath + strings.TrimPrefix(relativePath, rename.OldPath))
 			})
+			isBlocked = isBlocked || p.isSourceDeleted(rename.NewPath) || p.removals.hasFileBelow(rename.NewPath)
 		}
 		if !isBlocked {
 			err = p.repeatRename(rename)
@@ -124,6 +127,13 @@ func (p *pipeline) repeatEarlierRenames() error {
 		}
 	}
 	return nil
+}
+
+// hasFinalName reports whether the source has an entry with the name that a temporary one would get.
+func (p *pipeline) hasFinalName(temporaryPath string) bool {
+	directoryPath, name := path.Split(temporaryPath)
+	_, err := p.tree.Lookup(directoryPath + getFinalName(name))
+	return err == nil
 }
 
 // addGoneEntries adds the files of remotePath and the unfinished directories below it that have no source, with their contents.
@@ -146,7 +156,9 @@ func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath s
 		case len(remote.Tree.Unfinished) > 0:
 			_, lookupErr := p.tree.Lookup(relativePath)
 			if localsource.IsAbsent(lookupErr) {
-				finder.AddGone(relativePath, identity, true)
+				if finder.AddGone(relativePath, identity, true); temporarySuffixPattern.MatchString(path.Base(relativePath)) {
+					p.leftovers = append(p.leftovers, relativePath)
+				}
 			}
 			if err := p.addGoneEntries(finder, remote.Path, localsource.IsAbsent(lookupErr)); err != nil {
 				return err

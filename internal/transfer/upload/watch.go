@@ -58,6 +58,8 @@ type watch struct {
 	outputs   *outputs.Tracker
 
 	hasScanned bool
+	// hasEarlierRenames means that an unfinished remote entry may have been renamed without a scan seeing it.
+	hasEarlierRenames bool
 	// hasChanged means that an output may have become finished or removable since the last check.
 	hasChanged bool
 	// finished has the marked outputs that were finished at that check.
@@ -93,7 +95,7 @@ func newWatch(tree *localsource.Tree, options Options) *watch {
 
 // followRun saves entries as they become quiet, until the run ends. A pass must then save the rest.
 func (w *watch) followRun(p *pipeline) error {
-	w.pipeline, w.removing, w.hasChanged = p, map[string]bool{}, true
+	w.pipeline, w.removing, w.hasChanged, w.hasEarlierRenames = p, map[string]bool{}, true, p.wasUnfinished
 	w.isDraining.Store(false)
 	w.startRemover(w.retryKeptSource)
 	err := w.followUntilEnd()
@@ -111,11 +113,6 @@ func (w *watch) followRun(p *pipeline) error {
 }
 
 func (w *watch) followUntilEnd() error {
-	if w.wasUnfinished {
-		if err := w.repeatEarlierRenames(); err != nil {
-			return err
-		}
-	}
 	// An upload that has been admitted stays when it is interrupted, so that followers do not take the run for complete.
 	if err := w.session.Reserve(w.ctx, 0); err != nil {
 		return err
@@ -182,6 +179,13 @@ func (w *watch) scanTree() error {
 		if err := w.repeatRename(w.renames[0]); err != nil {
 			return err
 		}
+	}
+	// This follows the scan, so that no rename falls between the two, and precedes the saving of what is new.
+	if w.hasEarlierRenames || slices.ContainsFunc(w.leftovers, w.hasFinalName) {
+		if err := w.repeatEarlierRenames(); err != nil {
+			return err
+		}
+		w.hasEarlierRenames, w.leftovers = false, slices.DeleteFunc(w.leftovers, w.hasFinalName)
 	}
 	for _, relativePath := range slices.Backward(w.vanishedDirectories) {
 		if output := outputs.FindDirectoryOutput(relativePath); output == "" || output == relativePath || !w.marked[output] { // otherwise it is closed with its output

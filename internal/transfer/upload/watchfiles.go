@@ -119,7 +119,7 @@ func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tas
 		if err != nil {
 			return nil, err
 		}
-		if output := outputs.FindDirectoryOutput(t.RelativePath); output != "" && !w.marked[output] && (t.saved == nil || t.isMarked) {
+		if output := outputs.FindDirectoryOutput(t.RelativePath); output != "" && !w.marked[output] && (!t.hasContent() || t.isMarked) {
 			w.undeclared[output] = true
 			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
 		}
@@ -189,7 +189,7 @@ func (w *watch) chooseRetryDelay(entry *localsource.Entry, err error) time.Durat
 	if errors.Is(err, errNoLongerSaved) {
 		w.reportOnce(fmt.Errorf("%s: %w", entry.Path, err))
 		return 0
-	} else if isSourceConflict(err) || localsource.IsAbsent(err) || errors.Is(err, errRunFailed) || w.session.Err() != nil {
+	} else if isSourceConflict(err) || localsource.IsAbsent(err) || localsource.IsAbsent(entry.CheckUnchanged()) || errors.Is(err, errRunFailed) || w.session.Err() != nil {
 		return w.options.Watch.MinAge
 	}
 	w.reportOnce(fmt.Errorf("%s: %w", entry.Path, err))
