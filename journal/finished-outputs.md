@@ -96,6 +96,16 @@ conditional commits and their retries.
 Without a watch, nothing says that writers on other hosts have ended. No method frees the space, spares mapped readers and keeps later writes all at once.
 So on a shared file system a plain `put` waits until a file is 30 s old, and keeps it if it changes. A writer with no lock that pauses for longer is still not seen.
 
+## The guide's recipes under faults
+
+`TestGuideDeliversARunUnderFaults` runs four jobs, three subscribers and the notebook at 80 ms, with one site down most of the time. Two of its first four
+seeds ended with a run that stayed unfinished, although all its files were saved. The model had found neither, since it has no outages.
+
+| Cause | Fix |
+|---|---|
+| A site was down, so a fetched checkpoint was sent again before its removal. That declared its files as missing, and the job was killed with its disk | Only a file whose content the catalog lacks is missing |
+| A job rewrote and renamed `plt7.temp` between the watch's search for earlier renames and its first scan. The last pass then merged the killed job's leftover into the finished `plt7` | The search follows the scan, and is repeated when a leftover's final name appears |
+
 ## Speed and memory
 
 `bench/trees` with 100,000 files of 1 KiB from tmpfs at 80 ms, on 32 otherwise idle cores, without cgo. Each series alternated with 19b02c2. Seconds:

@@ -47,7 +47,7 @@ func newGuideShell(t *testing.T, user harness.User) guideShell {
 	directory, depotfs := t.TempDir(), user.Command()
 	for name, script := range map[string]string{
 		"simulation": simulationScript, "srun": "#!/bin/sh\nexec \"$@\"\n",
-		"depotfs": "#!/bin/sh\ncase $* in *--watch*) set -- \"$@\" --min-age 200ms;; esac\nexec " + depotfs.Path + " \"$@\"\n",
+		"depotfs": "#!/bin/sh\ncase $* in *--watch*) set -- \"$@\" --min-age \"${MIN_AGE:-200ms}\";; esac\nexec " + depotfs.Path + " \"$@\"\n",
 	} {
 		// A descriptor of this process could leak into another test's child, and make the script busy.
 		install := exec.CommandContext(t.Context(), "sh", "-c", `cat > "$0" && chmod +x "$0"`, filepath.Join(directory, name))
