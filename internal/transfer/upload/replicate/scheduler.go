@@ -119,20 +119,23 @@ func (s *Scheduler) ListOrphanDepots() (numbers []uint32) {
 // The caller bounds the number of outstanding jobs, and must call Wait.
 func (s *Scheduler) Submit(job *Job) {
 	job.submittedAt, job.remainingCount, job.done = time.Now(), len(job.Extents)+1, make(chan struct{})
-	s.update(func() {
-		index := len(s.queue)
-		if job.FailFast {
-			index = 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.queue)
+	if job.FailFast {
+		index = 0
+	}
+	if index == 0 { // otherwise whatever unblocks the extents ahead dispatches these too
+		defer s.dispatch()
+	}
+	for _, extent := range job.Extents {
+		if extent.job = job; len(extent.Sites) >= s.config.Policy.MinReplicas {
+			s.finishExtent(job)
+		} else {
+			s.queue, index = slices.Insert(s.queue, index, extent), index+1
 		}
-		for _, extent := range job.Extents {
-			if extent.job = job; len(extent.Sites) >= s.config.Policy.MinReplicas {
-				s.finishExtent(job)
-			} else {
-				s.queue, index = slices.Insert(s.queue, index, extent), index+1
-			}
-		}
-		s.finishExtent(job) // the extra count, which ends a job without extents
-	})
+	}
+	s.finishExtent(job) // the extra count, which ends a job without extents
 }
 
 // Wait returns nil once every extent of job has replicas at Policy.MinReplicas sites. Their leases
