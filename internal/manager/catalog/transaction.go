@@ -118,7 +118,7 @@ func (t *transaction) setNewRow(rowKey key, value []byte) {
 	if t.tracksDigest(rowKey) {
 		t.digest.AddRow(rowKey, value)
 	}
-	t.rows.RecordWrite(rowKey)
+	t.rows.RecordWrite(rowKey, value)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Set(rowKey, value, nil))
 }
 
@@ -130,6 +130,7 @@ func (t *transaction) setMessage(rowKey key, message proto.Message) {
 
 func (t *transaction) deleteRow(rowKey key) {
 	if t.removeFromDigest(rowKey) {
+		t.rows.RecordDeletion(rowKey)
 		t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 	}
 }
@@ -139,6 +140,7 @@ func (t *transaction) deleteKnownRow(rowKey key, value []byte) {
 	if t.tracksDigest(rowKey) {
 		t.digest.RemoveRow(rowKey, value)
 	}
+	t.rows.RecordDeletion(rowKey)
 	t.writeErr = cmp.Or(t.writeErr, t.batch.Delete(rowKey, nil))
 }
 
@@ -153,5 +155,6 @@ func (t *transaction) deleteRange(keys rowstore.Range) {
 			return true
 		}))
 	}
+	t.rows.DropPrefetched()
 	t.writeErr = cmp.Or(t.writeErr, t.batch.DeleteRange(keys.Start, keys.End, nil))
 }

@@ -2,51 +2,73 @@ package rowstore
 
 import (
 	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// keySet lists every key that may exist in a range of one table.
-type keySet struct {
-	Range
-	suffixes map[string]bool
+// seekLookahead is the number of keys that one seek can show to be absent. It bounds the deleted rows that the seek steps over.
+const seekLookahead = 64
+
+// prefetched has the rows that Get need not look up. A nil value means that there is no such row.
+type prefetched struct {
+	values map[string][]byte
+	// completeRanges have no rows but those in values.
+	completeRanges []Range
 }
 
-func (s keySet) covers(rowKey []byte) bool {
-	return rowKey[0] == s.Start[0] && bytes.Compare(s.Start, rowKey) <= 0 && bytes.Compare(rowKey, s.End) < 0
-}
-
-// Prefetch scans a range of one table, so that Get need not visit the database for a key that
-// is not there. It gives up after maxRows. From then on, the caller must report each write with RecordWrite.
-func (r *Reader) Prefetch(keys Range, maxRows int) error {
-	suffixes := map[string]bool{}
-	for suffix, err := range ScanRange(r, keys, DecodeKeySuffix) {
-		if err != nil || len(suffixes) == maxRows {
-			return err
-		}
-		suffixes[suffix] = true
+// Prefetch reads rows with one iterator, which is several times cheaper than a Get for each if the keys are close together. It sorts rowKeys.
+// No row may exist in emptyRanges. From then on, the caller must report each write with RecordWrite, RecordDeletion or DropPrefetched.
+func (r *Reader) Prefetch(rowKeys [][]byte, emptyRanges ...Range) error {
+	r.prefetched = prefetched{values: make(map[string][]byte, len(rowKeys)), completeRanges: emptyRanges}
+	if len(rowKeys) == 0 {
+		return nil
 	}
-	r.keySets = append(r.keySets, keySet{keys, suffixes})
-	return nil
-}
-
-// AssumeEmpty is Prefetch for a range that is known to have no rows.
-func (r *Reader) AssumeEmpty(keys Range) {
-	r.keySets = append(r.keySets, keySet{keys, map[string]bool{}})
-}
-
-// RecordWrite keeps the prefetched ranges complete when a key is written.
-func (r *Reader) RecordWrite(rowKey []byte) {
-	for _, set := range r.keySets {
-		if set.covers(rowKey) {
-			set.suffixes[string(rowKey[1:])] = true
+	slices.SortFunc(rowKeys, bytes.Compare)
+	return r.WithIterator(Range{Start: rowKeys[0], End: append(slices.Clip(rowKeys[len(rowKeys)-1]), 0)}, func(iterator *pebble.Iterator) error {
+		var nextKey []byte // up to this key, the only row since the last seek's key is the iterator's, if any
+		for index, rowKey := range rowKeys {
+			if bytes.Compare(rowKey, nextKey) > 0 {
+				nextKey = rowKeys[min(index+seekLookahead, len(rowKeys)-1)]
+				if iterator.SeekGEWithLimit(rowKey, append(slices.Clip(nextKey), 0)) == pebble.IterValid {
+					nextKey = iterator.Key()
+				} else if iterator.Error() != nil {
+					return iterator.Error()
+				}
+			}
+			var value []byte
+			if iterator.Valid() && bytes.Equal(iterator.Key(), rowKey) {
+				stored, err := iterator.ValueAndErr()
+				if value = append([]byte{}, stored...); err != nil {
+					return err
+				}
+			}
+			r.prefetched.values[string(rowKey)] = value
 		}
+		return nil
+	})
+}
+
+// RecordWrite keeps the prefetched rows current.
+func (r *Reader) RecordWrite(rowKey, value []byte) {
+	if _, isKnown := r.prefetched.findValue(rowKey); isKnown {
+		r.prefetched.values[string(rowKey)] = append([]byte{}, value...)
 	}
 }
 
-func (r *Reader) isKnownAbsent(rowKey []byte) bool {
-	for _, set := range r.keySets {
-		if set.covers(rowKey) {
-			return !set.suffixes[string(rowKey[1:])]
-		}
+// RecordDeletion is RecordWrite for a deleted row.
+func (r *Reader) RecordDeletion(rowKey []byte) {
+	if value, _ := r.prefetched.findValue(rowKey); value != nil {
+		r.prefetched.values[string(rowKey)] = nil
 	}
-	return false
+}
+
+// DropPrefetched makes Get look up every row again.
+func (r *Reader) DropPrefetched() { r.prefetched = prefetched{} }
+
+func (p *prefetched) findValue(rowKey []byte) (value []byte, isKnown bool) {
+	value, isKnown = p.values[string(rowKey)]
+	return value, isKnown || slices.ContainsFunc(p.completeRanges, func(keys Range) bool {
+		return rowKey[0] == keys.Start[0] && bytes.Compare(keys.Start, rowKey) <= 0 && bytes.Compare(rowKey, keys.End) < 0
+	})
 }

@@ -25,8 +25,8 @@ func WrapError(err error) error {
 
 // Reader reads a database, a snapshot of one, or a batch with its own writes.
 type Reader struct {
-	Source  pebble.Reader
-	keySets []keySet
+	Source     pebble.Reader
+	prefetched prefetched
 }
 
 // Decoder converts a row to a value. It receives the key without its table
@@ -35,7 +35,10 @@ type Decoder[T any] func(suffix, value []byte) (T, error)
 
 // Get looks up one row.
 func Get[T any](r *Reader, rowKey []byte, decode Decoder[T]) (row T, found bool, err error) {
-	if r.isKnownAbsent(rowKey) {
+	if value, isKnown := r.prefetched.findValue(rowKey); value != nil {
+		row, err = decode(rowKey[1:], value)
+		return row, err == nil, WrapError(err)
+	} else if isKnown {
 		return row, false, nil
 	}
 	value, closer, err := r.Source.Get(rowKey)
