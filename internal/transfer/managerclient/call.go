@@ -24,6 +24,10 @@ const (
 	retryBytesPerSecond = 256 << 10
 )
 
+// maxCallCount leaves some of a connection's 256 streams to the probes. Behind the calls, those would make a busy manager look
+// silent, and the client would spread over several. Further calls wait in order, and cause no probes.
+const maxCallCount = 224
+
 // call is one RPC. It has one attempt in flight at a time.
 type call struct {
 	client  *Client
@@ -40,6 +44,11 @@ func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*h
 	failures := c.client.startFailureLog(parent, serverTime)
 	defer failures.stop()
 
+	select {
+	case c.client.callSlots <- struct{}{}:
+		defer func() { <-c.client.callSlots }()
+	case <-retryCtx.Done():
+	}
 	firstIndex := int(c.client.preferred.Load())
 	for index, failureCount, moveCount := firstIndex, 0, 0; retryCtx.Err() == nil; {
 		managerCount := len(c.client.listEndpoints())

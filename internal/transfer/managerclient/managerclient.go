@@ -50,6 +50,7 @@ type Client struct {
 	timeout    time.Duration
 	stopProbes context.CancelFunc
 	lifetime   context.Context // of probes
+	callSlots  chan struct{}
 	site       exnode.Site
 	endpoints  atomic.Pointer[[]*endpoint] // only ever appended to, so an index stays valid
 	membership *membership                 // nil without FollowMembership
@@ -65,13 +66,16 @@ type Client struct {
 // New returns a client that prefers a manager at site. A call that no manager
 // answers within timeout fails with [connect.CodeUnavailable].
 func New(dialer transport.Dialer, managers []Manager, site exnode.Site, timeout time.Duration) *Client {
-	httpTransport := dialer.NewMultiplexedTransport(identity.RoleManager)
+	transports := &transportSet{}
 	lifetime, stopProbes := context.WithCancel(context.Background())
 	managers = slices.Clone(managers)
 	mathrand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
-	client := &Client{transport: httpTransport, timeout: timeout, stopProbes: stopProbes, lifetime: lifetime, site: site}
-	httpTransport.DialContext = client.timeDials(httpTransport.DialContext)
-	httpTransport.HTTP2.SendPingTimeout, httpTransport.HTTP2.PingTimeout = pingInterval, pingTimeout
+	client := &Client{transport: transports, timeout: timeout, stopProbes: stopProbes, lifetime: lifetime, site: site, callSlots: make(chan struct{}, maxCallCount)}
+	for index := range transports {
+		added := dialer.NewMultiplexedTransport(identity.RoleManager)
+		added.DialContext, transports[index].Transport = client.timeDials(added.DialContext), added
+		added.HTTP2.SendPingTimeout, added.HTTP2.PingTimeout = pingInterval, pingTimeout
+	}
 	client.endpoints.Store(new([]*endpoint))
 	client.addEndpoints(managers)
 	client.RestoreHistory(History{})

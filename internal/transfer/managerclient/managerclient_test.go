@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -43,7 +45,7 @@ func (m *fakeManager) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func newTestClient(t *testing.T, managers ...*fakeManager) *Client {
-	client, endpoints := &Client{timeout: time.Minute, lifetime: t.Context()}, []*endpoint{}
+	client, endpoints := &Client{timeout: time.Minute, lifetime: t.Context(), callSlots: make(chan struct{}, maxCallCount)}, []*endpoint{}
 	for _, manager := range managers {
 		endpoints = append(endpoints, &endpoint{address: "manager.invalid", transport: manager, lifetime: t.Context()})
 	}
@@ -117,4 +119,22 @@ func TestLongPollOutlastsTheTimeoutOnlyAtAReadyManager(t *testing.T) {
 			require.Equal(t, expectedElapsed, time.Since(start))
 		})
 	}
+}
+
+func TestCallsBeyondTheLimitWaitAtTheClientAndKeepTheirTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent := &fakeManager{status: http.StatusOK, probeDelay: time.Hour, callDelay: time.Hour}
+		client := newTestClient(t, silent)
+		var calls sync.WaitGroup
+		for range 3 * maxCallCount {
+			calls.Go(func() {
+				_, elapsed, err := timeCall(t, client)
+				assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+				assert.Equal(t, client.timeout, elapsed)
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, maxCallCount, silent.callCount.Load())
+		calls.Wait()
+	})
 }
