@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,20 +14,21 @@ import (
 )
 
 // Requests count if they end after floodWarmUp, and before floodPhaseDuration.
-const floodWarmUp, floodPhaseDuration = 3 * time.Second, 8 * time.Second
+const floodWarmUp, floodPhaseDuration = 3 * time.Second, 13 * time.Second
 
 // runFlood has users create and stat directories without a pause, with more and more requests in flight,
 // and then with few again. The first user has four times as many in flight as each of the others.
 func (b *benchmark) runFlood(ctx context.Context) (err error) {
 	clients := make([]*client.Client, b.count)
 	for index := range clients {
-		if clients[index], err = b.addUser(ctx, fmt.Sprint("user-", index), 0); err != nil {
+		if clients[index], err = b.addUser(ctx, fmt.Sprint("user-", index), index%b.userSiteCount); err != nil {
 			return err
 		}
 		defer clients[index].Close()
 	}
-	fmt.Println("| In flight for each other user | Requests per second | First user | Slowest other user |\n|---|---|---|---|")
+	fmt.Println("| In flight for each other user | Requests per second | First user | Slowest other user | Last reply, seconds after the end |\n|---|---|---|---|---|")
 	for phase, concurrency := range []int{1, 16, 64, 192, 576, 1} {
+		endsAt := time.Now().Add(floodPhaseDuration)
 		rates, err := measureFlood(ctx, clients, fmt.Sprint("/phase-", phase), concurrency)
 		if err != nil {
 			return err
@@ -36,7 +37,7 @@ func (b *benchmark) runFlood(ctx context.Context) (err error) {
 		for _, rate := range rates {
 			totalRate += rate
 		}
-		fmt.Printf("| %d | %.0f | %.0f | %.0f |\n", concurrency, totalRate, rates[0], slices.Min(rates[min(1, len(rates)-1):]))
+		fmt.Printf("| %d | %.0f | %.0f | %.0f | %.1f |\n", concurrency, totalRate, rates[0], slices.Min(rates[min(1, len(rates)-1):]), time.Since(endsAt).Seconds())
 	}
 	return nil
 }
@@ -59,12 +60,13 @@ func measureFlood(ctx context.Context, clients []*client.Client, prefix string, 
 		for range senderCount {
 			senders.Go(func() (err error) {
 				for err == nil && time.Since(startedAt) < floodPhaseDuration {
-					path := fmt.Sprint(prefix, "-", index, "/", pathCount.Add(1))
-					_, mkdirErr := user.MakeDirectory(ctx, path, nil)
+					// A fixed order would make waves of one kind, and a user's rate would depend on which wave is counted.
+					if rand.N(2) == 0 {
+						_, err = user.MakeDirectory(ctx, fmt.Sprint(prefix, "-", index, "/", pathCount.Add(1)), nil)
+					} else {
+						_, err = user.Stat(ctx, "/")
+					}
 					countRequest(index)
-					_, statErr := user.Stat(ctx, path)
-					countRequest(index)
-					err = errors.Join(mkdirErr, statErr)
 				}
 				return err
 			})

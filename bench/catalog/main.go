@@ -32,6 +32,7 @@ type benchmark struct {
 	// A run of the peak scenario has one file of runSize, and smallFileCount others.
 	runSize        units.Size
 	smallFileCount int
+	userSiteCount  int // of the flood scenario
 }
 
 type scenario struct {
@@ -52,6 +53,7 @@ func main() {
 	flag.StringVar(&b.binary, "binary", "", "the depotfs program to measure (default: build this checkout)")
 	flag.Var(&b.runSize, "size", "peak only: size of each run's large file")
 	flag.IntVar(&b.smallFileCount, "files", 2000, "peak only: small files in each run")
+	flag.IntVar(&b.userSiteCount, "user-sites", 1, "flood only: number of sites, and so of managers, among which the users are divided")
 	siteCount := flag.Int("sites", localcluster.DefaultSites, "number of sites")
 	depotsPerSite := flag.Int("depots", localcluster.DefaultDepotsPerSite, "depots at each site")
 	count := flag.Int("count", 0, "extents of the file, files to save, or concurrent users (default: that of the scenario)")

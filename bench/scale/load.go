@@ -20,7 +20,7 @@ import (
 const (
 	loadRoot     = "/load"
 	replicaCount = 3
-	// treeCount uploads from all the sites spread the allocations over the depots.
+	// The uploads come from all sites. Placement fills one depot of each site at a time, so most depots get no allocation.
 	treeCount         = 1000
 	concurrentUploads = 6
 )

@@ -82,7 +82,11 @@ func (s scenario) runScenario(ctx context.Context, binary, configPath string) (e
 		if local, err = s.startCluster(ctx, binary, directory); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, local.Kill(local.Nodes()...)) }()
+		defer func() {
+			if err = errors.Join(err, local.Kill(local.Nodes()...)); err != nil {
+				printManagerLogs(local)
+			}
+		}()
 		configPath = local.ClientConfigPath(local.Sites()[0])
 	}
 	cluster, err := testbed.ConnectTarget(ctx, configPath, local)
@@ -136,4 +140,13 @@ func (s scenario) buildTopology() *localcluster.Topology {
 		})
 	}
 	return &localcluster.Topology{Sites: sites}
+}
+
+// printManagerLogs prints the end of each manager's log, which is deleted with the cluster.
+func printManagerLogs(cluster *localcluster.Cluster) {
+	const maxLogBytes = 16 << 10
+	for _, manager := range cluster.Managers() {
+		text, _ := os.ReadFile(manager.LogPath()) // a missing log prints as empty
+		log.Printf("end of the log of %s:\n%s", manager.Name, text[max(0, len(text)-maxLogBytes):])
+	}
 }
