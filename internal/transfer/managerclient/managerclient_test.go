@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/internal/rpc/transport"
@@ -121,20 +119,22 @@ func TestLongPollOutlastsTheTimeoutOnlyAtAReadyManager(t *testing.T) {
 	}
 }
 
-func TestCallsBeyondTheLimitWaitAtTheClientAndKeepTheirTimeout(t *testing.T) {
+func TestCallBeyondTheLimitWaitsAtTheClientAndKeepsItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		silent := &fakeManager{status: http.StatusOK, probeDelay: time.Hour, callDelay: time.Hour}
-		client := newTestClient(t, silent)
-		var calls sync.WaitGroup
-		for range 3 * maxCallCount {
-			calls.Go(func() {
-				_, elapsed, err := timeCall(t, client)
-				assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
-				assert.Equal(t, client.timeout, elapsed)
-			})
+		manager := &fakeManager{status: http.StatusOK}
+		client := newTestClient(t, manager)
+		for range maxCallCount {
+			client.callSlots <- struct{}{}
 		}
-		synctest.Wait()
-		require.EqualValues(t, maxCallCount, silent.callCount.Load())
-		calls.Wait()
+		_, elapsed, err := timeCall(t, client)
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+		require.Equal(t, client.timeout, elapsed)
+		require.Zero(t, manager.callCount.Load())
+
+		<-client.callSlots
+		for range 2 {
+			_, _, err = timeCall(t, client)
+			require.NoError(t, err)
+		}
 	})
 }

@@ -27,7 +27,7 @@ func TestOnlyConcurrentLargeRequestsUseMoreConnections(t *testing.T) {
 			for range 2 * connectionCount {
 				request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://manager.invalid", strings.NewReader(strings.Repeat("x", requestBytes)))
 				require.NoError(t, err)
-				go transports.RoundTrip(request) //nolint:errcheck,bodyclose // the dial ends with the test
+				go transports.RoundTrip(request) //nolint:errcheck // the dial ends with the test
 				synctest.Wait()
 			}
 			for index, expected := range expectedCounts {
