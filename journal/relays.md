@@ -12,3 +12,6 @@ designs were built; the others were rejected by reasoning. Throughput through a 
 | A failing proxy | Try without it | Failing as curl does: many sites set a proxy that allows only port 443 |
 
 The first version hid a proxy's 407 behind "no reply", because the direct attempt outlasted the command's timeout. The first failure is now logged at once.
+
+A paused relay failed a `put` with exit 4 in 3 of 5 runs, although the site had another. Its kernel kept the pooled tunnels open, and each timeout was charged to the
+depot at the far end. A client now probes a relay whose tunnels have been silent for a second after a write, and closes them all if that fails.

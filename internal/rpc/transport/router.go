@@ -48,6 +48,7 @@ type Router struct {
 	firewallProbe  rate.Sometimes
 	relays         atomic.Pointer[[]string]
 	tunnelCount    atomic.Uint32
+	monitors       sync.Map // of *relayMonitor, by the relay's address
 }
 
 // NewRouter reads the proxy variables, of which the lower-case ones take precedence, as in curl.

@@ -68,11 +68,25 @@ func (d Dialer) dialRelay(ctx context.Context, relay, address string) (net.Conn,
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", relay, err)
 	}
+	if len(*d.Router.relays.Load()) > 1 { // an only relay is waited for
+		monitor, _ := d.Router.monitors.LoadOrStore(relay, newRelayMonitor(func() error { return d.probeRelay(relay) }))
+		monitor.(*relayMonitor).addTunnel(conn)
+	}
 	return conn, nil
 }
 
+func (d Dialer) probeRelay(relay string) error {
+	dialer := tls.Dialer{NetDialer: d.newNetDialer(), Config: d.newClientTLSConfig(identity.RoleDepot)}
+	dialer.NetDialer.Timeout = relayProbeTimeout
+	conn, err := dialer.DialContext(context.Background(), "tcp", relay)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err
+}
+
 // openTunnel sends request to serverAddress, inside TLS unless config is nil.
-func (d Dialer) openTunnel(ctx context.Context, serverAddress string, config *tls.Config, request *http.Request) (net.Conn, error) {
+func (d Dialer) openTunnel(ctx context.Context, serverAddress string, config *tls.Config, request *http.Request) (*tunnel, error) {
 	dialer := d.newNetDialer()
 	ctx, cancel := context.WithTimeout(ctx, dialer.Timeout)
 	defer cancel()
