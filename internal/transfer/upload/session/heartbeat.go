@@ -45,8 +45,12 @@ func (s *Session) updateUpload(ctx context.Context, remainingBytes int64) error 
 	return err
 }
 
-// minConsideredCapacity keeps one tiny depot from making every extent tiny.
-const minConsideredCapacity = 4 << 20
+const (
+	// minConsideredCapacity keeps one tiny depot from making every extent tiny.
+	minConsideredCapacity = 4 << 20
+	// At least 1/minFreeDivisor of a depot counts as free. Admission keeps room for repair, so a fuller pool holds trash, which will be purged.
+	minFreeDivisor = 16
+)
 
 // readDirectory returns the depots that accept replicas, and updates depotFreeBytes.
 func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate {
@@ -54,7 +58,7 @@ func (s *Session) readDirectory(directory []*pb.DepotInfo) []placement.Candidate
 	largestBySite, leastCapacity := map[exnode.Site]int64{}, int64(math.MaxInt64)
 	for _, candidate := range candidates {
 		leastCapacity = min(leastCapacity, max(candidate.CapacityBytes, minConsideredCapacity))
-		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes)
+		largestBySite[candidate.Site] = max(largestBySite[candidate.Site], candidate.FreeBytes, candidate.CapacityBytes/minFreeDivisor)
 	}
 	if largest := slices.Sorted(maps.Values(largestBySite)); len(largest) >= s.Policy.MinReplicas {
 		s.depotFreeBytes.Store(min(largest[len(largest)-s.Policy.MinReplicas], leastCapacity))
