@@ -29,7 +29,7 @@ func (s scenario) runPhases(ctx context.Context, cluster *testbed.Target, source
 		if err := errors.Join(s.runWorkload(ctx, cluster, referenceDuration), reportMemory(cluster.Local)); err != nil || s.fileCount == 0 {
 			return err
 		}
-		err = s.loadFiles(ctx, cluster, sourceDirectory)
+		err = errors.Join(s.loadFiles(ctx, cluster, sourceDirectory), reportTotalCPU(cluster.Local))
 	}
 	if err != nil || s.duration == 0 {
 		return err

@@ -47,6 +47,16 @@ func reportCPU(ctx context.Context, cluster *localcluster.Cluster, duration time
 	return nil
 }
 
+func reportTotalCPU(cluster *localcluster.Cluster) error {
+	if cluster == nil {
+		return nil
+	}
+	managerTime, managerErr := sumCPUTime(cluster.Managers())
+	depotTime, depotErr := sumCPUTime(cluster.Depots())
+	log.Printf("  CPU seconds so far: managers %.0f, depots %.0f", managerTime.Seconds(), depotTime.Seconds())
+	return errors.Join(managerErr, depotErr)
+}
+
 func reportMemory(cluster *localcluster.Cluster) error {
 	if cluster == nil {
 		return nil
