@@ -28,6 +28,10 @@ const (
 // silent, and the client would spread over several. Further calls wait in order, and cause no probes.
 const maxCallCount = 224
 
+// A large request queues behind all of its user's others, which can take minutes at starved managers.
+// It waits up to queueTimeFactor timeouts longer for one that is still ready.
+const queueTimeFactor = 10
+
 // call is one RPC. It has one attempt in flight at a time.
 type call struct {
 	client  *Client
@@ -37,7 +41,11 @@ type call struct {
 
 // run gives up after timeout. It waits up to serverTime longer for an attempt at a manager that is still ready.
 func (c call) run(parent context.Context, timeout, serverTime time.Duration) (*http.Response, error) {
-	attemptCtx, _, stop := wait.WithStallTimeout(parent, timeout+serverTime, context.DeadlineExceeded)
+	maxTime := timeout + serverTime
+	if len(c.body) >= minLargeRequestBytes {
+		maxTime += queueTimeFactor * min(timeout, time.Hour)
+	}
+	attemptCtx, _, stop := wait.WithStallTimeout(parent, maxTime, context.DeadlineExceeded)
 	defer stop()
 	retryCtx, _, stopRetries := wait.WithStallTimeout(attemptCtx, timeout, context.DeadlineExceeded)
 	defer stopRetries()
@@ -94,7 +102,7 @@ func (c call) runAttempt(ctx, retryCtx context.Context, index int, isRepeated bo
 				return
 			}
 		}
-		for ctx.Err() == nil && current.startProbe().waitForResult(ctx, probeTimeout) == ready {
+		for ctx.Err() == nil && current.startProbe().waitForResult(ctx, max(probeTimeout, c.client.timeout/3)) == ready {
 			_ = wait.Sleep(ctx, probeInterval) // the loop checks ctx
 		}
 		cancel(moveError{index})

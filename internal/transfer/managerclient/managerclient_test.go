@@ -138,3 +138,17 @@ func TestCallBeyondTheLimitWaitsAtTheClientAndKeepsItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeRequestOutlastsTheTimeoutOnlyAtAReadyManager(t *testing.T) {
+	const queueTime = 5 * time.Minute
+	for probeDelay, expectedElapsed := range map[time.Duration]time.Duration{5 * time.Second: queueTime, time.Hour: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://manager.invalid/rpc", strings.NewReader(strings.Repeat("x", minLargeRequestBytes)))
+			require.NoError(t, err)
+			start := time.Now()
+			_, err = newTestClient(t, &fakeManager{status: http.StatusOK, probeDelay: probeDelay, callDelay: queueTime}).Do(request) //nolint:bodyclose // it is in memory
+			require.Equal(t, expectedElapsed == queueTime, err == nil)
+			require.Equal(t, expectedElapsed, time.Since(start))
+		})
+	}
+}

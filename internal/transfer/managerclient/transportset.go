@@ -7,7 +7,7 @@ import (
 
 // One TCP connection beside a client's own data often stays at 2 MB/s for seconds on a long path, which
 // is 10,000 tiny files a second. So concurrent large requests use several (journal/small-files.md).
-const connectionCount, minLargeRequestBytes = 4, 64 << 10
+const connectionCount, minLargeRequestBytes = 4, 16 << 10
 
 // transportSet has one connection to each manager in each of its transports. Small requests use the first.
 type transportSet [connectionCount]struct {
