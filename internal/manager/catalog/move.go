@@ -79,7 +79,8 @@ func (r *reader) checkPathLengths(root Entry, destinationPath string) error {
 // treeMover executes one move. After an error, some of the entries may have moved.
 type treeMover struct {
 	*transaction
-	displaceFile func(Entry) error // without it, a file at the destination is a conflict
+	displaceFile func(Entry) error                  // without it, a file at the destination is a conflict
+	inherit      func(existing, source Entry) Entry // if set, it returns source as the successor of a displaced file
 	mergedCount  int
 }
 
@@ -99,6 +100,8 @@ func (m *treeMover) moveEntry(source Entry, destinationPath string) error {
 	default:
 		if err := m.displaceFile(*existing); err != nil {
 			return err
+		} else if m.inherit != nil {
+			source = m.inherit(*existing, source)
 		}
 	}
 	return cmp.Or(m.recordRemoval(source, destinationPath), m.attachEntry(source, destination))

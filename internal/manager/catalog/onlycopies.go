@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/filemode"
 	"github.com/suvela/depotfs/internal/base/fingerprint"
 	"github.com/suvela/depotfs/internal/rpc/pb"
 )
@@ -78,12 +79,13 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 		return err
 	}
 	if existing := destination.existing; existing != nil && mergesDirectory && existing.IsDirectory() && source.IsDirectory() {
-		mover := treeMover{transaction: s.transaction, displaceFile: s.displaceEntry}
+		mover := treeMover{transaction: s.transaction, displaceFile: s.displaceEntry, inherit: s.inheritAccess}
 		return cmp.Or(s.reviewMarks(source.parent), mover.moveEntry(source, newPath))
 	} else if existing != nil {
 		if err := s.displaceEntry(*existing); err != nil {
 			return err
 		}
+		source = s.inheritAccess(*existing, source)
 	}
 	s.writeTombstone(source)
 	return cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(source, destination))
@@ -103,6 +105,19 @@ func (s *fileSaver) checkDetachable(entry Entry) error {
 	return err
 }
 
+// inheritAccess returns source with the group and mode that a commit over existing would give it.
+func (s *fileSaver) inheritAccess(existing, source Entry) Entry {
+	if existing.IsDirectory() && source.IsDirectory() && existing.modePendingFrom == 0 || existing.IsFile() && source.IsFile() {
+		if source.Group = existing.Group; !existing.HasSourceMode() || existing.Owner != s.caller.GetName() {
+			source.modeSentBy = 0
+		}
+		if !source.isSourceChmodOf(existing) {
+			source = source.withMode(filemode.LimitReplacement(source.Attributes.GetMode(), existing.Attributes.GetMode(), source.IsDirectory()))
+		}
+	}
+	return source
+}
+
 // displaceEntry takes an entry out of the way of a rename. It writes nothing if it is rejected.
 func (s *fileSaver) displaceEntry(entry Entry) error {
 	if err := cmp.Or(s.checkDetachable(entry), s.reviewMarks(entry.parent)); err != nil {
@@ -114,6 +129,8 @@ func (s *fileSaver) displaceEntry(entry Entry) error {
 		return s.moveToNumberedName(entry)
 	} else if err := s.access.checkRemoveDescendants(entry); err != nil {
 		return err
+	} else if entry.IsDirectory() { // followers must not merge its successor into their copy
+		return cmp.Or(s.recordRemoval(entry, ""), s.moveToTrash(entry, true))
 	}
 	return s.moveToTrash(entry, true)
 }
