@@ -260,7 +260,7 @@ func (f destinationFixture) testReadOnlyRootInParts(t *testing.T) {
 
 // The disk holds one output, and at first a file that leaves room for none.
 func (f destinationFixture) testSubscriptionOnFullDisk(t *testing.T) {
-	f.exportTree(t, "subscribed", map[string]int{"plt0/data": 9 << 20, "plt1/data": 9 << 20, "plt2": 9 << 20, "plt3": 9 << 20})
+	f.exportTree(t, "subscribed", map[string]int{"plt0/data": 9 << 20, "plt1/data": 9 << 20, "plt2": 9 << 20, "plt3": 9 << 20, "plt-oversized/data": 13 << 20})
 	disk, logDirectory := mountFileSystem(t, "mount", "-t", "tmpfs", "-o", "size=12m", "tmpfs"), t.TempDir()
 	harness.WriteRandomFile(t, disk+"/filler", 6<<20)
 	require.NoError(t, os.WriteFile(logDirectory+"/consume", []byte("#!/bin/sh\nrm -r \"$1\" && echo consumed\n"), 0o755))

@@ -17,11 +17,15 @@ import (
 
 const (
 	// unreadableDelay precedes the report of an unreadable entry, because an upload keeps a new directory private until its mode arrives.
-	unreadableDelay = 3 * time.Second
-	minRetryDelay   = time.Second
-	maxRetryDelay   = 5 * time.Minute
-	maxRecheckPaths = 256
+	unreadableDelay   = 3 * time.Second
+	minRetryDelay     = time.Second
+	maxRetryDelay     = 5 * time.Minute
+	maxRecheckPaths   = 256
+	postponementDelay = 3 * time.Second
 )
+
+// ErrPostponed is the result of a delivery that was not begun. It is offered again soon, however often that happens.
+var ErrPostponed = errors.New("the delivery is postponed")
 
 // item is an entry of the backlog. Feed.mutex guards it.
 type item struct {
@@ -148,6 +152,8 @@ func (f *Feed) FinishDelivery(delivery Delivery, err error) {
 		finished.After, finished.failureCount = delivery.revision, 0
 	case errors.Is(err, context.Canceled):
 		finished.dueAt = time.Now()
+	case errors.Is(err, ErrPostponed):
+		finished.dueAt = time.Now().Add(postponementDelay)
 	case finished.dueAt.IsZero() && connect.CodeOf(err) != connect.CodePermissionDenied:
 		finished.dueAt = time.Now().Add(wait.ComputeBackoff(minRetryDelay, finished.failureCount, maxRetryDelay))
 		finished.failureCount++

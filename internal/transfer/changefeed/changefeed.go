@@ -51,6 +51,8 @@ type Consumer interface {
 	WaitForDeliveries()
 	// MoveCopy reports whether the copy now has at destination what it had at source.
 	MoveCopy(source, destination string, isDirectory bool) bool
+	// RetireCopy says that the move that follows replaces the directory at path.
+	RetireCopy(path string, version exnode.Version)
 	// DiscardUnit says that no delivery of path is due: it no longer exists, or has nothing new.
 	DiscardUnit(path string)
 	// ReportLoss says that path, or with isApproximate something at or below it, left the tree before all of it was delivered.

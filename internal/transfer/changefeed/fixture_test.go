@@ -123,6 +123,7 @@ func (*fixture) AddDirectory(context.Context, listing.Entry)   {}
 func (*fixture) Prefetch(context.Context, listing.Entry, bool) {}
 func (*fixture) WaitForDeliveries()                            {}
 func (*fixture) DiscardUnit(string)                            {}
+func (*fixture) RetireCopy(string, exnode.Version)             {}
 func (f *fixture) ReportLoss(lostPath string, _ bool)          { f.losses = append(f.losses, lostPath) }
 func (f *fixture) ReportUnreadable(err error)                  { f.unreadable = append(f.unreadable, err) }
 

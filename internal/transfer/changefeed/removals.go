@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"bytes"
 	"path"
 	"slices"
 	"time"
@@ -19,12 +20,15 @@ type move struct {
 // applyRemovals follows the moves within the tree, and reports the other removals if they took something undelivered.
 func (f *Feed) applyRemovals(removals []*pb.Removal) {
 	clear(f.moves)
-	for _, removal := range removals {
+	for index, removal := range removals {
 		source, isIncomplete := f.decodePath(removal.GetPath()), f.hadUnknownData(removal)
 		switch {
 		case !f.consumer.IsRequired(source, removal.GetIsDirectory()):
 		case len(removal.GetDestination()) > 0:
 			f.followMove(source, removal, isIncomplete)
+		case index+1 < len(removals) && removals[index+1].GetRevision() == removal.GetRevision() && bytes.Equal(removals[index+1].GetDestination(), removal.GetPath()):
+			f.takeItems(source, removal.GetIsDirectory()) // what is replaced is no loss
+			f.consumer.RetireCopy(source, exnode.Version(removal.GetRevision()))
 		case removal.GetIsApproximate():
 			f.withLock(func() { f.scheduleRechecks(source) })
 			if isIncomplete {

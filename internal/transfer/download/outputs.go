@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/base/platform"
 	"github.com/suvela/depotfs/internal/base/wait"
 	"github.com/suvela/depotfs/internal/fetch"
 	"github.com/suvela/depotfs/internal/rpc/errorkind"
@@ -43,6 +44,8 @@ type outputFollower struct {
 	// could otherwise fill the disk for good, although each would fit once the user has deleted the previous one.
 	isDiskFull   atomic.Bool
 	startedCount int
+	// oversized has the outputs that were last found larger than the free space.
+	oversized map[string]bool
 }
 
 type stagedOutput struct {
@@ -62,13 +65,11 @@ func (e *Engine) FollowOutputs(ctx context.Context, feed *changefeed.Feed, remot
 	_, err = e.runTransfer(ctx, remoteRoot, localDirectory+"/.", options, func(ctx context.Context, t *treeDownload) error {
 		f := &outputFollower{
 			mirror: mirror{treeDownload: t, feed: feed}, onDelivered: onDelivered, dirty: dirty,
-			prefetched: map[string]*stagedOutput{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
+			prefetched: map[string]*stagedOutput{}, oversized: map[string]bool{}, completionBytes: semaphore.NewWeighted(maxCompletionBytes),
 		}
 		f.isDiskFull.Store(isDiskFull)
 		t.owner = fmt.Sprintf("%q %q %q", remoteRoot, slices.Sorted(slices.Values(options.Include)), slices.Sorted(slices.Values(options.Exclude)))
-		t.discardsPartial = func(err error) bool {
-			return !f.isDiskFull.Load() && affectsEveryFile(errors.Join(err, context.Cause(ctx)))
-		}
+		t.discardsPartial = func(err error) bool { return affectsEveryFile(errors.Join(err, context.Cause(ctx))) }
 		defer f.closePrefetches()
 		// The tree has the name of a remote root that is a file. A directory is never declared under it.
 		if err := t.openDestination(exnode.File{Path: remoteRoot, Attributes: exnode.Attributes{Type: exnode.TypeFile}}); err != nil {
@@ -228,6 +229,10 @@ func (f *outputFollower) openStaging(output string) (*treeDownload, error) {
 }
 
 func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.Delivery) {
+	if (f.isDiskFull.Load() || f.oversized[delivery.Path]) && !f.checkSpace(delivery) {
+		f.feed.FinishDelivery(delivery, changefeed.ErrPostponed)
+		return
+	}
 	if f.startedCount++; f.isDiskFull.Load() {
 		defer f.jobs.Wait()
 	}
@@ -254,6 +259,25 @@ func (f *outputFollower) StartDelivery(ctx context.Context, delivery changefeed.
 		}
 		f.finishDelivery(ctx, delivery, err)
 	})
+}
+
+// checkSpace reports whether an output fits on the disk without its incomplete copy. One that does not would keep the disk full for the others.
+func (f *outputFollower) checkSpace(delivery changefeed.Delivery) bool {
+	name, requiredBytes := f.getLocalName(delivery.Path), max(delivery.Size, delivery.Tree.Bytes)
+	freeBytes, _, err := platform.GetDiskSpace(f.directory)
+	if err == nil && freeBytes < requiredBytes && !f.oversized[delivery.Path] {
+		f.DiscardUnit(delivery.Path)
+		freeBytes, _, err = platform.GetDiskSpace(f.directory)
+	}
+	if err != nil || freeBytes >= requiredBytes || delivery.Tree.Version <= delivery.After && delivery.Type == exnode.TypeDirectory && f.tree.HasEntry(name) {
+		delete(f.oversized, delivery.Path)
+		return true
+	}
+	if !f.oversized[delivery.Path] {
+		f.results.reportNotice(fmt.Sprintf("%q is not delivered yet: %v: it has %d bytes, and %d are free", delivery.Path, syscall.ENOSPC, requiredBytes, freeBytes))
+	}
+	f.oversized[delivery.Path] = true
+	return false
 }
 
 func (f *outputFollower) finishDelivery(ctx context.Context, delivery changefeed.Delivery, err error) {
@@ -333,7 +357,11 @@ func (f *outputFollower) MoveCopy(source, destination string, isDirectory bool) 
 	return f.dirty.addMoved(f.getLocalName(source), f.getLocalName(destination)) == nil && f.mirror.MoveCopy(source, destination, isDirectory)
 }
 
+// RetireCopy leaves the copy of an output to the delivery of its successor.
+func (*outputFollower) RetireCopy(string, exnode.Version) {}
+
 func (f *outputFollower) DiscardUnit(output string) {
+	delete(f.oversized, output)
 	f.stopPrefetching(func(staged *stagedOutput) bool { return staged.remoteRoot == output })
 	if err := f.tree.DiscardStaging(f.getLocalName(output)); err != nil {
 		f.results.reportNotice(fmt.Sprintf("The incomplete copy of %q stays on the disk: %v", output, err))

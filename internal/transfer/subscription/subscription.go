@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -181,8 +182,11 @@ func (s *subscription) processOutputs(ctx context.Context) error {
 		names := s.unprocessed
 		s.mutex.Unlock()
 		for _, name := range names {
-			if err := s.Process(ctx, s.getLocalPath(name)); err != nil {
-				return err
+			// An output that has been renamed since is queued under its new name too.
+			if _, err := os.Lstat(s.getLocalPath(name)); !errors.Is(err, fs.ErrNotExist) {
+				if err := s.Process(ctx, s.getLocalPath(name)); err != nil {
+					return err
+				}
 			}
 			s.mutex.Lock()
 			s.unprocessed = s.unprocessed[1:]

@@ -96,6 +96,11 @@ func (t *Tree) FindNumberedName(name string, version exnode.Version) string {
 	}
 }
 
+// PruneSuperseded deletes the entries of formerName that the directory name has too.
+func (t *Tree) PruneSuperseded(formerName, name string) error {
+	return t.pruneTree(formerName, RootName, func(child string) bool { return t.HasEntry(path.Join(name, child)) })
+}
+
 // pruneTree deletes the selected entries at and below top/relativeName, except directories that keep an entry. isSelected takes a name relative to top.
 func (t *Tree) pruneTree(top, relativeName string, isSelected func(string) bool) error {
 	name, isEmpty := path.Join(top, relativeName), true
