@@ -106,6 +106,18 @@ seeds ended with a run that stayed unfinished, although all its files were saved
 | A site was down, so a fetched checkpoint was sent again before its removal. That declared its files as missing, and the job was killed with its disk | Only a file whose content the catalog lacks is missing |
 | A job rewrote and renamed `plt7.temp` between the watch's search for earlier renames and its first scan. The last pass then merged the killed job's leftover into the finished `plt7` | The search follows the scan, and is repeated when a leftover's final name appears |
 
+A third cause came with more seeds: an output that had been renamed into place was not closed while a site was down, because one replica was unconfirmed.
+
+### Leftovers, and several hosts
+
+An independent check then rewrote outputs with other file names, and failed one of two hosts.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A job rewrites `plt2.temp` with fewer files, so `./x` is never confirmed | Make each closed output equal to its source: it would delete what an earlier job saved in a zarr store or `diag1/`. Drop the names at the rename: the stale files stay | A watch moves a leftover `NAME.temp` to the trash once its source shares no file version with it. Outputs that are written in place stay unfinished |
+| A leftover `chk1.temp` replaced the finished `chk1`, of which the job had fetched a copy | | A name is no proof where something would be displaced. It takes a saved file with the same identity |
+| One host's success closed the run of another that had failed meanwhile | Compare times in the catalog: an upload record has no time of resumption | The watch compares each upload's last request with what it was at the start. Both are catalog times, so no clock matters |
+
 ## Speed and memory
 
 `bench/trees` with 100,000 files of 1 KiB from tmpfs at 80 ms, on 32 otherwise idle cores, without cgo. Each series alternated with 19b02c2. Seconds:

@@ -236,7 +236,7 @@ func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
 			injectFaultsUntil("the job is near its time limit", func() bool {
 				require.False(s.t, job.hasExited(), "the job has exited")
 				_, err := os.Stat(fmt.Sprintf("%s/run-42/plt%04d.temp", scratch, step))
-				return err == nil && (!hasOwnScratch || s.hasSavedStep(step-1)) // what is unsaved would be lost with the disk
+				return err == nil && (!hasOwnScratch || s.hasSavedStep(step-2) && s.hasSavedStep(step-1)) // what is unsaved would be lost with the disk
 			})
 			for range s.random.IntN(15) {
 				s.injectFaults()
@@ -253,7 +253,7 @@ func (s *deliveryScenario) runJobChain(hasOwnScratch bool) {
 }
 
 func (s *deliveryScenario) hasSavedStep(step int) bool {
-	for _, name := range []string{fmt.Sprintf("plt%04d", step), fmt.Sprintf("plt_%04d.h5", step), fmt.Sprintf("chk%04d", step-step%2)} {
+	for _, name := range []string{fmt.Sprintf("plt%04d", step), fmt.Sprintf("plt_%04d.h5", step), fmt.Sprintf("chk%04d", max(2, step-step%2))} {
 		if s.Run("export", "/runs/42/"+name, "-").ExitCode != 0 {
 			return false
 		}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -223,4 +225,134 @@ func TestWatchReportsOnlyCopyRemovedDuringItsLastPass(t *testing.T) {
 	cluster.Resume(cluster.Depots()...)
 	result := watch.Wait().RequireExitCode(1)
 	require.Contains(t, result.Stdout+result.Stderr, "1 of the files whose sources were removed, such as /run/out1,")
+}
+
+func testRenameKeepsModeGroupAndPolicy(t *testing.T, user harness.User) {
+	run, reader := newWatchedRun(t, user, "/kept-modes"), user.LogInNewUser("reader")
+	for _, name := range []string{"restart", "replicated", "chk/state"} {
+		run.writeFile(name, "old")
+	}
+	require.NoError(t, os.Chmod(run.source, 0o755))
+	runPut(user, run.source, run.remotePath)
+	user.MustRun("group", "add", "kept", "admin")
+	user.MustRun("chown", ":kept", "/kept-modes/restart")
+	user.MustRun("chmod", "o=", "/kept-modes/restart", "/kept-modes/chk")
+	user.MustRun("augment", "/kept-modes/replicated", "--replicas", "4")
+	watch := run.startWatch()
+	run.writeAndWait("restart.tmp", "replicated.tmp", "chk.tmp/state")
+	require.NoError(t, os.RemoveAll(run.source+"/chk"))
+	for _, name := range []string{"restart", "replicated", "chk"} {
+		run.renameEntry(name+".tmp", name)
+	}
+	run.endWatch(watch)
+	reader.MustRun("cat", "/kept-modes/replicated")
+	reader.Run("cat", "/kept-modes/restart").RequireExitCode(1)
+	reader.Run("cat", "/kept-modes/chk/state").RequireExitCode(1)
+	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/restart").Stdout, `"group":"kept"`)
+	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/replicated").Stdout, `"target_replicas":4`)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}
+
+func testFollowerReplacesRenamedDirectory(t *testing.T, user harness.User) {
+	run, destination := newWatchedRun(t, user, "/follow-replaced"), t.TempDir()
+	watch := run.startWatch()
+	run.writeAndWait("plt/both", "plt/stale", "plt.temp/both")
+	follower := user.Command("get", "--follow", run.remotePath, destination).Start()
+	for _, name := range []string{"plt/both", "plt/stale", "plt.temp/both"} {
+		waitForFile(t, destination+"/"+name)
+	}
+	require.NoError(t, os.RemoveAll(run.source+"/plt"))
+	run.renameEntry("plt.temp", "plt")
+	run.endWatch(watch)
+	follower.Wait().RequireExitCode(0)
+	require.Equal(t, map[string]string{"both": "plt.temp/both"}, readFiles(t, destination+"/plt"))
+	require.ElementsMatch(t, []string{"plt.temp/both", "plt/stale"}, slices.Collect(maps.Values(readFiles(t, destination))))
+}
+
+func testHalfOutputIsRewrittenWithFewerFiles(t *testing.T, user harness.User) {
+	for _, hasOwnScratch := range []bool{true, false} {
+		run := newWatchedRun(t, user, fmt.Sprint("/fewer-files-", hasOwnScratch))
+		watch := run.startWatch()
+		run.writeAndWait("plt1.temp/both", "plt1.temp/stale")
+		run.writeUnsavedFile("plt1.temp/unsaved")()
+		run.crashJob(watch)
+		if hasOwnScratch {
+			run.source = t.TempDir()
+		}
+		watch = run.startWatch()
+		run.waitForScan()
+		require.NoError(t, os.RemoveAll(run.source+"/plt1.temp"))
+		run.writeFile("plt1.temp/both", "new")
+		run.waitUntilSaved("plt1.temp/both", []byte("new"))
+		run.renameEntry("plt1.temp", "plt1")
+		run.endWatch(watch)
+		run.runGet("").RequireExitCode(0)
+		require.Equal(t, map[string]string{"both": "new"}, downloadFiles(t, user, run.remotePath+"/plt1"))
+	}
+}
+
+func testMergedOutputIsReported(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/merged-output"), newWatchedRun(t, user, "/merged-output")
+	first.writeFile("plt1/stale", "")
+	runPut(user, first.source, first.remotePath)
+	watch := second.startWatch()
+	second.writeAndWait("plt1/new")
+	require.NoError(t, os.WriteFile(second.untilFile, nil, 0o644))
+	require.Contains(t, watch.Wait().RequireExitCode(0).Stderr, "/merged-output/plt1 keeps earlier files")
+}
+
+func testFailureOfOneHostOutlastsTheOther(t *testing.T, user harness.User) {
+	good, failed := newWatchedRun(t, user, "/one-fails"), newWatchedRun(t, user, "/one-fails")
+	goodWatch := good.startWatch()
+	good.writeAndWait("a1")
+	failedWatch := failed.startWatch()
+	failed.writeAndWait("b1")
+	failed.crashJob(failedWatch)
+	good.endWatch(goodWatch)
+	good.runGet("").RequireExitCode(6)
+	failed.endWatch(failed.startWatch())
+	good.runGet("").RequireExitCode(0)
+}
+
+func testFileOverQuotaHoldsUpNoOther(t *testing.T, admin harness.User) {
+	run := newWatchedRun(t, admin.LogInNewUser("limited"), "/over-quota")
+	admin.MustRun("user", "quota", "limited", "2MiB")
+	harness.WriteRandomFile(t, run.source+"/core", 4<<20)
+	watch := run.startWatch()
+	run.writeAndWait("out1", "out2")
+	writer, err := os.Create(run.source + "/log") // only the last pass saves it
+	require.NoError(t, err)
+	defer writer.Close()
+	_, err = writer.WriteString("log")
+	require.NoError(t, errors.Join(err, os.WriteFile(run.untilFile, nil, 0o644)))
+	run.waitUntilSaved("log", []byte("log"))
+	admin.MustRun("user", "quota", "limited", "unlimited")
+	require.Contains(t, watch.Wait().RequireExitCode(0).Stderr, "/core: ")
+	requireRemoteTree(t, admin, run.remotePath, run.source)
+}
+
+func TestWatchFailsOnlyTheFileThatCanNeverFit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Options{Sites: 3, Capacity: 16 << 20})
+	run := newWatchedRun(t, cluster.User, "/run")
+	harness.WriteRandomFile(t, run.source+"/core", 20<<20)
+	run.writeFile("out1", "out1")
+	require.NoError(t, os.WriteFile(run.untilFile, nil, 0o644))
+	result := run.startWatch().Wait().RequireExitCode(4)
+	require.Contains(t, result.Stdout+result.Stderr, "/core: ")
+	requireRemoteContent(t, cluster.User, "/run/out1", []byte("out1"))
+	run.runGet("").RequireExitCode(6)
+}
+
+func testLeftoverDoesNotReplaceCheckpoint(t *testing.T, user harness.User) {
+	first, second, third := newWatchedRun(t, user, "/fetched"), newWatchedRun(t, user, "/fetched"), newWatchedRun(t, user, "/fetched")
+	first.writeFile("chk1/a", "whole")
+	first.writeFile("chk1/b", "whole")
+	runPut(user, first.source, first.remotePath)
+	second.writeFile("chk1.temp/a", "half")
+	second.crashJob(second.startWatch())
+	user.MustRun("get", "/fetched/chk1", third.source+"/")
+	require.Zero(t, third.endWatch(third.startWatch()).TransferredBytes)
+	third.runGet("").RequireExitCode(0)
+	require.Equal(t, []string{"chk1/", "chk1/a", "chk1/b"}, listRemoteNames(user, "/fetched"))
 }

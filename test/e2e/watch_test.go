@@ -96,6 +96,13 @@ func TestWatch(t *testing.T) {
 		"watch outlasts the removal of an output":           testWatchOutlastsRemovalOfAbandonedOutput,
 		"rewritten output takes over its leftover":          testRewrittenOutputTakesOverItsLeftover,
 		"resending leaves an output finished":               testResendingLeavesOutputFinished,
+		"rename keeps what chmod has closed":                testRenameKeepsModeGroupAndPolicy,
+		"follower replaces a renamed directory":             testFollowerReplacesRenamedDirectory,
+		"half output is rewritten with fewer files":         testHalfOutputIsRewrittenWithFewerFiles,
+		"merged output is reported":                         testMergedOutputIsReported,
+		"failure of one host outlasts the other":            testFailureOfOneHostOutlastsTheOther,
+		"file over the quota holds up no other":             testFileOverQuotaHoldsUpNoOther,
+		"leftover does not replace a checkpoint":            testLeftoverDoesNotReplaceCheckpoint,
 		"model":                                             testRunsAgainstModel,
 		"job chain of the guide":                            testJobChainOfTheGuide,
 	} {

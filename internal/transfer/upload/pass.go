@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -207,14 +210,28 @@ func (p *pass) warnOfWriter(entry *localsource.Entry) {
 }
 
 // sendPlan reserves space for all tasks, so that an upload that cannot fit leaves no trace. It then declares and sends them.
+// A watch that is refused saves what it can before its job ends, so it reserves for one file at a time, the smallest first.
 func (p *pass) sendPlan() error {
-	if err := p.reserveTasks(p.tasks, p.unchanged); err != nil {
+	reserve := p.session.Reserve
+	if p.watch != nil {
+		reserve = p.session.TryReserve
+	}
+	err := p.reserveTasks(p.tasks, p.unchanged, reserve)
+	isRefused := p.watch != nil && connect.CodeOf(err) == connect.CodeResourceExhausted
+	if isRefused {
+		p.addProgress(p.unchanged)
+		slices.SortStableFunc(p.tasks, func(a, b task) int { return cmp.Compare(a.Size(), b.Size()) })
+	} else if err != nil {
 		return err
 	}
-	waitForDeclarations, hasWithdrawals := p.startDeclarations(p.declarations), len(p.vanished) > 0
+	waitForDeclarations, hasWithdrawals := p.startDeclarations(p.declarations), len(p.vanished)+len(p.vanishedDirectories) > 0
 	for index, t := range p.tasks {
 		if err := p.session.Err(); err != nil {
 			return err
+		} else if isRefused {
+			if err := p.reserveTask(t); err != nil {
+				return fmt.Errorf("%s: %w", t.Path, err)
+			}
 		}
 		p.sendTask(sendRequest{task: t, parent: p.declarations.findParent(t.RelativePath)}, p.recordSent)
 		p.tasks[index] = task{}
@@ -224,6 +241,15 @@ func (p *pass) sendPlan() error {
 	}
 	_ = p.commits.Wait() // the commits record their own errors
 	return waitForDeclarations(p.recordFile)
+}
+
+// reserveTask waits for space only once the earlier files are saved, so that a refusal is about this one alone.
+func (p *pass) reserveTask(t task) error {
+	if p.reserveTasks([]task{t}, Progress{}, p.session.TryReserve) == nil {
+		return nil
+	}
+	_ = p.commits.Wait() // the commits record their own errors
+	return p.reserveTasks([]task{t}, Progress{}, p.session.Reserve)
 }
 
 func (p *pass) recordSent(version sentVersion, err error) {

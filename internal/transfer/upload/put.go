@@ -17,6 +17,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/wait"
+	"github.com/suvela/depotfs/internal/rpc/transport"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
@@ -38,8 +39,8 @@ type put struct {
 	openOutputs         map[string]*openOutput // by relative path
 	// formerPaths has, by its new path, the old one of each renamed file that another upload may have declared.
 	formerPaths map[string]string
-	// leftovers has the unfinished remote directories that have a temporary name and no source. A job may write them again.
-	leftovers []string
+	// leftovers has the unfinished remote directories that had a temporary name at the start. A job may write them again.
+	leftovers map[string]*leftover
 	// startVersion is the catalog's revision at the start of the first session.
 	startVersion exnode.Version
 }
@@ -73,7 +74,7 @@ func (e *Engine) Put(ctx context.Context, localPaths []string, destination Desti
 		result, err := p.runSession(e, destination)
 		result.TransferredBytes += earlier.TransferredBytes
 		result.RepeatedBytes += earlier.RepeatedBytes
-		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err)) {
+		if !errors.Is(err, session.ErrExpired) && (options.Watch == nil || !isOutage(err) && !p.hasEndedBelowRoot(ctx, err) || transport.IsPermanentRefusal(err)) {
 			return result, errors.Join(err, state.removals.getError())
 		}
 		if earlier = result; p.session != nil || !isWaiting {
@@ -106,7 +107,7 @@ func newPut(localPaths []string, destination Destination, options Options) (_ *p
 	if err != nil {
 		return nil, err
 	}
-	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{}}, localsource.OpenTree
+	state, openTree := &put{marked: map[string]bool{}, vanished: vanishedFiles{}, openOutputs: map[string]*openOutput{}, formerPaths: map[string]string{}, leftovers: map[string]*leftover{}}, localsource.OpenTree
 	if options.Partial && destination.IsDirectory { // a lone file leaves that directory unfinished
 		openTree = localsource.OpenContents
 	}
@@ -161,7 +162,10 @@ func (p *pipeline) runSession(e *Engine, destination Destination) (Result, error
 				return err
 			}
 		}
-		return p.saveTree()
+		if err := p.saveTree(); err != nil || p.watch == nil || p.getOutcome() != session.Completed {
+			return err
+		}
+		return p.watch.checkOtherHosts()
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path"
-	"strings"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -45,7 +45,7 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 		return p.renameSavedDirectory(rename, entry, remote.File, remotes[1].Tree)
 	case remote.Type == "" || fingerprint.IsMarkedForRemoval(remote.SourceFingerprint): // its source was removed, and another hard link has appeared
 		return connect.NewError(connect.CodeNotFound, nil)
-	case !isFile || err == nil && entry.GetIdentity() == saved:
+	case !isFile || err == nil && entry.GetIdentity() == saved && (remotes[1].Type != exnode.TypeFile || hasSameReplicas(remote.Policy, remotes[1].Policy)):
 		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), false)
 	case err != nil || entry.GetIdentity().Inode != saved.Inode:
 		return localsource.ErrChanged
@@ -54,28 +54,40 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	return err
 }
 
+// hasSameReplicas reports whether a renamed file has the policy that it would inherit from the one that it replaces. Otherwise it is saved anew.
+func hasSameReplicas(renamed, replaced exnode.Policy) bool {
+	return renamed.MinReplicas == replaced.MinReplicas && renamed.TargetReplicas == replaced.TargetReplicas &&
+		slices.Equal(renamed.PinnedSites, replaced.PinnedSites) && slices.Equal(renamed.ExcludedSites, replaced.ExcludedSites)
+}
+
 // renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
-// files from elsewhere, and is unfinished or has changed since source or the start of this Put. If source is absent, it is created from entry first.
+// files from elsewhere, and is unfinished or has changed since source or the start of this Put. source may be absent.
 func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing exnode.Tree) (err error) {
-	oldPath, isSaved, isShared := p.getRemotePath(rename.OldPath), source.Type != "", false
-	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion || isSaved && existing.Version > source.Tree.Version {
-		isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
+	isShared := false
+	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion || source.Type != "" && existing.Version > source.Tree.Version {
+		if isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
 			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
-		})
-	}
-	if err == nil && !isSaved {
-		if hasStaleFiles, err := p.hasForeignFiles(rename.NewPath, p.hasLocalFile); err != nil || isShared || !hasStaleFiles {
-			return cmp.Or[error](err, connect.NewError(connect.CodeNotFound, nil))
+		}); err != nil {
+			return err
 		}
-		attributes, _ := readAttributes(entry) // only a symbolic link can fail
-		empty := &session.Declaration{Path: oldPath, Commit: p.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
-		p.session.StartDeclarations([]*session.Declaration{empty})
-		_, err = empty.Wait()
 	}
-	if err != nil {
+	if source.Type != "" {
+		return p.session.Rename(p.ctx, p.getRemotePath(rename.OldPath), p.getRemotePath(rename.NewPath), isShared)
+	} else if hasStaleFiles, err := p.hasForeignFiles(rename.NewPath, p.hasLocalFile); err != nil || isShared || !hasStaleFiles {
+		return cmp.Or[error](err, connect.NewError(connect.CodeNotFound, nil))
+	}
+	return p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry)
+}
+
+// replaceWithEmptyDirectory displaces a remote directory as a rename does, by an open one that it creates at temporaryPath with the attributes of entry.
+func (p *pipeline) replaceWithEmptyDirectory(relativePath, temporaryPath string, entry *localsource.Entry) error {
+	attributes, _ := readAttributes(entry) // only a symbolic link can fail
+	empty := &session.Declaration{Path: p.getRemotePath(temporaryPath), Commit: p.options.newCommit(attributes, 0), Expectation: pb.Expectation_EXPECTATION_OPEN}
+	p.session.StartDeclarations([]*session.Declaration{empty})
+	if _, err := empty.Wait(); err != nil {
 		return err
 	}
-	return p.session.Rename(p.ctx, oldPath, p.getRemotePath(rename.NewPath), isShared)
+	return p.session.Rename(p.ctx, empty.Path, p.getRemotePath(relativePath), false)
 }
 
 // hasForeignFiles reports whether isOwn rejects the relative path of a file below a remote directory.
@@ -96,7 +108,6 @@ func (p *pipeline) repeatEarlierRenames() error {
 		return nil
 	}
 	finder := localsource.NewRenameFinder()
-	p.leftovers = nil
 	if err := p.addGoneEntries(finder, p.root, false); err != nil || finder.IsEmpty() {
 		return err
 	}
@@ -106,34 +117,22 @@ func (p *pipeline) repeatEarlierRenames() error {
 		}
 	}
 	for _, rename := range finder.TakeRenames() {
-		// An entry at the new path may have been saved after the rename. It gives way only to files that will be compared with their sources again.
 		existing, err := p.statPaths(p.ctx, []string{rename.NewPath}, false)
-		isFile := p.hasLocalFile(rename.NewPath)
-		isBlocked := err != nil || existing[0].Type != "" && !isFile
-		if isFile {
+		switch {
+		case err != nil:
+		case p.hasLocalFile(rename.NewPath):
 			p.formerPaths[rename.NewPath] = rename.OldPath
-		}
-		if err == nil && existing[0].Type == exnode.TypeDirectory {
-			isBlocked, err = p.hasForeignFiles(rename.OldPath, func(relativePath string) bool {
-				return p.hasLocalFile(rename.NewPath + strings.TrimPrefix(relativePath, rename.OldPath))
-			})
-			isBlocked = isBlocked || p.isSourceDeleted(rename.NewPath) || p.removals.hasFileBelow(rename.NewPath)
-		}
-		if !isBlocked {
+			fallthrough
+		case existing[0].Type == "":
 			err = p.repeatRename(rename)
+		case existing[0].Type == exnode.TypeDirectory:
+			err = p.resolveRenameOverDirectory(rename)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// hasFinalName reports whether the source has an entry with the name that a temporary one would get.
-func (p *pipeline) hasFinalName(temporaryPath string) bool {
-	directoryPath, name := path.Split(temporaryPath)
-	_, err := p.tree.Lookup(directoryPath + getFinalName(name))
-	return err == nil
 }
 
 // addGoneEntries adds the files of remotePath and the unfinished directories below it that have no source, with their contents.
@@ -156,9 +155,10 @@ func (p *pipeline) addGoneEntries(finder *localsource.RenameFinder, remotePath s
 		case len(remote.Tree.Unfinished) > 0:
 			_, lookupErr := p.tree.Lookup(relativePath)
 			if localsource.IsAbsent(lookupErr) {
-				if finder.AddGone(relativePath, identity, true); temporarySuffixPattern.MatchString(path.Base(relativePath)) {
-					p.leftovers = append(p.leftovers, relativePath)
-				}
+				finder.AddGone(relativePath, identity, true)
+			}
+			if p.watch != nil && p.watch.hasEarlierRenames && temporarySuffixPattern.MatchString(path.Base(relativePath)) {
+				p.leftovers[relativePath] = &leftover{}
 			}
 			if err := p.addGoneEntries(finder, remote.Path, localsource.IsAbsent(lookupErr)); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"crypto/md5"
 	"errors"
 
@@ -44,8 +45,8 @@ func (p *pipeline) findRemainder(t task) resumedFile {
 	return resumedFile{entry: t.Entry, missing: []byteRange{{t.prefix.getLength(), t.Size()}}}
 }
 
-// reserveTasks adds tasks to progress, reports that, and reserves the bytes that they will send.
-func (p *pipeline) reserveTasks(tasks []task, progress Progress) error {
+// reserveTasks adds tasks to progress, reports that, and passes the bytes that they will send to reserve. A failure takes the progress back.
+func (p *pipeline) reserveTasks(tasks []task, progress Progress, reserve func(context.Context, int64) error) error {
 	var reservedBytes int64
 	for _, t := range tasks {
 		if t.Mode().IsRegular() {
@@ -56,7 +57,11 @@ func (p *pipeline) reserveTasks(tasks []task, progress Progress) error {
 	}
 	p.addProgress(progress)
 	p.warnOfTinyExtents(progress.TotalBytes - progress.Bytes)
-	return p.session.Reserve(p.ctx, reservedBytes)
+	err := reserve(p.ctx, reservedBytes)
+	if err != nil {
+		p.addProgress(Progress{Files: -progress.Files, TotalFiles: -progress.TotalFiles, Bytes: -progress.Bytes, TotalBytes: -progress.TotalBytes})
+	}
+	return err
 }
 
 // sendTask is the send stage. It queues the extents of an entry, and commits it in the background. It then calls onDone,

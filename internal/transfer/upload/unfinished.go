@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -14,32 +15,74 @@ const (
 	uploadPollInterval  = 250 * time.Millisecond
 )
 
-// reportUnfinished says why a root is still unfinished, if it is, although the operation has saved all that it had.
-func (o *operation) reportUnfinished() error {
-	idleNanos := map[uint64]int64{} // by upload
+// listSettledUploads lists the uploads at and below remotePath, once each other one at the root has sent
+// a request or counts as interrupted. One that was killed a moment ago would still be listed as active.
+func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsResponse, error) {
+	firstTimes := map[uint64]int64{} // of getLastRequestTime, by upload
 	for deadline := time.Now().Add(maxInterruptionWait); ; {
-		root, err := o.reader.Stat(o.ctx, o.root, false)
-		if err != nil || len(root.Tree.Unfinished) == 0 {
-			return err
-		}
-		listed, err := o.cluster.Uploads.ListUploads(o.ctx, &pb.ListUploadsRequest{Path: []byte(o.root), IncludeMissing: true})
-		if err != nil {
-			return err
-		}
-		// A watch that was killed a moment ago still counts as active. The catalog closes its run unless it sends a heartbeat.
+		listed, err := o.cluster.Uploads.ListUploads(o.ctx, &pb.ListUploadsRequest{Path: []byte(remotePath), IncludeMissing: true})
 		isUndecided := false
 		for _, upload := range listed.GetUploads() {
-			isSilent := upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && upload.GetIdleNanos() >= idleNanos[upload.GetId()]
-			isUndecided, idleNanos[upload.GetId()] = isUndecided || isSilent && string(upload.GetRoot()) == o.root, upload.GetIdleNanos()
+			id := upload.GetId()
+			if _, isKnown := firstTimes[id]; !isKnown {
+				firstTimes[id] = getLastRequestTime(upload)
+			}
+			isAlive := id == uint64(o.session.GetUploadID()) || getLastRequestTime(upload) > firstTimes[id]
+			isUndecided = isUndecided || !isAlive && upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE && string(upload.GetRoot()) == o.root
 		}
-		if isUndecided && time.Now().Before(deadline) && wait.Sleep(o.ctx, uploadPollInterval) == nil {
-			continue
+		if !isUndecided || time.Now().After(deadline) || wait.Sleep(o.ctx, uploadPollInterval) != nil {
+			return listed, err
 		}
-		reason := fmt.Sprintf("more is to come from %s", root.Tree.Unfinished[0])
-		if missing := listed.GetMissingPaths(); len(missing) > 0 {
-			reason = fmt.Sprintf("entries that another upload has declared are missing, such as %q", missing)
-		}
-		o.sendNotice(fmt.Sprintf("%s is still unfinished: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, reason, o.root))
+	}
+}
+
+// getLastRequestTime returns the catalog's nanoseconds from the first opening of an upload to its last request.
+func getLastRequestTime(upload *pb.UploadInfo) int64 {
+	return upload.GetAgeNanos() - upload.GetIdleNanos()
+}
+
+// reportUnfinished says why a root is still unfinished, if it is, although the operation has saved all that it had.
+func (o *operation) reportUnfinished() error {
+	if root, err := o.reader.Stat(o.ctx, o.root, false); err != nil || len(root.Tree.Unfinished) == 0 {
+		return err
+	}
+	listed, listErr := o.listSettledUploads(o.root) // the catalog closes the run of one that stays silent
+	root, err := o.reader.Stat(o.ctx, o.root, false)
+	if err = cmp.Or(listErr, err); err != nil || len(root.Tree.Unfinished) == 0 {
+		return err
+	}
+	reason := fmt.Sprintf("more is to come from %s", root.Tree.Unfinished[0])
+	if missing := listed.GetMissingPaths(); len(missing) > 0 {
+		reason = fmt.Sprintf("entries that another upload has declared are missing, such as %q", missing)
+	}
+	o.sendNotice(fmt.Sprintf("%s is still unfinished: %s; to accept it as it is, run: depotfs uploads abort %q", o.root, reason, o.root))
+	return nil
+}
+
+// recordEarlierUploads does nothing after the first session.
+func (w *watch) recordEarlierUploads() error {
+	if w.earlierUploads != nil {
 		return nil
 	}
+	listed, err := w.cluster.Uploads.ListUploads(w.ctx, &pb.ListUploadsRequest{Path: []byte(w.root)})
+	if err == nil {
+		w.earlierUploads = map[uint64]int64{}
+	}
+	for _, upload := range listed.GetUploads() {
+		w.earlierUploads[upload.GetId()] = getLastRequestTime(upload)
+	}
+	return err
+}
+
+// checkOtherHosts leaves the run unfinished if another upload of its root has failed during the watch. Only a later job continues that one.
+func (w *watch) checkOtherHosts() error {
+	listed, err := w.listSettledUploads(w.root)
+	for _, upload := range listed.GetUploads() {
+		lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
+		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime) {
+			w.leavesRootOpen = true
+			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
+		}
+	}
+	return err
 }

@@ -39,7 +39,9 @@ type openOutput struct {
 	// hasLostFile means that a file has vanished unsaved. That was a temporary one only if the others stay.
 	hasLostFile bool
 	// isInherited means that an earlier job has left the output unfinished.
-	isInherited    bool
+	isInherited bool
+	// wasFinished means that the catalog had a finished output of this name.
+	wasFinished    bool
 	lastDeletionAt time.Time
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,8 @@ type watch struct {
 	outputs   *outputs.Tracker
 
 	hasScanned bool
+	// earlierUploads has the time of the last request of each upload that was at the root before the watch; see getLastRequestTime.
+	earlierUploads map[uint64]int64
 	// hasEarlierRenames means that an unfinished remote entry may have been renamed without a scan seeing it.
 	hasEarlierRenames bool
 	// hasChanged means that an output may have become finished or removable since the last check.
@@ -77,6 +80,9 @@ type watch struct {
 	results  []func()   // of the send and remove stages, for the goroutine that scans
 	reported sync.Map   // the failures that the user has been told of
 	sender   stage[queuedFile]
+	// refusedSize is that of the last file that the sender was refused space for.
+	refusedSize int64
+	refusedAt   time.Time
 	// isDraining makes the sender drop the files that it has not started.
 	isDraining atomic.Bool
 }
@@ -109,10 +115,15 @@ func (w *watch) followRun(p *pipeline) error {
 		return err
 	}
 	// "echo $? > FILE" creates the file before it writes the status.
-	return cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
+	err = cmp.Or(wait.Sleep(w.ctx, localsource.ScanInterval), w.scanTree())
+	w.reportMergedOutputs(func(string) bool { return true })
+	return err
 }
 
 func (w *watch) followUntilEnd() error {
+	if err := w.recordEarlierUploads(); err != nil {
+		return err
+	}
 	// An upload that has been admitted stays when it is interrupted, so that followers do not take the run for complete.
 	if err := w.session.Reserve(w.ctx, 0); err != nil {
 		return err
@@ -169,7 +180,9 @@ func (w *watch) setLastExpectations(d *declarations, hasRunFailed bool) {
 func (w *watch) scanTree() error {
 	w.applyResults()
 	for _, rename := range w.scanner.Scan() {
-		w.outputs.RecordFinished(rename.NewPath)
+		if !strings.HasPrefix(rename.NewPath, rename.OldPath+".") { // "plt1.old" may be half written
+			w.outputs.RecordFinished(rename.NewPath)
+		}
 		delete(w.openOutputs, rename.OldPath)
 		delete(w.openOutputs, rename.NewPath)
 		w.renames = append(w.renames, rename)
@@ -180,12 +193,8 @@ func (w *watch) scanTree() error {
 			return err
 		}
 	}
-	// This follows the scan, so that no rename falls between the two, and precedes the saving of what is new.
-	if w.hasEarlierRenames || slices.ContainsFunc(w.leftovers, w.hasFinalName) {
-		if err := w.repeatEarlierRenames(); err != nil {
-			return err
-		}
-		w.hasEarlierRenames, w.leftovers = false, slices.DeleteFunc(w.leftovers, w.hasFinalName)
+	if err := w.resolveLeftovers(); err != nil {
+		return err
 	}
 	for _, relativePath := range slices.Backward(w.vanishedDirectories) {
 		if output := outputs.FindDirectoryOutput(relativePath); output == "" || output == relativePath || !w.marked[output] { // otherwise it is closed with its output
@@ -259,8 +268,14 @@ func (w *watch) reportKept(relativePattern, reason string) {
 	}
 }
 
+// markReported reports whether subject is new.
+func (w *watch) markReported(subject string) bool {
+	_, isReported := w.reported.LoadOrStore(subject, nil)
+	return !isReported
+}
+
 func (w *watch) reportOnce(err error) {
-	if _, isReported := w.reported.LoadOrStore(err.Error(), nil); !isReported && w.session.Err() == nil {
+	if w.markReported(err.Error()) && w.session.Err() == nil {
 		w.sendNotice(fmt.Sprintf("%v; trying again later", err))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
 	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
@@ -16,6 +18,8 @@ import (
 const (
 	// failedEntryDelay is the wait before an unchanged entry that could not be saved is tried again.
 	failedEntryDelay = 30 * time.Second
+	// refusalDelay is the wait before the cluster is asked again for as much space as it has refused.
+	refusalDelay = 2 * time.Second
 	// maxQueuedFiles bounds the files that wait for the send stage. The scan goes on meanwhile.
 	maxQueuedFiles = 1 << 15
 )
@@ -115,13 +119,19 @@ func (w *watch) compareAndDeclare(batch *ancestorBatch) ([]task, error) {
 
 // compareBatch compares entries, and adds them to d.
 func (w *watch) compareBatch(d *declarations, entries []*localsource.Entry) (tasks []task, _ error) {
+	wasFinished := map[string]bool{} // by output
 	for t, err := range w.compareEntries(slices.Values(entries), w.takeRereadBytes) {
 		if err != nil {
 			return nil, err
 		}
-		if output := outputs.FindDirectoryOutput(t.RelativePath); output != "" && !w.marked[output] && (!t.hasContent() || t.isMarked) {
+		output := outputs.FindDirectoryOutput(t.RelativePath)
+		if output == t.RelativePath && t.IsDir() {
+			wasFinished[output] = t.saved != nil && !t.isMarked
+		}
+		if output != "" && !w.marked[output] && (!t.hasContent() || t.isMarked) {
 			w.undeclared[output] = true
-			w.getOpenOutput(output).isInherited = t.isMarked && w.outputs.IsInherited(output)
+			state := w.getOpenOutput(output)
+			state.isInherited, state.wasFinished = t.isMarked && w.outputs.IsInherited(output), wasFinished[output]
 		}
 		w.addTask(d, t, false)
 		tasks = append(tasks, t)
@@ -147,18 +157,21 @@ func (b *ancestorBatch) addAncestors(relativePath string) bool {
 	return b.isListed[parentPath]
 }
 
-// sendQueued runs beside the scans, because queueing a large file takes as long as sending it.
+// sendQueued runs beside the scans, because queueing a large file takes as long as sending it. A file that is refused space holds up no smaller one.
 func (w *watch) sendQueued(files []queuedFile) {
 	for _, file := range files {
-		if !w.isDraining.Load() {
-			err := w.reserveTasks([]task{file.task}, Progress{})
+		if !w.isDraining.Load() && (file.Size() < w.refusedSize || time.Since(w.refusedAt) > refusalDelay) {
+			err := w.reserveTasks([]task{file.task}, Progress{}, w.session.TryReserve)
 			if err == nil {
 				w.sendTask(sendRequest{task: file.task, requiresStableSource: true}, func(version sentVersion, err error) { w.recordSent(file.ready, version, err) })
 				continue
+			} else if connect.CodeOf(err) != connect.CodeResourceExhausted {
+				w.cancel(err)
+			} else if w.refusedSize, w.refusedAt = file.Size(), time.Now(); w.markReported(file.Path) && w.session.Err() == nil {
+				w.sendNotice(fmt.Sprintf("%s: %v; trying again later", file.Path, err))
 			}
-			w.cancel(err)
 		}
-		w.addResult(func() { w.scanner.Finish(file.ready, false, 0) })
+		w.addResult(func() { w.scanner.Finish(file.ready, false, refusalDelay) })
 	}
 }
 

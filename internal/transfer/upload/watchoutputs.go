@@ -80,18 +80,7 @@ func (w *watch) closeFinishedDirectories() error {
 	w.finished = map[string]bool{}
 	var entries []*localsource.Entry
 	for directory := range w.marked {
-		var found []*localsource.Entry
-		if w.finished[directory] = !byAge && w.outputs.IsFinished(directory); w.finished[directory] && w.mayBeInDeletion(directory) {
-			w.hasChanged = true
-		} else if w.finished[directory] && w.confirmUnchanged(directory) {
-			found = w.listEntriesAt(directory)
-		} else if byAge && directory != "" && w.scanner.IsSaved(directory) {
-			// Its files were finished one by one. Comparing them all after each would take quadratic time.
-			if entry, err := w.tree.Lookup(directory); err == nil {
-				found = append(found, entry)
-			}
-		}
-		if len(found) > 0 {
+		if found := w.listClosableEntries(directory); len(found) > 0 {
 			entries, isWhole[directory] = append(entries, found...), true
 		}
 	}
@@ -101,7 +90,8 @@ func (w *watch) closeFinishedDirectories() error {
 			return err
 		}
 		if w.addTask(d, t, !byAge); !t.IsDir() && t.saved == nil {
-			isWhole[findUnit(localsource.GetParent(t.RelativePath))] = false
+			unit := findUnit(localsource.GetParent(t.RelativePath))
+			isWhole[unit] = isWhole[unit] && t.hasContent()
 			w.scanner.Retry(t.RelativePath, 0)
 		}
 	}
@@ -113,9 +103,39 @@ func (w *watch) closeFinishedDirectories() error {
 	if err := w.startDeclarations(d)(w.recordDirectory); err != nil {
 		return err
 	}
+	w.reportMergedOutputs(func(output string) bool { return isWhole[output] })
 	maps.DeleteFunc(w.marked, func(directory string, _ bool) bool { return isWhole[findUnit(directory)] })
 	maps.DeleteFunc(w.openOutputs, func(directory string, _ *openOutput) bool { return isWhole[directory] })
 	return nil
+}
+
+// listClosableEntries returns what must be compared before a marked directory is closed, or nil if it stays open.
+func (w *watch) listClosableEntries(directory string) []*localsource.Entry {
+	byAge := w.options.Watch.ByAge
+	switch w.finished[directory] = !byAge && w.outputs.IsFinished(directory); {
+	case w.finished[directory] && w.mayBeInDeletion(directory):
+		w.hasChanged = true
+	case w.finished[directory] && w.confirmUnchanged(directory):
+		return w.listEntriesAt(directory)
+	case byAge && directory != "" && w.scanner.IsSaved(directory):
+		// Its files were finished one by one. Comparing them all after each would take quadratic time.
+		if entry, err := w.tree.Lookup(directory); err == nil {
+			return []*localsource.Entry{entry}
+		}
+	}
+	return nil
+}
+
+// reportMergedOutputs names the selected outputs that were written into an earlier one, and keep some of its files.
+func (w *watch) reportMergedOutputs(isSelected func(output string) bool) {
+	for output, state := range w.openOutputs {
+		if state.wasFinished && isSelected(output) && !w.options.Watch.ByAge {
+			if hasOthers, err := w.hasForeignFiles(output, w.hasLocalFile); hasOthers && err == nil {
+				w.sendNotice(w.getRemotePath(output) + " keeps earlier files that its source lacks, because it was not seen to be renamed into place")
+			}
+			state.wasFinished = false
+		}
+	}
 }
 
 // mayBeInDeletion reports whether a file has vanished from an output so recently that the others may follow.

@@ -28,7 +28,16 @@ func (r *reservation) getRemainingBytes() int64 {
 // Reserve obtains admission for byteCount more bytes, waiting up to the timeout for space.
 // The caller reserves all bytes before it adds them to a File.
 func (s *Session) Reserve(ctx context.Context, byteCount int64) error {
-	err := s.claimBytes(ctx, byteCount)
+	return s.reserveBytes(ctx, byteCount, true)
+}
+
+// TryReserve is Reserve without the wait.
+func (s *Session) TryReserve(ctx context.Context, byteCount int64) error {
+	return s.reserveBytes(ctx, byteCount, false)
+}
+
+func (s *Session) reserveBytes(ctx context.Context, byteCount int64, mayWait bool) error {
+	err := s.claimBytes(ctx, byteCount, mayWait)
 	if err == nil {
 		s.isAdmitted.Store(true)
 	} else {
@@ -40,7 +49,7 @@ func (s *Session) Reserve(ctx context.Context, byteCount int64) error {
 // ReleaseReservation takes back reserved bytes that will not be added to a File. Later calls of Reserve use them first.
 func (s *Session) ReleaseReservation(byteCount int64) { s.reservation.claimedBytes.Add(-byteCount) }
 
-func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
+func (s *Session) claimBytes(ctx context.Context, byteCount int64, mayWait bool) error {
 	r := &s.reservation
 	claimedBytes := r.claimedBytes.Add(byteCount)
 	if claimedBytes <= r.grantedBytes.Load() {
@@ -54,7 +63,7 @@ func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
 		return nil
 	}
 	extraBytes := min(max((claimedBytes-byteCount)/2, minExtraBytes), maxExtraBytes)
-	return s.requestSpace(ctx, extraBytes, func(remainingBytes int64) error {
+	return s.requestSpace(ctx, extraBytes, mayWait, func(remainingBytes int64) error {
 		err := s.updateUpload(ctx, remainingBytes)
 		if isRefusal(err) {
 			_ = s.updateUpload(ctx, r.getRemainingBytes()) // a refused update is no heartbeat
@@ -64,9 +73,11 @@ func (s *Session) claimBytes(ctx context.Context, byteCount int64) error {
 }
 
 // requestSpace has sendRequest ask for all claimed bytes, with extraBytes more if those fit at once.
-func (s *Session) requestSpace(ctx context.Context, extraBytes int64, sendRequest func(remainingBytes int64) error) error {
+func (s *Session) requestSpace(ctx context.Context, extraBytes int64, mayWait bool, sendRequest func(remainingBytes int64) error) error {
 	if err := s.requestSpaceOnce(extraBytes, sendRequest); !isRefusal(err) {
 		return err
+	} else if !mayWait {
+		return s.requestSpaceOnce(0, sendRequest)
 	}
 	return s.cluster.RetryWhileRefused(ctx, s.options.OnWait, func() error { return s.requestSpaceOnce(0, sendRequest) })
 }

@@ -121,7 +121,7 @@ func Open(ctx context.Context, cluster Cluster, options Options) (*Session, erro
 	if options.RequiresNewRoot {
 		err = s.requestSpaceOnce(options.ExpectedBytes, sendRequest)
 	} else {
-		err = s.requestSpace(ctx, options.ExpectedBytes, sendRequest)
+		err = s.requestSpace(ctx, options.ExpectedBytes, true, sendRequest)
 	}
 	if err != nil {
 		return nil, err
