@@ -13,6 +13,9 @@ import (
 	"github.com/suvela/depotfs/internal/depot/depoterr"
 )
 
+// anyBlock is the block index that a reader of the hashes waits for, since they arrive with the first block.
+const anyBlock = -1
+
 // Fill is an item of a batch whose blocks arrive in any order. Its state is in memory: only
 // the batch's Commit seals it, and only if it is complete. It is safe for concurrent use.
 type Fill struct {
@@ -29,7 +32,8 @@ type Fill struct {
 	hashes    exnode.BlockHashes // nil until they are known
 	isPresent []bool             // by block
 	err       error              // why no further block is accepted
-	changed   chan struct{}      // nil unless a reader waits
+	// arrivals has a channel for each block that a reader waits for, so that a write wakes no other reader.
+	arrivals map[int]chan struct{}
 }
 
 // AddFill adds an allocation of 1 to exnode.MaxExtentSize bytes, and reserves its space. hashes may be nil, and
@@ -40,7 +44,7 @@ func (b *Batch) AddFill(id exnode.AllocationID, length int64, digest exnode.Dige
 	if item.err = b.store.reserveSpace(item); item.err != nil {
 		return nil, item.err
 	}
-	fill := &Fill{entry: item.entry, onBlock: onBlock, hashes: hashes, isPresent: make([]bool, exnode.CountBlocks(length))}
+	fill := &Fill{entry: item.entry, onBlock: onBlock, hashes: hashes, isPresent: make([]bool, exnode.CountBlocks(length)), arrivals: map[int]chan struct{}{}}
 	if item.kind == inOwnFile {
 		b.openDestination(item)
 		if fill.file, item.err = item.file, item.file.err; item.err != nil {
@@ -134,9 +138,11 @@ func (f *Fill) hasBytesLocked(start, end int64) bool {
 }
 
 func (f *Fill) wakeReadersLocked() {
-	if f.changed != nil {
-		close(f.changed)
-		f.changed = nil
+	for blockIndex, arrival := range f.arrivals {
+		if f.err != nil || blockIndex == anyBlock || f.isPresent[blockIndex] {
+			close(arrival)
+			delete(f.arrivals, blockIndex)
+		}
 	}
 }
 
@@ -223,12 +229,16 @@ func (f *Fill) waitForBytes(start, end int64, wait func(<-chan struct{}) error) 
 		if f.err != nil {
 			return nil, depoterr.ErrIncomplete
 		}
-		if f.changed == nil {
-			f.changed = make(chan struct{})
+		blockIndex := anyBlock
+		if firstBlock := int(start / exnode.BlockSize); start < int64(f.entry.length) {
+			blockIndex = firstBlock + slices.Index(f.isPresent[firstBlock:], false)
 		}
-		changed := f.changed
+		if f.arrivals[blockIndex] == nil {
+			f.arrivals[blockIndex] = make(chan struct{})
+		}
+		arrival := f.arrivals[blockIndex]
 		f.mutex.Unlock()
-		err := wait(changed)
+		err := wait(arrival)
 		f.mutex.Lock()
 		if err != nil {
 			return nil, err
