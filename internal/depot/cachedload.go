@@ -80,12 +80,13 @@ func (s *Server) serveCachedLoad(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.Header().Set("Content-Type", binaryContentType)
 	response := cachedLoadResponse{
-		output: chunk.NewWriter(s.newLoadBody(exchange, request, peerItems)), controller: exchange.controller,
+		output:   chunk.NewWriter(s.newLoadBody(exchange, request, peerItems)),
 		transfer: s.traffic.beginTransfer(request.Context(), false, s.metrics.readBytes),
 	}
 	defer response.close()
 	defer s.countIfRemote(request, response.transfer, &s.load.outboundBytes)
 	_ = s.cache.Serve(request.Context(), load, isV1, response) // a response that ends early sends the reader to another source
+	declareBufferedLength(writer, response.output)
 	return nil
 }
 
@@ -106,9 +107,8 @@ func (t trackerService) Announce(_ context.Context, request *pb.AnnounceRequest)
 }
 
 type cachedLoadResponse struct {
-	output     chunk.Writer
-	controller *http.ResponseController
-	transfer   *transfer
+	output   chunk.Writer
+	transfer *transfer
 }
 
 func (r cachedLoadResponse) Write(data []byte) (int, error) {
@@ -116,7 +116,7 @@ func (r cachedLoadResponse) Write(data []byte) (int, error) {
 	return count, cmp.Or(err, r.transfer.recordSent(count))
 }
 
-func (r cachedLoadResponse) Flush() error { return cmp.Or(r.output.Flush(), r.controller.Flush()) }
+func (r cachedLoadResponse) Flush() error { return r.output.Flush() }
 
 func (r cachedLoadResponse) close() {
 	_ = r.output.Flush()

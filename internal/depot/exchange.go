@@ -31,6 +31,9 @@ func (e exchange) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// Unwrap lets an [http.ResponseController] reach the response.
+func (e exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
+
 func (e exchange) Write(data []byte) (int, error) {
 	_ = e.controller.SetWriteDeadline(time.Now().Add(peerIdleTimeout))
 	return e.ResponseWriter.Write(data)

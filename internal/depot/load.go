@@ -31,10 +31,9 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 		return newInvalidArgumentError(err)
 	}
 	load := loadResponse{
-		reader:     s.store.NewReader(),
-		controller: exchange.controller,
-		transfer:   s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
-		output:     chunk.NewWriter(s.newLoadBody(exchange, request, items)),
+		reader:   s.store.NewReader(),
+		transfer: s.traffic.beginTransfer(request.Context(), request.URL.Query().Get("background") == "true", s.metrics.readBytes),
+		output:   chunk.NewWriter(s.newLoadBody(exchange, request, items)),
 	}
 	defer load.close()
 	if site := transport.GetPeer(request.Context()).Site; site != "" && site != s.config.Dialer.Credentials.Identity.Site {
@@ -54,17 +53,20 @@ func (s *Server) serveLoad(writer http.ResponseWriter, request *http.Request) er
 			break // the caller is gone, or a read failed
 		}
 	}
-	// This takes effect only if the whole response is still buffered, and then saves the write of a final chunk.
-	writer.Header().Set("Content-Length", strconv.Itoa(load.output.Buffered()))
+	declareBufferedLength(writer, load.output)
 	return nil
 }
 
+// declareBufferedLength takes effect only if output still holds the whole response, and then saves the write of a final chunk.
+func declareBufferedLength(writer http.ResponseWriter, output chunk.Writer) {
+	writer.Header().Set("Content-Length", strconv.Itoa(output.Buffered()))
+}
+
 type loadResponse struct {
-	reader     *store.Reader
-	output     chunk.Writer
-	controller *http.ResponseController
-	link       *loadTracker // nil unless the reader is a node at another site
-	transfer   *transfer
+	reader   *store.Reader
+	output   chunk.Writer
+	link     *loadTracker // nil unless the reader is a node at another site
+	transfer *transfer
 }
 
 func (l loadResponse) close() {
@@ -90,7 +92,7 @@ func (l loadResponse) writeItem(item wire.LoadItem) error {
 	for offset, end := item.Offset, item.Offset+item.Length; offset < end; {
 		length := content.CountPresentBytes(offset, end)
 		if length == 0 && offset > item.Offset { // the next read waits, so the caller gets what has been read
-			if err := cmp.Or(l.output.Flush(), l.controller.Flush()); err != nil {
+			if err := l.output.Flush(); err != nil {
 				return err
 			}
 		}

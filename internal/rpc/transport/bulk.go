@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -78,13 +79,22 @@ func NewBulkRequestWriter(body io.Writer, conn *tls.Conn) io.Writer {
 	return newCoalescingWriter(body, conn)
 }
 
-// NewBulkResponseWriter is NewBulkWriter for the body of a Server's response.
-func NewBulkResponseWriter(body io.Writer, request *http.Request) io.Writer {
+// NewBulkResponseWriter is NewBulkWriter for the body of a Server's response. It flushes each Write, since
+// the framing that net/http would hold back costs a later flush a system call and a packet of its own.
+func NewBulkResponseWriter(response http.ResponseWriter, request *http.Request) io.Writer {
+	body := flushingWriter{response}
 	conn, isTLS := request.Context().Value(connKey{}).(*tls.Conn)
 	if !isTLS || request.ProtoMajor != 1 { // HTTP/2 shares the connection between requests
 		return body
 	}
 	return newCoalescingWriter(body, conn)
+}
+
+type flushingWriter struct{ response http.ResponseWriter }
+
+func (w flushingWriter) Write(data []byte) (int, error) {
+	count, err := w.response.Write(data)
+	return count, cmp.Or(err, http.NewResponseController(w.response).Flush())
 }
 
 type connKey struct{}
