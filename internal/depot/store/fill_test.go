@@ -70,6 +70,35 @@ func TestOnlyTheFilledBlocksAreReadable(t *testing.T) {
 	}
 }
 
+func TestReaderOfAFillWakesOnlyForItsBlockOrTheEnd(t *testing.T) {
+	s := newTestStore(t, t.TempDir(), 16<<20)
+	allocation, batch := s.generateAllocations(1, 4*exnode.BlockSize)[0], s.NewBatch(0)
+	fill, err := allocation.addFill(batch)
+	require.NoError(t, err)
+	var arrivals []<-chan struct{} // by block
+	for index := range int64(3) {
+		_, err := fill.waitForBytes(index*exnode.BlockSize, 4*exnode.BlockSize, func(arrival <-chan struct{}) error {
+			arrivals = append(arrivals, arrival)
+			return io.ErrNoProgress
+		})
+		require.ErrorIs(t, err, io.ErrNoProgress)
+	}
+	listWoken := func() (blockIndexes []int) {
+		for index, arrival := range arrivals {
+			select {
+			case <-arrival:
+				blockIndexes = append(blockIndexes, index)
+			default:
+			}
+		}
+		return blockIndexes
+	}
+	require.NoError(t, fill.Write(allocation.getBlock(1)))
+	require.Equal(t, []int{1}, listWoken())
+	batch.Commit(0)
+	require.Equal(t, []int{0, 1, 2}, listWoken())
+}
+
 func TestFillIsNotSealedAfterItsFreeOrFence(t *testing.T) {
 	s := newTestStore(t, t.TempDir(), 16<<20)
 	allocations := s.generateAllocations(2, largeLength)
