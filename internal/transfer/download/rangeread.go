@@ -167,6 +167,9 @@ func (r *rangeRead) releaseSegment(s *segment, isMiss bool) {
 		r.missCredit = c.rate.getMissCredit(s.getLength(), s.finishedAt.Sub(s.startedAt))
 		c.creditAncestors(r.entry.Path, r.missCredit, !r.file.hasMissed)
 		r.file.hasMissed = true
+		if c.queue.runningCount > c.engine.flow.GetLimit() { // it waited behind other misses, so the link had no time to spare
+			r.missCredit = s.getLength()
+		}
 	}
 	if r.offset == r.end && r.missCredit > 0 {
 		r.file.ledger.deposit(r.end, r.missCredit)

@@ -76,6 +76,19 @@ func TestReadsThatAreAloneOrFarApartFetchOnlyTheirBlocks(t *testing.T) {
 	})
 }
 
+func TestMissesBeyondTheStreamLimitCauseNoReadAhead(t *testing.T) {
+	runFarFromDepots(t, func(t *testing.T, f *fixture) {
+		const readCount, stride = 8, 1 << 20
+		data := getLargeData()
+		file := f.saveFile("/a", data, 16<<20)
+		f.engine.reads.queue.runningCount = 1000 // the fetches of other readers
+		for offset := 0; offset < readCount*stride; offset += stride {
+			f.requireBytes(file, offset, data[offset:][:100])
+		}
+		require.EqualValues(t, readCount*exnode.BlockSize, f.countCachedBytes())
+	})
+}
+
 func TestScatteredReadsOfAFileTakeFewRoundTrips(t *testing.T) {
 	const stride = 256 << 10
 	data := getLargeData()
