@@ -90,7 +90,7 @@ type Range struct {
 	// AnnouncedCache, if set, is the cache that these bytes fill. It becomes a source for the caches
 	// that load the extent later, and those that began earlier become sources for this range.
 	AnnouncedCache exnode.Depot
-	// SharesSources means that many other processes pull from the same sources. While paths have queues, each job
+	// SharesSources means that many other processes pull from the same sources. While paths have queues, or on a LAN, each job
 	// then runs a few streams, because the oldest would otherwise put all of them on one source's link.
 	SharesSources bool
 	// Timeout, if positive, replaces Config.Timeout.

@@ -170,7 +170,15 @@ func (j *job) listChoices(now time.Time) (choices []choice, exhausted []*task) {
 func (f *Fetcher) hasIdleStream() bool { return f.flow.CountStreams() < f.flow.GetLimit() }
 
 func (j *job) isSharingSources() bool {
-	return len(j.tasks) > 0 && j.tasks[0].SharesSources && !j.flow.HasClearPaths()
+	return len(j.tasks) > 0 && j.tasks[0].SharesSources && (!j.flow.HasClearPaths() || j.getMaxSharedAttempts() < maxAttemptsPerJob)
+}
+
+// getMaxSharedAttempts returns what the farthest source of the first task needs.
+func (j *job) getMaxSharedAttempts() (attemptCount int) {
+	for _, replica := range j.tasks[0].Extent.Replicas {
+		attemptCount = max(attemptCount, j.flow.GetMaxStreamsPerExtent(replica.Depot))
+	}
+	return min(attemptCount, maxAttemptsPerJob)
 }
 
 func (j *job) chooseUnit() int64 {
@@ -193,7 +201,7 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		return count == 0 || count < maxAttemptsPerJob && j.flow.CountStreams() < j.flow.GetLimit()+maxSharedExcess
+		return count == 0 || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < j.flow.GetLimit()+maxSharedExcess
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -142,4 +143,14 @@ func TestRememberedRoundTripTellsAnIdlePathFromAFullOne(t *testing.T) {
 			require.Equal(t, RoundTrips{"far": min(testRoundTrip, remembered*9/8)}, network.ListRoundTrips())
 		})
 	}
+}
+
+func TestStreamsPerExtentAreLimitedOnlyOnAKnownLAN(t *testing.T) {
+	flow := newWideAreaFlow(t)
+	flow.paths.addSample("near", 100*time.Microsecond)
+	flow.paths.addSample("metropolitan", time.Millisecond)
+	require.Equal(t, 2, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "near"}))
+	require.Equal(t, 2, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "unmeasured", Address: "127.0.0.1:1"}))
+	require.Equal(t, math.MaxInt, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "metropolitan"}))
+	require.Equal(t, math.MaxInt, flow.GetMaxStreamsPerExtent(exnode.Depot{Site: "unmeasured"}))
 }

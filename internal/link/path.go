@@ -18,6 +18,7 @@ const (
 	// A round trip within 1/rememberedToleranceDivisor of the remembered one has met no queue. The remembered
 	// one rises by at most that part in each process, so that a process on a full link does not spoil it.
 	rememberedToleranceDivisor = 8
+	maxLANRoundTrip            = 500 * time.Microsecond
 )
 
 // RoundTrips has the round trip to each site without queues.
@@ -77,6 +78,13 @@ func (t *pathTable) getRoundTrip(site exnode.Site) time.Duration {
 		return slices.Min(p.roundTrips)
 	}
 	return t.typicalRoundTrip
+}
+
+// isOnLAN is false for a site that has no samples.
+func (t *pathTable) isOnLAN(site exnode.Site) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.bySite[site] != nil && slices.Min(t.bySite[site].roundTrips) < maxLANRoundTrip
 }
 
 // getTypicalRoundTrip is zero before the first sample.

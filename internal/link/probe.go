@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -27,6 +28,15 @@ const (
 func isOnLoopback(depot exnode.Depot) bool {
 	address, err := netip.ParseAddrPort(depot.Address)
 	return err == nil && address.Addr().IsLoopback()
+}
+
+// GetMaxStreamsPerExtent returns how many streams may fill one replica over the path to or from depot. On a LAN, a core limits
+// each stream, and those of one file contend for its inode lock, so further streams should carry other extents (journal/depot-data-path.md).
+func (f *Flow) GetMaxStreamsPerExtent(depot exnode.Depot) int {
+	if isOnLoopback(depot) || f.paths.isOnLAN(depot.Site) {
+		return 2 // one hides the other's wait between requests
+	}
+	return math.MaxInt
 }
 
 // MeasurePath starts to measure the path to a depot that may soon be used.

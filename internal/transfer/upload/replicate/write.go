@@ -49,7 +49,8 @@ func computeHashes(data *io.SectionReader) (hashes exnode.BlockHashes, err error
 // because its depot may be slower than the link. It requires s.mutex.
 func (s *Scheduler) startWrites(b *batch, unit int64) {
 	for _, h := range b.hops {
-		for h.isReadable && h.ctx.Err() == nil && len(h.unsent) > 0 && s.hasFreeStream() && (!h.isLocal || 2*h.writeCount < s.flow.GetLimit()) {
+		for h.isReadable && h.ctx.Err() == nil && len(h.unsent) > 0 && s.hasFreeStream() && (!h.isLocal || 2*h.writeCount < s.flow.GetLimit()) &&
+			h.writeCount < s.flow.GetMaxStreamsPerExtent(h.target.Depot) {
 			next := byteRange{h.unsent[0].start, min(h.unsent[0].start+unit, h.unsent[0].end)}
 			if h.unsent[0].start = next.end; next.end == h.unsent[0].end {
 				h.unsent = h.unsent[1:]
