@@ -30,14 +30,15 @@ type trashPurger struct {
 	// reportedAt, which moves while the collector works, until collectedAt.
 	freed                   siteBytes
 	reportedAt, collectedAt time.Time
-	nextSearchAt            time.Time // after a search of the trash that left a need unmet
+	delistedRevision        catalog.Revision // by which the collector had delisted the last purge, or else 0
+	nextSearchAt            time.Time        // after a search of the trash that left a need unmet
 }
 
 // purgeForSpace purges trash if space is short. It reports whether other ways to make room should wait for the result.
 func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shortages []shortage) (isPending bool, err error) {
 	now := time.Now()
 	if len(p.freed) > 0 && now.Before(p.collectedAt) {
-		if isCollecting, err := current.isCollecting(); err != nil {
+		if isCollecting, err := p.isCollecting(current); err != nil {
 			return false, err
 		} else if isCollecting {
 			p.reportedAt = now.Add(p.getFreeReportDelay())
@@ -69,7 +70,7 @@ func (p *trashPurger) purgeItems(ctx context.Context, view *catalog.View, needs 
 		return err
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
-	p.freed, p.reportedAt = freed, time.Now().Add(p.getFreeReportDelay())
+	p.freed, p.delistedRevision, p.reportedAt = freed, 0, time.Now().Add(p.getFreeReportDelay())
 	p.collectedAt = time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/graceDivisor))
 	return nil
 }
@@ -177,14 +178,25 @@ func (s *snapshot) hasUnreportedDepot() bool {
 	})
 }
 
-// isCollecting reports whether the collector has files to delist, or allocations to free on a depot that is online.
-func (s *snapshot) isCollecting() (bool, error) {
-	hasEntries, entriesErr := s.view.HasPurgedEntries()
-	_, hasGarbage, garbageErr := catalog.Collect(s.view.ScanGarbage(), 0)
-	depots, err := s.view.ListDepotsWithFrees()
-	hasFrees := slices.ContainsFunc(depots, func(number catalog.DepotNumber) bool {
-		depot, _ := s.view.Depots().Get(number)
-		return s.resolver.Directory.Get(depot.ID).Online
-	})
-	return hasEntries || hasGarbage || hasFrees, cmp.Or(entriesErr, garbageErr, err)
+// isCollecting reports whether the collector has files of the last purge to delist, or their allocations to free on a depot that
+// is online. Later removals do not count: freed would outlast the upload that has used that space, and no purge would follow.
+func (p *trashPurger) isCollecting(current *snapshot) (bool, error) {
+	const maxFreeTime = 20 * time.Second // a depot may be online and still free nothing
+	if p.delistedRevision == 0 {
+		hasEntries, entriesErr := current.view.HasPurgedEntries()
+		_, hasGarbage, garbageErr := catalog.Collect(current.view.ScanGarbage(), 0)
+		if err := cmp.Or(entriesErr, garbageErr); hasEntries || hasGarbage || err != nil {
+			return true, err
+		}
+		p.delistedRevision, p.collectedAt = current.view.Revision(), time.Now().Add(maxFreeTime)
+	}
+	depots, err := current.view.ListDepotsWithFrees()
+	for _, number := range depots {
+		depot, _ := current.view.Depots().Get(number)
+		oldest, _, err := catalog.Collect(current.view.ScanFreeQueue(number), 1)
+		if err != nil || oldest[0].Revision <= p.delistedRevision && current.resolver.Directory.Get(depot.ID).Online {
+			return true, err
+		}
+	}
+	return false, err
 }

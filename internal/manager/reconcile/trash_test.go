@@ -58,36 +58,50 @@ func TestShortageThatOutgrowsAPurgeDoesNotWaitForIt(t *testing.T) {
 	require.False(t, isPending(1<<20))
 }
 
-func TestSlowFreesCauseNoSecondPurge(t *testing.T) {
+func TestOnlyItsOwnFreesDelayTheNextPurge(t *testing.T) {
 	f := newFixture(t, 3)
 	f.SetRepairWindow(4 * time.Hour)
-	for _, path := range []string{"/older", "/newer"} {
-		f.SaveFile(path, 1, 1, 2, 3)
-		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
+	removeNewFile := func(request *pb.RemoveRequest) {
+		f.SaveFile(string(request.GetPath()), 1, 1, 2, 3)
+		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: request}})
 	}
+	removeNewFile(&pb.RemoveRequest{Path: []byte("/older")})
+	removeNewFile(&pb.RemoveRequest{Path: []byte("/newer")})
 	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
-	requireOneItemAfterPass := func() {
+	requireItemsAfterPass := func(expectedCount int) {
 		current := d.newSnapshot(f.Catalog.GetView())
 		defer current.Close()
 		_, err := purger.purgeForSpace(t.Context(), current, []shortage{{sites: current.space.sites, missingBytes: 1}})
 		require.NoError(t, err)
 		items, _, err := catalog.Collect(f.Catalog.GetView().ScanTrash("/", ""), 2)
 		require.NoError(t, err)
-		require.Len(t, items, 1)
+		require.Len(t, items, expectedCount)
 		purger.reportedAt = time.Time{} // the usual delay has passed
 	}
-
-	requireOneItemAfterPass()
-	requireOneItemAfterPass()
-	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
-	command := &pb.CollectGarbageCommand{}
-	for content, err := range f.Catalog.GetView().ScanGarbage() {
-		require.NoError(t, err)
-		command.Contents = append(command.Contents, uint64(content))
+	delistFile := func() {
+		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
+		command := &pb.CollectGarbageCommand{}
+		for content, err := range f.Catalog.GetView().ScanGarbage() {
+			require.NoError(t, err)
+			command.Contents = append(command.Contents, uint64(content))
+		}
+		require.Len(t, command.Contents, 1)
+		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
 	}
-	require.Len(t, command.Contents, 1)
-	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
-	requireOneItemAfterPass()
+
+	requireItemsAfterPass(1)
+	requireItemsAfterPass(1)
+	delistFile()
+	requireItemsAfterPass(1)
+
+	dequeue := &pb.DequeueFreesCommand{}
+	for _, depot := range f.Catalog.GetView().Depots().List() {
+		dequeue.Batches = append(dequeue.Batches, &pb.DequeueFreesCommand_Batch{DepotNumber: uint32(depot.Number), Revision: uint64(purger.delistedRevision)})
+	}
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_DequeueFrees{DequeueFrees: dequeue}})
+	removeNewFile(&pb.RemoveRequest{Path: []byte("/unrelated"), Purge: true})
+	delistFile()
+	requireItemsAfterPass(0)
 }
 
 // purgeAndListTrash runs one pass, and returns the paths of the items that are left.
