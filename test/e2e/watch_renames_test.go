@@ -51,6 +51,16 @@ func testHardLinkIsNoRename(t *testing.T, user harness.User) {
 	require.Equal(t, []string{"chk1/", "chk1/first", "chk1/mesh", "chk2/", "chk2/mesh"}, listRemoteNames(user, run.remotePath))
 }
 
+func testRemovedHardLinkStaysSaved(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/pruned-link")
+	run.writeFile("epoch5", "weights")
+	require.NoError(t, os.Link(run.source+"/epoch5", run.source+"/best"))
+	runPut(user, run.source, run.remotePath, "--partial")
+	require.NoError(t, os.Remove(run.source+"/epoch5"))
+	runPut(user, run.source, run.remotePath)
+	require.Equal(t, []string{"best", "epoch5"}, listRemoteNames(user, run.remotePath))
+}
+
 func testTwoHostsRenameOneOutput(t *testing.T, user harness.User) {
 	first, second := newWatchedRun(t, user, "/two-hosts"), newWatchedRun(t, user, "/two-hosts")
 	firstWatch, secondWatch := first.startWatch("--remove-source", "--keep-last", "0"), second.startWatch()

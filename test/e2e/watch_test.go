@@ -84,6 +84,7 @@ func TestWatch(t *testing.T) {
 		"rename replaces its own directory":                 testRenameReplacesItsOwnDirectory,
 		"deleted output stays unfinished":                   testDeletedOutputStaysUnfinished,
 		"hard link is no rename":                            testHardLinkIsNoRename,
+		"removed hard link stays saved":                     testRemovedHardLinkStaysSaved,
 		"partial put into a directory":                      testPartialPutIntoDirectory,
 		"merged directories stay private":                   testMergedDirectoriesGetTheStrictestMode,
 		"crashed output needs its source":                   testCrashedOutputNeedsItsSource,

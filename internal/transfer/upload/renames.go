@@ -117,12 +117,13 @@ func (p *pipeline) repeatEarlierRenames() error {
 		}
 	}
 	for _, rename := range finder.TakeRenames() {
-		existing, err := p.statPaths(p.ctx, []string{rename.NewPath}, false)
+		existing, err := p.statPaths(p.ctx, []string{rename.NewPath, rename.OldPath}, false)
 		switch {
 		case err != nil:
 		case p.hasLocalFile(rename.NewPath):
-			p.formerPaths[rename.NewPath] = rename.OldPath
-			fallthrough
+			if p.formerPaths[rename.NewPath] = rename.OldPath; !isSameSource(existing[0].File, existing[1].File) {
+				err = p.repeatRename(rename)
+			}
 		case existing[0].Type == "":
 			err = p.repeatRename(rename)
 		case existing[0].Type == exnode.TypeDirectory:
@@ -133,6 +134,13 @@ func (p *pipeline) repeatEarlierRenames() error {
 		}
 	}
 	return nil
+}
+
+// isSameSource reports whether two files were saved from one version of one inode, as two hard links are.
+func isSameSource(a, b exnode.File) bool {
+	first, hasIdentity := fingerprint.GetIdentity(a.SourceFingerprint)
+	second, _ := fingerprint.GetIdentity(b.SourceFingerprint)
+	return hasIdentity && first == second
 }
 
 // addGoneEntries adds the files of remotePath and the unfinished directories below it that have no source, with their contents.
