@@ -102,7 +102,7 @@ func (a *app) withClient(run func(ctx context.Context, c *client.Client, argumen
 			return err
 		}
 		if path, _ := a.findConfigPath(); access.MayUpdate(config, path) {
-			config.OnNewManagers = func(managers []client.Manager) { _ = access.SaveManagers(path, managers) } // the daily renewal tries again
+			config.OnNewManagers = func(managers []client.Manager) { _ = access.SaveManagers(path, managers, managers) } // the daily renewal tries again
 		}
 		c, err := client.New(config)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/suvela/depotfs/client"
 	"github.com/suvela/depotfs/internal/rpc/identity"
 	"github.com/suvela/depotfs/internal/rpc/identity/identitytest"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -69,4 +70,17 @@ func TestRenewalIsDueAfterOneThirdOfValidity(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, IsRenewalDue(credentials))
 	}
+}
+
+func TestManagersAreSavedOnlyInTheConfigOfTheirCluster(t *testing.T) {
+	path, stored := t.TempDir()+"/config.json", []client.Manager{{Address: "first.invalid:1"}}
+	require.NoError(t, client.Config{Managers: stored, CredentialsFile: "config.pem"}.Save(path))
+	saveAndLoad := func(managers ...client.Manager) []client.Manager {
+		require.NoError(t, SaveManagers(path, managers, managers))
+		config, err := client.LoadConfig(path)
+		require.NoError(t, err)
+		return config.Managers
+	}
+	require.Equal(t, stored, saveAndLoad(client.Manager{Address: "other-cluster.invalid:1"}))
+	require.Len(t, saveAndLoad(stored[0], client.Manager{Address: "second.invalid:1"}), 2)
 }

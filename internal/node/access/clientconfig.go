@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,13 +56,13 @@ func RenewClientConfig(ctx context.Context, path string, timeout time.Duration) 
 		return nil, err
 	}
 	return membership.Credentials, errors.Join(
-		atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), SaveManagers(path, membership.Managers), membership.Relays.Save(config.CredentialsFile))
+		atomicfile.WritePrivate(config.CredentialsFile, membership.Bundle), SaveManagers(path, config.Managers, membership.Managers), membership.Relays.Save(config.CredentialsFile))
 }
 
-// SaveManagers replaces the manager list of a client configuration.
-func SaveManagers(path string, managers []client.Manager) error {
+// SaveManagers replaces the manager list of a client configuration, unless it shares none with known: a login may since have replaced it by that of another cluster.
+func SaveManagers(path string, known, managers []client.Manager) error {
 	var stored client.Config // keeps a relative credentials path relative
-	if err := jsonfile.Read(path, &stored); err != nil {
+	if err := jsonfile.Read(path, &stored); err != nil || !slices.ContainsFunc(stored.Managers, func(m client.Manager) bool { return slices.Contains(known, m) }) {
 		return err
 	}
 	stored.Managers = managers
