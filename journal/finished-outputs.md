@@ -108,6 +108,9 @@ seeds ended with a run that stayed unfinished, although all its files were saved
 
 A third cause came with more seeds: an output that had been renamed into place was not closed while a site was down, because one replica was unconfirmed.
 
+On df16bda, 12 seeds passed with `--min-age 1s`, on a host with a load of about 100. On 48226d1, four passed with the default 30 s, in about 20 minutes each,
+with 93 to 122 sites and 329 to 423 subscribers killed in each.
+
 ### Leftovers, and several hosts
 
 An independent check then rewrote outputs with other file names, and failed one of two hosts.

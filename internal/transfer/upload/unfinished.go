@@ -13,6 +13,8 @@ const (
 	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted.
 	maxInterruptionWait = 15 * time.Second
 	uploadPollInterval  = 250 * time.Millisecond
+	// maxRequestDelay covers the interval of heartbeats, and a killed job's request that arrives after the next job has started.
+	maxRequestDelay = 5 * time.Second
 )
 
 // listSettledUploads lists the uploads at and below remotePath, once each other one at the root has sent
@@ -79,7 +81,7 @@ func (w *watch) checkOtherHosts() error {
 	listed, err := w.listSettledUploads(w.root)
 	for _, upload := range listed.GetUploads() {
 		lastRequestTime, isEarlier := w.earlierUploads[upload.GetId()]
-		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime) {
+		if upload.GetState() == pb.UploadState_UPLOAD_STATE_INTERRUPTED && string(upload.GetRoot()) == w.root && (!isEarlier || getLastRequestTime(upload) > lastRequestTime+int64(maxRequestDelay)) {
 			w.leavesRootOpen = true
 			w.sendNotice(fmt.Sprintf("%s stays unfinished until a later put, because upload %d by %s has stopped during this watch", w.root, upload.GetId(), upload.GetOwner()))
 		}
