@@ -73,6 +73,65 @@ for 64 KiB, and one goroutine already reads, forwards, hashes and writes each ch
 handler, a three-hop store of 4 KiB fell from 1,697, 1,875, 1,814 and 1,561 CPU µs to 1,623, 1,699, 1,617 and 1,370 (alternating, on
 a loaded machine).
 
+## Fills and pulls
+
+With [late binding](late-binding.md), a put of 4 GiB on loopback fell from 2,134 to 1,446 MB/s, and rose from 11.7 to 15.5 CPU s/GB. These are `perf record -g` profiles of all processes
+during one put and one get of 2 GiB on tmpfs, on an idle 32-vCPU EPYC without AVX-512, in CPU s/GB. Profiling adds 1 to 2 s/GB to a put. "Many streams" already had the first change of the next table.
+"One stream" also had the flush, steps of 256 KiB and requests of 16 MiB.
+
+| Part | Put: 19b02c2 | Many streams | One stream | Get, in the last build |
+|---|---|---|---|---|
+| AES-GCM: six passes; four for a get | 2.47 | 2.37 | 2.24 | 1.15 |
+| Socket calls | 2.73 | 2.59 | 2.40 | 1.21 |
+| Writes to tmpfs, mapped ones included | 2.21 | 2.27 | 2.18 | 1.42 |
+| BLAKE3: five passes; two for a get | 2.19 | 2.04 | 1.97 | 0.65 |
+| Reads from tmpfs | 0.52 | 1.47 | 1.57 | 0.23 |
+| Copies in user space | 0.62 | 0.54 | 0.53 | 0.68 |
+| **Paid for each byte** | **10.7** | **11.3** | **10.9** | **5.3** |
+| Spinning on inode locks | | 0.81 | | |
+| Scheduler, HTTP, handshakes, garbage collector and the rest | 3.5 | 3.7 | 2.4 | 1.5 |
+
+So the aims of 9 and 3.5 s/GB are below this machine's roofline with stock TLS. The regression had three causes:
+
+- **Up to eight streams for each file.** They spun on its inode lock, and each needed a connection. On a LAN there are now two, and the other streams carry other extents.
+- **Two packets for each relayed block.** `net/http` kept the end of an HTTP chunk in its buffer, so the flush before each wait was a second system call and a second wake-up.
+- **Five reads instead of two, which remains.** The client reads an extent once for its hashes and once to send it, and two depots read back what they relay. On a machine with AVX-512,
+  over a third of that time was the kernel moving pages to the active list, under a lock that all processes shared.
+
+Cells below are ranges of two or four puts of 4 GiB. The host's speed drifted: in the second series, 19b02c2 took 12.0 to 13.0 s/GB at the start and 10.7 to 10.8 at the end. Differences below 0.5 mean nothing.
+
+| Series | Variant | MB/s | CPU s/GB | Kept |
+|---|---|---|---|---|
+| 1 | A write wakes only the readers of its block. Not measured against its parent | 1,546 to 1,610 | 14.3 to 14.5 | Yes |
+| | That, and one stream for each replica | 1,616 to 1,687 | 13.2 to 13.3 | |
+| | Two streams instead | 1,735 to 1,841 | 12.8 to 13.3 | Yes |
+| | One stream, and the flush within the chunk's system call | 1,864 to 1,961 | 12.1 | The flush |
+| | That, and reads, writes and wake-ups of 256 KiB instead of 64 | 1,841 to 1,964 | 12.1 to 12.5 | No |
+| | The last, with requests of 16 MiB | 1,852 to 1,871 | 12.7 to 12.8 | No |
+| | Instead, up to 2 MiB of each fill kept in memory for its relay | 1,737 to 1,911 | 12.4 to 12.7 | No: it adds a copy, and the reader probably lags by more |
+| | Instead, 64 KiB of read-ahead under TLS | 1,853 to 1,878 | 12.2 to 12.6 | No, for the third time |
+| 2 | The wake-ups and the flush, with many streams | 1,587 to 1,728 | 13.8 to 14.4 | |
+| | One stream only for pulls | 1,785 to 1,851 | 12.1 to 12.6 | |
+| | One stream for all | 1,695 to 1,975 | 11.9 to 13.7 | No: the first window has only two extents |
+| | **Two streams for all** | 1,793 to 2,010 | 11.9 to 13.3 | Yes |
+| | One stream, and a window of at least 512 MiB | 2,005 to 2,178 | 11.7 to 12.3 | No: a writer cannot tell that the later hops are on a LAN too |
+
+The result, in nine puts that alternated by threes with 19b02c2, was 1,772 to 2,025 MB/s against 2,019 to 2,343, and 11.9 to 13.2 s/GB against 10.5 to 11.6.
+
+The limit of two streams needs a measured round trip below 0.5 ms, because at 2 ms and 0.1% loss a stream is slow. Single runs of `bench/links` on an idle machine, before and after these changes:
+
+| Scenario | Before | After |
+|---|---|---|
+| `lossy -scale 0.4`: `put`; `get`, s | 31.6; 27.7 | 27.5; 27.9 |
+| `lossy-depots -scale 0.4` | 29.7; 26.2 | 28.2; 22.5 |
+| `outputs-depots`: delivery, s | 30.0 | 28.9 |
+| `site-cache -scale 0.2`: one reader; eight, in link times of one copy | 1.23; 1.17 | 1.22; 1.25 |
+
+**Other hash code.** On one core with AVX-512 disabled, zeebo's BLAKE3 0.3.0 hashed 2.5 to 2.8 GB/s, and the present library 2.5 to 2.9. With AVX-512 it was 3.2 to 3.6 against 5.5 to 6.7.
+
+**Not built.** One of the five hash passes, and one of the reads, is the last read of a source whose times cannot be trusted, as on tmpfs. It cost 0.4 s/GB with AVX-512. If a whole file were hashed before any of it
+was sent, the send could serve as that second read, but followers would wait for the hashing. AES-GCM with VAES needs a TLS record layer and cryptographic assembly of our own, which nobody here could audit.
+
 ## Design choices that were not compared by measurement
 
 - **Each hop watches only its successor.** If only the client watched, it could name a paused third hop but not release the first

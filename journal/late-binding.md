@@ -105,4 +105,4 @@ machine, system calls took 31 of 55 s. The fills' file writes took 11.6 s, socke
 
 Several streams write to one file, so the guess was that they spin on its inode lock. That was wrong. With an exclusive mutex for each fill, three alternating runs of
 `bench/deliver -workload large` on an idle 32-core machine gave 1,348 to 1,459 MB/s instead of 1,563 to 1,628, and 15.6 to 15.8 s/GB instead of 14.8 to 15.3.
-It was dropped. Not yet tried: pulled blocks are written 64 KiB at a time, where a store writes 256 KiB; and requests carry at most 4 MiB even on local paths.
+It was dropped. A [later profile](depot-data-path.md#fills-and-pulls) did find the spinning, and fewer streams for each file cured what the mutex had not.

@@ -77,6 +77,15 @@ it still paid a catalog read for each.
 - **Shared fate.** Small files that are read ahead arrive in batches, so one with no reachable replica delayed its batch until the timeout.
   A batch that starts to wait is now cancelled, and a reader of a file that has not arrived fetches it alone.
 
+## Many readers at once
+
+100 readers of 64 KiB ranges on loopback (`bench/read`) waited 7 to 8 ms at the median on an idle 32-core machine, against 5 to 6 in 19b02c2. The first guess was the cache's
+mutex, which led the contention profile, but nothing under it was slow. With read-ahead switched off they waited 4 ms. Each miss had earned the whole link's rate for
+the time that it queued behind the other 99. A miss that ends while more fetches run than the stream limit allows now earns its file only its own length. A tree's credit is unchanged.
+
+In three alternating runs, the median was then 4 ms against 5 in 19b02c2, and p99 15 to 16 against 15 to 20. The price is that fewer bytes are in the site's cache when a site is paused.
+The slowest read was 22 to 26 ms in those runs, but 312 ms in one on a busy machine. The Python workloads were not measured again.
+
 ## Tiny files through the mount
 
 `tar` of 10,000 files at 80 ms took 6.1 s (5.1 to 7.5), against 6.6 s (5.9 to 7.4) in 19b02c2 and a goal of 4.4. A trace shows six misses, of 1.0 s in all.
