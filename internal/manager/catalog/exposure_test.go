@@ -323,6 +323,23 @@ func TestFileStaysPrivateWhenItsDirectoryLeavesDuringItsUpload(t *testing.T) {
 	}
 }
 
+func TestRenameOfAnUploadOpensNothingToTheGroupOfWhatItReplaces(t *testing.T) {
+	for _, renamingUser := range []string{"alice", "bob"} {
+		admin := startSession(t).asAdmin()
+		alice, bob := admin.switchUser("alice"), admin.switchUser("bob")
+		admin.addGroup("team", "alice")
+		admin.addGroup("others", "bob")
+		secret := alice.mustSaveFile(catalogtest.NewFile("/shared/secret", 1))
+		alice.mustSetMode("/shared", 0o777, "")
+		alice.mustSetMode("/shared/secret", 0o640, "team")
+		bob.mustSaveFile(catalogtest.NewFile("/shared/decoy", 1))
+		bob.mustSetMode("/shared/decoy", 0o660, "others")
+		renaming := admin.switchUser(renamingUser).startTree("/shared", "source")
+		require.Zero(t, renaming.saveFile(&pb.FileUpdate{Path: []byte("/shared/decoy"), RenamedFrom: []byte("/shared/secret")}).GetErrorMessage())
+		require.False(t, admin.mayRead("bob", secret), "after a rename by %s", renamingUser)
+	}
+}
+
 func TestRecreatedDirectoryIsNoMoreOpenThanItWas(t *testing.T) {
 	s := startSession(t)
 	s.addGroup("team", "alice", "bob")

@@ -105,9 +105,17 @@ func (s *fileSaver) checkDetachable(entry Entry) error {
 	return err
 }
 
-// inheritAccess returns source with the group and mode that a commit over existing would give it.
+// inheritAccess returns source with the group and mode that a commit over existing would give it. If source is another
+// user's, or its mode is not that of its own source, it keeps its group and only loses bits.
 func (s *fileSaver) inheritAccess(existing, source Entry) Entry {
 	if existing.IsDirectory() && source.IsDirectory() && existing.modePendingFrom == 0 || existing.IsFile() && source.IsFile() {
+		if source.Owner != s.caller.GetName() || !source.HasSourceMode() {
+			allowed := existing.Attributes.GetMode()
+			if source.Group != existing.Group {
+				allowed = allowed&0o007<<3 | allowed&0o007
+			}
+			return source.withMode(source.Attributes.GetMode() & filemode.LimitReplacement(source.Attributes.GetMode(), allowed, source.IsDirectory()))
+		}
 		if source.Group = existing.Group; !existing.HasSourceMode() || existing.Owner != s.caller.GetName() {
 			source.modeSentBy = 0
 		}
