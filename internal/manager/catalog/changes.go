@@ -41,6 +41,8 @@ type Removal struct {
 	// Version is a revision after which nothing in it was saved.
 	Version                    Revision
 	IsDirectory, WasUnfinished bool
+	// IsWithdrawal means that an upload has taken back an empty directory of its own, so no follower has missed anything.
+	IsWithdrawal bool
 }
 
 // AffectsDescendants reports whether the change may concern entries below Path too.

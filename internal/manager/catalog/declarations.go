@@ -129,7 +129,10 @@ func (s *fileSaver) deleteVanishedDirectory(directory Entry) error {
 	if err := cmp.Or(err, s.access.Check(RightUnlink, directory)); err != nil || record.GetMissingCount() > 0 {
 		return err
 	}
-	return cmp.Or(s.clearMark(directory.Directory, s.upload.ID), s.reviewMarks(directory.parent), s.recordRemoval(directory, ""), s.deleteEntry(directory))
+	s.getTreeChange(directory.parent).hasRemoval = true
+	err = s.clearMark(directory.Directory, s.upload.ID)
+	s.recordChange(Change{Kind: EntryRemoved, Path: directory.Path, Removal: &Removal{IsDirectory: true, IsWithdrawal: true}})
+	return cmp.Or(err, s.reviewMarks(directory.parent), s.deleteEntry(directory))
 }
 
 // confirmName records that upload has saved a child of directory, or has found it saved.

@@ -53,7 +53,7 @@ func describeRemoval(names nameFilter, change catalog.Change, hadNewData bool) *
 	visible, isHidden := names.findVisiblePrefix(change.Path)
 	removal := &pb.Removal{
 		Path: []byte(visible), IsDirectory: removed.IsDirectory || isHidden, IsApproximate: isHidden,
-		Revision: uint64(change.Revision), Version: uint64(removed.Version), IsIncomplete: hadNewData || removed.WasUnfinished,
+		Revision: uint64(change.Revision), Version: uint64(removed.Version), IsIncomplete: hadNewData && !removed.IsWithdrawal || removed.WasUnfinished,
 	}
 	if removed.Destination == "" || !exnode.IsWithin(removed.Destination, names.root) {
 		return removal

@@ -19,7 +19,7 @@ import (
 type follower struct {
 	mirror
 	timeout time.Duration
-	// formerNames has, by local name, the numbered name of the last copy that a renamed directory has replaced.
+	// formerNames has, by local name, the new name of the last copy that a renamed directory has replaced.
 	formerNames map[string]string
 }
 
@@ -98,7 +98,7 @@ func (f *follower) StartDelivery(ctx context.Context, delivery changefeed.Delive
 	})
 }
 
-// RetireCopy moves a copy to NAME.~VERSION~, which later keeps only the entries that its successor lacks.
+// RetireCopy moves a copy to a name that the catalog never gives. That later keeps only the entries that its successor lacks.
 func (f *follower) RetireCopy(remotePath string, version exnode.Version) {
 	name := f.getLocalName(remotePath)
 	if f.tree == nil || !f.tree.HasEntry(name) {
@@ -106,7 +106,7 @@ func (f *follower) RetireCopy(remotePath string, version exnode.Version) {
 	} else if formerName, isRetired := f.formerNames[name]; isRetired {
 		f.results.addError(f.tree.PruneSuperseded(formerName, name))
 	}
-	f.formerNames[name] = f.tree.FindNumberedName(name, version)
+	f.formerNames[name] = fmt.Sprintf("%s.~replaced-%d~", name, version)
 	f.results.addError(f.tree.MoveEntry(name, f.formerNames[name]))
 }
 
