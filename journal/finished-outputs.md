@@ -119,6 +119,7 @@ An independent check then rewrote outputs with other file names, and failed one 
 |---|---|---|
 | A job rewrites `plt2.temp` with fewer files, so `./x` is never confirmed | Make each closed output equal to its source: it would delete what an earlier job saved in a zarr store or `diag1/`. Drop the names at the rename: the stale files stay | A watch moves a leftover `NAME.temp` to the trash once its source shares no file version with it. Outputs that are written in place stay unfinished |
 | A leftover `chk1.temp` replaced the finished `chk1`, of which the job had fetched a copy | | A name is no proof where something would be displaced. It takes a saved file with the same identity |
+| A job is killed after the rename, before the last file is saved, and the next writes other names | Merge into any unfinished directory, as at first: 8 of 17 random chains with new scratch disks stayed unfinished | Merge only while an upload is running in it. A host that stopped before this one began is taken for an earlier job |
 | One host's success closed the run of another that had failed meanwhile | Compare times in the catalog: an upload record has no time of resumption | The watch compares each upload's last request with what it was at the start. Both are catalog times, so no clock matters |
 
 ## Speed and memory

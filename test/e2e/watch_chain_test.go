@@ -352,7 +352,65 @@ func testLeftoverDoesNotReplaceCheckpoint(t *testing.T, user harness.User) {
 	second.writeFile("chk1.temp/a", "half")
 	second.crashJob(second.startWatch())
 	user.MustRun("get", "/fetched/chk1", third.source+"/")
+	destination := t.TempDir()
+	follower := user.Command("get", "--follow", "--timeout", "1h", "/fetched", destination).Start()
+	waitForFile(t, destination+"/chk1.temp/a")
 	require.Zero(t, third.endWatch(third.startWatch()).TransferredBytes)
 	third.runGet("").RequireExitCode(0)
 	require.Equal(t, []string{"chk1/", "chk1/a", "chk1/b"}, listRemoteNames(user, "/fetched"))
+	follower.Wait().RequireExitCode(0)
+}
+
+func testRenameReplacesHalfOutputOfDeadJob(t *testing.T, user harness.User) {
+	dead, next := newWatchedRun(t, user, "/dead-half"), newWatchedRun(t, user, "/dead-half")
+	watch := dead.startWatch()
+	dead.writeAndWait("plt1/stale")
+	killCommand(t, watch)
+	watch = next.startWatch()
+	next.writeAndWait("plt1.temp/new")
+	next.renameEntry("plt1.temp", "plt1")
+	next.endWatch(watch)
+	next.runGet("").RequireExitCode(0)
+	require.Equal(t, []string{"plt1/", "plt1/new"}, listRemoteNames(user, next.remotePath))
+}
+
+// The first version goes to the trash. The second is an only copy, and gets a numbered name.
+func testFollowerKeepsThreeVersionsApart(t *testing.T, user harness.User) {
+	run, destination := newWatchedRun(t, user, "/three-versions"), t.TempDir()
+	run.writeFile("plt1/first", "first")
+	runPut(user, run.source, run.remotePath, "--partial")
+	follower := user.Command("get", "--follow", "--timeout", "1h", run.remotePath, destination).Start()
+	waitForFile(t, destination+"/plt1/first")
+	for _, name := range []string{"second", "third"} {
+		run = newWatchedRun(t, user, run.remotePath)
+		watch := run.startWatch("--remove-source", "--keep-last", "0")
+		run.writeAndWait("plt1.temp/" + name)
+		waitForFile(t, destination+"/plt1.temp/"+name)
+		run.renameEntry("plt1.temp", "plt1")
+		run.waitUntilRemoved("plt1/" + name)
+		if name == "second" {
+			run.crashJob(watch)
+		} else {
+			run.endWatch(watch)
+		}
+	}
+	follower.Wait().RequireExitCode(0)
+	copied := readFiles(t, destination)
+	maps.DeleteFunc(copied, func(_, content string) bool { return content == "first" })
+	require.Equal(t, downloadFiles(t, user, run.remotePath), copied)
+}
+
+func testFollowerSeesMoveIntoNewDirectory(t *testing.T, user harness.User) {
+	run, destination := newWatchedRun(t, user, "/new-parent"), t.TempDir()
+	require.NoError(t, os.Chmod(run.source, 0o755))
+	watch := run.startWatch()
+	run.writeAndWait("log")
+	follower := user.LogInNewUser("follower").Command("get", "--follow", "--timeout", "1h", run.remotePath, destination).Start()
+	waitForFile(t, destination+"/log")
+	killCommand(t, watch)
+	require.NoError(t, os.Mkdir(run.source+"/old", 0o755))
+	run.renameEntry("log", "old/log")
+	run.endWatch(run.startWatch())
+	follower.Wait().RequireExitCode(0)
+	require.Equal(t, readFiles(t, run.source), readFiles(t, destination))
 }

@@ -51,6 +51,8 @@ type operation struct {
 	isRootNew, wasUnfinished bool
 	// leavesRootOpen keeps a successful operation from completing its upload.
 	leavesRootOpen bool
+	// onIdle, if set, is called between two polls of the other uploads.
+	onIdle func()
 
 	session *session.Session
 	commits errgroup.Group

@@ -34,7 +34,10 @@ func (p *pipeline) repeatRename(rename localsource.Rename) error {
 func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath}, false)
+	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath, localsource.GetParent(rename.NewPath)}, false)
+	if err == nil && remotes[0].Type != "" && remotes[2].Type == "" {
+		err = p.openAncestors(rename.NewPath)
+	}
 	if err != nil {
 		return err
 	}
@@ -54,6 +57,20 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	return err
 }
 
+// openAncestors saves the directories above relativePath as unfinished. The catalog would create them as private ones, into which no follower sees a move.
+func (p *pipeline) openAncestors(relativePath string) error {
+	batch, d := ancestorBatch{tree: p.tree, isListed: map[string]bool{"": true}}, newDeclarations(map[string]bool{})
+	batch.addAncestors(relativePath)
+	for t, err := range p.compareEntries(slices.Values(batch.entries), p.takeRereadBytes) {
+		if err != nil {
+			return err
+		}
+		p.addTask(d, t, false)
+	}
+	d.openDirectories()
+	return p.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // the rename meets the same rejection
+}
+
 // hasSameReplicas reports whether a renamed file has the policy that it would inherit from the one that it replaces. Otherwise it is saved anew.
 func hasSameReplicas(renamed, replaced exnode.Policy) bool {
 	return renamed.MinReplicas == replaced.MinReplicas && renamed.TargetReplicas == replaced.TargetReplicas &&
@@ -61,10 +78,17 @@ func hasSameReplicas(renamed, replaced exnode.Policy) bool {
 }
 
 // renameSavedDirectory replaces the tree at the new path, unless that may have another host's part of the same output: it has
-// files from elsewhere, and is unfinished or has changed since source or the start of this Put. source may be absent.
+// files from elsewhere, and is being saved or has changed since source or the start of this Put. source may be absent.
 func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *localsource.Entry, source exnode.File, existing exnode.Tree) (err error) {
-	isShared := false
-	if len(existing.Unfinished) > 0 || existing.Version > p.startVersion || source.Type != "" && existing.Version > source.Tree.Version {
+	isShared, isInUse := false, slices.ContainsFunc(existing.Unfinished, func(mark exnode.UnfinishedMark) bool { return mark.State == exnode.UploadActive })
+	if isInUse {
+		listed, err := p.listSettledUploads(p.getRemotePath(rename.NewPath))
+		if err != nil {
+			return err
+		}
+		isInUse = slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool { return upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE })
+	}
+	if isInUse || existing.Version > p.startVersion || source.Type != "" && existing.Version > source.Tree.Version {
 		if isShared, err = p.hasForeignFiles(rename.NewPath, func(relativePath string) bool {
 			return p.watch != nil && p.watch.formerFiles[relativePath] || p.hasLocalFile(relativePath)
 		}); err != nil {

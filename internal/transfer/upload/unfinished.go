@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted.
-	maxInterruptionWait = 15 * time.Second
+	// maxInterruptionWait exceeds the silence after which the catalog takes an upload for interrupted, even if an election delays that.
+	maxInterruptionWait = time.Minute
 	uploadPollInterval  = 250 * time.Millisecond
 	// maxRequestDelay covers the interval of heartbeats, and a killed job's request that arrives after the next job has started.
 	maxRequestDelay = 5 * time.Second
@@ -34,6 +34,8 @@ func (o *operation) listSettledUploads(remotePath string) (*pb.ListUploadsRespon
 		}
 		if !isUndecided || time.Now().After(deadline) || wait.Sleep(o.ctx, uploadPollInterval) != nil {
 			return listed, err
+		} else if o.onIdle != nil {
+			o.onIdle()
 		}
 	}
 }

@@ -176,8 +176,8 @@ func (w *watch) setLastExpectations(d *declarations, hasRunFailed bool) {
 	}
 }
 
-// scanTree looks for changes, and tells the catalog of what is gone or renamed.
-func (w *watch) scanTree() error {
+// collectChanges makes no request, so it may run while the watch waits for the catalog.
+func (w *watch) collectChanges() {
 	w.applyResults()
 	for _, rename := range w.scanner.Scan() {
 		if !strings.HasPrefix(rename.NewPath, rename.OldPath+".") { // "plt1.old" may be half written
@@ -188,13 +188,26 @@ func (w *watch) scanTree() error {
 		w.renames = append(w.renames, rename)
 	}
 	w.hasScanned = true
+}
+
+func (w *watch) repeatRenames() error {
 	for ; len(w.renames) > 0; w.renames = w.renames[1:] {
 		if err := w.repeatRename(w.renames[0]); err != nil {
 			return err
 		}
 	}
-	if err := w.resolveLeftovers(); err != nil {
-		return err
+	return nil
+}
+
+// scanTree looks for changes, and tells the catalog of what is gone or renamed.
+func (w *watch) scanTree() error {
+	w.collectChanges()
+	w.onIdle = w.collectChanges // a temporary name that no scan sees is a missed rename
+	defer func() { w.onIdle = nil }()
+	for _, runStep := range []func() error{w.repeatRenames, w.resolveLeftovers, w.repeatRenames} {
+		if err := runStep(); err != nil {
+			return err
+		}
 	}
 	for _, relativePath := range slices.Backward(w.vanishedDirectories) {
 		if output := outputs.FindDirectoryOutput(relativePath); output == "" || output == relativePath || !w.marked[output] { // otherwise it is closed with its output
