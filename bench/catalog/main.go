@@ -88,8 +88,11 @@ func (b *benchmark) runScenario(ctx context.Context, selected scenario, nodesPar
 		return err
 	}
 	defer os.RemoveAll(nodesDirectory)
-	b.cluster, err = testbed.StartCluster(ctx, nodesDirectory, b.binary, b.topology)
-	if err != nil {
+	startCluster := testbed.StartCluster
+	if b.binary != "" {
+		startCluster = testbed.CreateCluster
+	}
+	if b.cluster, err = startCluster(ctx, nodesDirectory, b.binary, b.topology); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.cluster.Down()) }()

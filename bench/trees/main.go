@@ -17,7 +17,6 @@ import (
 
 	"github.com/suvela/depotfs/bench/internal/measure"
 	"github.com/suvela/depotfs/bench/internal/testbed"
-	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/base/sampledata"
 	"github.com/suvela/depotfs/internal/base/units"
 	"github.com/suvela/depotfs/internal/node/localcluster"
@@ -95,7 +94,7 @@ func (o options) runTrials(ctx context.Context) error {
 
 func (o options) runTrial(ctx context.Context, directory, binary string, report *measure.Report) error {
 	defer os.RemoveAll(directory)
-	cluster, err := o.startCluster(ctx, directory, binary)
+	cluster, err := testbed.CreateCluster(ctx, directory, binary, testbed.NewTopology(siteCount, 1, o.usesSiteAddresses))
 	if err != nil {
 		return err
 	}
@@ -107,18 +106,6 @@ func (o options) runTrial(ctx context.Context, directory, binary string, report 
 		err = t.measureMount(ctx)
 	}
 	return errors.Join(err, cluster.Down())
-}
-
-// startCluster has binary create the cluster, so that the catalog has the format of its release.
-func (o options) startCluster(ctx context.Context, directory, binary string) (*localcluster.Cluster, error) {
-	topologyPath, clusterDirectory := filepath.Join(directory, "topology.json"), filepath.Join(directory, "cluster")
-	if err := errors.Join(os.MkdirAll(directory, 0o700), jsonfile.Write(topologyPath, testbed.NewTopology(siteCount, 1, o.usesSiteAddresses))); err != nil {
-		return nil, err
-	}
-	if output, err := exec.CommandContext(ctx, binary, "cluster", "up", "--dir", clusterDirectory, "--topology", topologyPath).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("cluster up: %w: %s", err, output)
-	}
-	return localcluster.Open(localcluster.Options{Directory: clusterDirectory, Binary: binary})
 }
 
 func (t trial) getPath(name string) string { return filepath.Join(t.directory, name) }

@@ -3,13 +3,16 @@ package testbed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"syscall"
 
+	"github.com/suvela/depotfs/internal/base/jsonfile"
 	"github.com/suvela/depotfs/internal/node/localcluster"
 	"github.com/suvela/depotfs/internal/testutil/testbinary"
 )
@@ -53,4 +56,16 @@ func StartCluster(ctx context.Context, directory, binary string, topology *local
 		}
 	}
 	return localcluster.Up(ctx, localcluster.Options{Directory: filepath.Join(directory, "cluster"), Binary: binary, Topology: topology, StopWithCaller: true})
+}
+
+// CreateCluster has binary create and start a cluster, so that the catalog has the format of its release. The caller must call Down.
+func CreateCluster(ctx context.Context, directory, binary string, topology *localcluster.Topology) (*localcluster.Cluster, error) {
+	topologyPath, clusterDirectory := filepath.Join(directory, "topology.json"), filepath.Join(directory, "cluster")
+	if err := errors.Join(os.MkdirAll(directory, 0o700), jsonfile.Write(topologyPath, topology)); err != nil {
+		return nil, err
+	}
+	if output, err := exec.CommandContext(ctx, binary, "cluster", "up", "--dir", clusterDirectory, "--topology", topologyPath).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("cluster up: %w: %s", err, output)
+	}
+	return localcluster.Open(localcluster.Options{Directory: clusterDirectory, Binary: binary})
 }
