@@ -58,8 +58,8 @@ const (
 	maxPageEntries = 1024
 	maxPageBytes   = 64 << 30
 	// A page of tiny files only waits for round trips, so many run at once. One of large files also reads, so it has more weight.
-	maxPageWeight     = 48
-	largePageWeight   = 6
+	maxPageWeight     = 128
+	largePageWeight   = 16
 	minLargePageBytes = 64 << 20
 )
 
