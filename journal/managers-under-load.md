@@ -65,6 +65,35 @@ and 10.0, 8.5 and 8.2 s with ten times the limit. With 16 batches in flight to e
 
 Deleting the spacing of bulk commands was considered. A queue cannot replace it, because a request also waits for what is [already in the log](namespace.md). It now applies only to a lone series.
 
+### Fairness, again
+
+Two things were wrong with the last row. The benchmark alternated `mkdir` and `stat` in each sender, so first-in-first-out queues made waves of one kind, and a user's rate depended on
+the wave that was counted. It now draws each request. And a client's probes waited behind its own calls for one of the 256 streams, while each waiting call ran its own search for a
+better manager. A client now has 224 calls in flight, and the rest wait with no timer. The two changes were not measured apart.
+
+Three alternating runs, nodes on one core and clients elsewhere, at a load average of 90 to 175. Cells are requests per second, with the first and the slowest other user.
+
+| In flight | e049561 | 19b02c2, with its own client |
+|---|---|---|
+| 64 | 1,714 (523, 164); 1,614 (455, 150); 1,616 (435, 156) | 2,093 (778, 175); 3,076 (1,233, 256); 2,313 (968, 181) |
+| 192 | 1,480 (185, 182); 1,684 (1,124, 74); 1,566 (197, 191) | 1,738 (464, 130); 2,258 (807, 155); 1,560 (600, 112) |
+| 576 | 1,511 (200, 182); 1,716 (1,034, 93); 1,857 (160, 97) | 524 (227, 26); 927 (395, 59); 488 (174, 11) |
+
+The shares are equal in half of the overloaded phases. In the others a client probably moved to another manager after a pause of the shared core; traces of two other runs showed such moves. Users at
+five managers confirm that the queues are not fair across managers. An option that was only considered: a command says that it has waited, so that every manager learns the fair rate from the log and holds its own users to it.
+The peak is a quarter below that of 19b02c2, which was not profiled.
+
+### A put that timed out in a queue
+
+The run with 10 million files below failed again, at 7.3 million on six shared cores, with one leader throughout and no offline depot. The first guess was something that grows with the catalog.
+But an empty catalog gives the same error after 150 s, on one core beside ten busy loops. Six uploads keep up to 60,000 files queued, and a call's timeout counted its time in that queue.
+
+| Option | Verdict |
+|---|---|
+| A reply to an earlier call of the same client counts as progress | Not built. A client's batches are adjacent in the queue, so its first one still waits for all of the others' |
+| The manager sends `102 Processing` while its queue moves | Not built. It is exact, but writes to the response from inside the catalog |
+| **A large request waits up to ten timeouts longer, while its manager completes reads** | The starved run was still saving when it was stopped after 420 s, in its first term |
+
 ## Interrupted uploads
 
 `BenchmarkPutBesideInterruptedUploads`, ms for one put with none, and with 3,000:
@@ -96,4 +125,8 @@ The fear was that the collector would thrash under the lower limit. One run each
 In the first run, the live heap reached 600 MB at about 30 million allocations and then varied from 530 to 820 MB. The collector ran about once a second, and had used 5 to 6% of the 20 cores for each manager
 by the end. So it does not thrash, but the margin is small: it aims at a heap of 900 MB. Pebble's caches and memtables, which are on the Go heap without cgo, were 483 of the 716 MB in one profile.
 A block cache smaller than 384 MiB would widen the margin, and is untried. Each 10 million allocations took longer (51, 61, 87, 133 and 239 s), while the machine's load average rose from 14 to 207.
-The two causes were not separated. Over half of the 1,000 depots got no allocation, and the fullest got 1.6 million; that was not investigated.
+The two causes were not separated. Over half of the 1,000 depots got no allocation, and the fullest got 1.6 million.
+That is the [design of placement](late-binding.md): all clients use one depot of each site for ten minutes, unless it fills or saturates. Allocations of 64 bytes do neither, so this benchmark no longer spreads renewal over the pool.
+
+Saving in `storm`, with 2 million allocations, took 53, 46 and 46 s in e049561, and 63, 67 and 40 s in 19b02c2, alternating at a load average of 50 to 185. The managers used 368, 334 and 320 CPU seconds,
+against 363, 373 and 305. So the slowdown above does not show at this size and load; an idle machine was not available.

@@ -25,6 +25,23 @@ of plain records would be the next step. The managers apply a file in about 50 Â
 
 **Wrong guess:** that the window was the whole cause. A million files took 205, 175 and 236 s on those 8 cores, against 214 s in the first release. That was not profiled.
 
+### Put, again
+
+Other programs kept the load average at 20 to 170 during all of this, so the evidence is profiles and traces. The same binary took 9 to 17 s.
+
+| Finding | Change | Result |
+|---|---|---|
+| Each submitted file made the one sending goroutine visit every open batch: 1.9 of its 3.5 s | A file behind queued ones dispatches nothing | The client's CPU went from 33 to 20 to 26 s, with the profiler on |
+| Lookups were 40% of applying. The scan of a batch's range gave up when batches interleaved, and omitted the declared names | One iterator reads exactly the keys that will be looked up | `Batch.Get` went from 30% to 8% of applying, and the prefetch from 8% to 15%. `BenchmarkApplySmallFiles`, which has neither cause, lost 5% |
+| `ss` showed the client's one connection to the leader leave slow start at 121 to 211 packets, behind the client's own data. That is 2 to 3 MB/s, and the requests are 23 MB | Concurrent large requests use up to four connections | 10.8, 10.9 s at a load of 24; then 9.8, 9.3, 9.4 s at 36 to 57 |
+| A repeated `put` needed three waves of 48 pages | 128 pages | Faster in five of six pairs, with 290 MB resident instead of 180 |
+| Decoding the next command while one is applied | Not kept | A call of `Apply` seldom has a second large command |
+| Twice the files in flight | Not kept | The memory budget holds it to 41,000, and no gain showed |
+
+**Wrong guess:** that the catalog was the limit. In the slow runs it was idle for two thirds of the time. What remains is 2.5 s before the first large commit (the walk, the open, and cold connections to three
+depots in a chain), and then cycles of about 2.3 s for each window of 32,768 files. In six alternating runs at a load of 80 to 170, `put` took 8.7 to 14.6 s against 7.9 to 19.1 in 19b02c2, and `put` again
+2.9 to 5.8 against 3.7 to 7.6. That shows no gain for `put`; it needs an idle machine. These runs gave the command the default nice value, because the 19 of `bench/wan` starves it on a shared machine.
+
 ## MD5
 
 `put` of 20,000 files of 64 KiB over loopback, two alternating runs:
