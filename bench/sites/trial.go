@@ -40,6 +40,8 @@ type clusterStatus struct {
 	Allocations  int
 }
 
+func getDepotCapacity() int { return int(600e6 * max(*scale, 1)) }
+
 func (t *trial) run(ctx context.Context, workloadNames []string) (err error) {
 	if t.nodeDirectory, err = os.MkdirTemp(*dataDirectory, "sites-nodes-"); err != nil {
 		return err
@@ -89,7 +91,7 @@ func (t *trial) startSite(ctx context.Context) error {
 		err = t.startNode(ctx, "manager", managerPort, "--token", tokens.Manager)
 	}
 	for depot := range self.Depots {
-		capacity := strconv.Itoa(int(600e6 * max(*scale, 1)))
+		capacity := strconv.Itoa(getDepotCapacity())
 		err = errors.Join(err, t.startNode(ctx, "depot", firstDepotPort+depot, "--token", tokens.Depot, "--capacity", capacity))
 	}
 	if err != nil {
@@ -98,7 +100,11 @@ func (t *trial) startSite(ctx context.Context) error {
 	if _, err := t.runCommand(ctx, "user", "login", tokens.User); err != nil {
 		return err
 	}
-	return t.waitUntilReady(ctx)
+	if err := t.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	_, err = gather(ctx, t.group, true) // a workload may kill the depots that another site still waits for
+	return err
 }
 
 func (t *trial) createCluster(ctx context.Context) ([]joinTokens, error) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -23,6 +25,7 @@ var workloads = map[string]func(*trial, context.Context) error{
 	"peak":      (*trial).measurePeak,
 	"broadcast": (*trial).measureBroadcast,
 	"lone":      (*trial).measureLoneTransfers,
+	"fill":      (*trial).fillDepots,
 	"loss":      (*trial).measureSiteLoss,
 }
 
@@ -112,6 +115,14 @@ func (t *trial) measureLoneTransfers(ctx context.Context) error {
 		gets.add(t.prepareDownload(saved, remoteBytes))
 	}
 	return t.measure(ctx, "lone get", gets)
+}
+
+// fillDepots saves single replicas, which cross no link.
+func (t *trial) fillDepots(ctx context.Context) error {
+	site, path := getSiteName(t.index), filepath.Join(t.clientDirectory, "filler")
+	err := errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, int64(t.sites[t.index].Depots*getDepotCapacity()*4/5)))
+	put := task{Name: "fill", execute: t.bindCommand("put", path, "/filler/"+site, "--replicas", "1", "--site", site)}
+	return t.measure(ctx, "(fill)", taskList{[]task{put}, err})
 }
 
 // measureSiteLoss stops the nodes of the leader's site, which runs no client, without closing their connections.
