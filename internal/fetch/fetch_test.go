@@ -433,3 +433,27 @@ func TestSlowReceiverMakesNoSourceLate(t *testing.T) {
 		require.Equal(t, 1, f.GetTraffic(f.Depots...).RequestCount)
 	})
 }
+
+func TestJobsThatShareSourcesRunFewStreamsEach(t *testing.T) {
+	for jobCount, expectedCount := range map[int]int{1: 4, 3: 3 * minSharedAttempts} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			if jobCount > 1 { // these hold the streams that any job may add
+				for range maxSharedStreams {
+					defer f.fetcher.flow.StartStream(f.Depots[3], 1).Finish(false)
+				}
+			}
+			extent := f.StoreExtent(0, make([]byte, 4*MaxRequestBytes), f.Depots[1])
+			var jobs sync.WaitGroup
+			for range jobCount {
+				jobs.Go(func() {
+					pulled := &Range{Extent: extent, Length: extent.Length, SharesSources: true, OnBlock: func(int64, []byte, exnode.BlockHashes) error { return nil }}
+					f.fetcher.Fetch(t.Context(), []*Range{pulled})
+					assert.NoError(t, pulled.Err)
+				})
+			}
+			synctest.Wait()
+			assert.Equal(t, expectedCount, f.GetTraffic(f.Depots[1]).RequestCount)
+			jobs.Wait()
+		})
+	}
+}

@@ -12,8 +12,9 @@ const (
 	reviewInterval = 50 * time.Millisecond
 	// maxAttemptsPerJob bounds the connections of a job whose small ranges are on many depots.
 	maxAttemptsPerJob = 8
-	// Jobs that share their sources may together exceed the stream limit by maxSharedExcess, so that slow sources cannot hold all streams.
-	maxSharedExcess = 64
+	// A job that shares its sources runs minSharedAttempts, and more only while the process has fewer than maxSharedStreams.
+	// TCP divides a full link by streams, so more would delay readers without moving replicas sooner (journal/forty-machines.md).
+	minSharedAttempts, maxSharedStreams = 2, 16
 	// minSharedUnit is the smallest request of a job that shares its sources.
 	minSharedUnit = 1 << 20
 )
@@ -201,7 +202,7 @@ func (j *job) hasRoomForAttempt() bool {
 		}
 	}
 	if j.isSharingSources() {
-		return count == 0 || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < j.flow.GetLimit()+maxSharedExcess
+		return count < minSharedAttempts || count < j.getMaxSharedAttempts() && j.flow.CountStreams() < maxSharedStreams
 	}
 	return count == 0 || j.hasIdleStream() && j.queue.isNext(j) || count < maxAttemptsPerJob && byteCount < j.chooseUnit()/2
 }
