@@ -113,3 +113,18 @@ Beside three loaded runs on 32 cores, the old build gave 68% and 70%, and the ne
 
 It counted from when the leader marked a depot offline. A leader that had just started, or a depot that fails only its renewals, made
 that late, and one run with W = 12 s missed W. It now counts from the last heartbeat or sweep, and is already due if neither is known.
+
+## Users beside pulled repair
+
+`-sites 12 -users -size 600MB`, alternately, at load averages of 25 to 190. The users' MB/s before the loss, and during repair:
+
+| Build | Runs |
+|---|---|
+| 19b02c2 | 36.3, 36.9 (102%); 35.2, 35.4 (100%); 36.1, 34.4 (95%); 31.0, 32.8 (106%) |
+| 867f8bf | 36.7, 31.8 (87%); 34.0, 30.4 (89%); 36.1, 31.0 (86%) |
+
+On idle 8-core machines, 867f8bf kept 104, 93, 92 and 78%. Repair takes 11 to 13% of the links in both builds, which its deadline needs.
+
+The first guess was that pulls are more aggressive than pushes. But one stream for each batch left users 89%, against 90%. Letting the users go on after the repair showed that the baseline misleads: it is taken
+while the sites' caches are still cold. With 19b02c2 they then reached 38 MB/s, of which they had kept 85% during repair. With pulls they reached 32 to 36, and had kept 87 to 95%. So repair costs users about its share of the links in both builds.
+What remains is that these users, who move files of 4 MiB in extents of 1 MiB, are about a tenth slower once the caches are warm: a `get` took 2.3 s instead of 1.8, and a `put` 9.5 instead of 8.5. That was not traced.

@@ -88,6 +88,41 @@ Six outputs of 48 MiB, two at a time, at 500 Mbit/s; and one file of 100 MiB at 
 These times include 0.16 s of the timing script. No setting suits both sizes, so the unit follows the size. Shrinking it with the bytes that *remain* cost
 100 MiB with large packets 0.4 s (2.79 against 2.39, medians of ten), and was replaced by the upload's whole size.
 
+## With depots at the clients' sites
+
+`bench/links outputs-depots` delivers at 40% of the link. Two outputs need the link for 1.7 s, but a `put` takes 3.5 to 4 s. A trace of every request in the clients and depots shows:
+
+| Part of a `put` | Seconds |
+|---|---|
+| Connecting and opening; up to 1.1 if the other command has filled the link and a handshake is lost | 0.35 |
+| Writing to the site's depot, beside which the other sites accept and ask | 0.1 |
+| Until half of the hops have ended | 1.5 to 2.5 |
+| Until the last has | 0.7 to 1.5 |
+| The commit | 0.27 |
+
+So the depots' connections are open, but not warm. Each pair of sites is idle between commands, and Linux then restarts slow start. Seven sites pull at once, each with a stream limit of its own, and overrun
+the writer's queue of 50 ms. `ss` showed the connections that this hit, with windows of 10 to 20 packets and 100 kB unsent, while the queue was empty. A `get` takes 2 to 3 s, for the same reason.
+
+The emulator saturates 8 cores at 500 Mbit/s, so most variants ran at half the rate and half the size, on three or four such machines. Seconds until delivery, where 75% is 17.8:
+
+| Variant | Runs |
+|---|---|
+| Unchanged | 29.6, 28.4, 30.4, 30.8 |
+| Requests of 256 KiB | 34.4, 31.1, 30.1 |
+| Requests of 128 KiB | 29.9, 29.1, 29.9 |
+| The same, and six streams for each pull | 30.6, 28.7, 29.9 |
+| On a path without a queue, idle streams take over the rest of a request whose window is small | 29.7, 27.9, 29.1, 29.8 |
+| That, and requests of 256 KiB | 28.9, 31.1, 29.0, 28.2 |
+| That, and each depot sends requests in order of arrival, at its link's true rate | 30.7 |
+| The same with requests of 128 KiB | 26.6 |
+| At the full rate, unchanged; always the same two other sites, so that connections stay warm | 37.9, 37.9; 33.9 to 41.8 |
+
+None was kept. Taking over a tail gained 2%, which is within the noise. Only the variant that was told the link's rate put the two commands out of phase, and its later puts took 2.3 to 2.5 s. Even that rate, with the
+last `get`, would give about 63%. The fixed steps alone leave at most 59% to commands in phase, and 80% to commands that alternate perfectly on warm connections. That would need a scheduler at the sender, which learns its link's rate.
+
+Beside 19b02c2 on one such machine, three alternating runs of `new-process` put 100 MiB in 3.74 to 4.03 s against 3.66 to 4.73, and got it in 2.16 to 2.81 s against 2.29 to 2.45. Two of `unequal -scale 0.2`, which is bound by CPU there,
+put in 30.5 and 26.3 s against 30.5 and 40.4, and got in 14.7 and 15.0 s against 15.1 and 16.5. So the losses in earlier single runs did not recur. On a new cluster, refusals by sites without a rate cost that `put` up to 0.3 s.
+
 ## Not built
 
 | Option | Reason |
