@@ -120,13 +120,16 @@ The fear was that the collector would thrash under the lower limit. One run each
 | `go run ./bench/scale catalog` | Outcome |
 |---|---|
 | `-files 1000000 -duration 40s`, 20 cores, `GODEBUG=gctrace=1` | 50 million allocations after 571 s, with a peak of 1,133 MiB. The leader was paused for 10 s after 40 million, and replaced in 1.9 s. No lease lapsed, and no replica was missing |
-| 10 million files, four cores | 2 million files after 693 s. **After about 3.7 million, a put failed because no manager answered within 60 s.** The benchmark deletes its logs, so the cause is unknown; other programs may have taken the cores |
+| 10 million files, four cores | 2 million files after 693 s. **After about 3.7 million, a put failed because no manager answered within 60 s.** The benchmark deleted its logs; [a timeout in the queue](#a-put-that-timed-out-in-a-queue) gives the same error |
 
 In the first run, the live heap reached 600 MB at about 30 million allocations and then varied from 530 to 820 MB. The collector ran about once a second, and had used 5 to 6% of the 20 cores for each manager
 by the end. So it does not thrash, but the margin is small: it aims at a heap of 900 MB. Pebble's caches and memtables, which are on the Go heap without cgo, were 483 of the 716 MB in one profile.
 A block cache smaller than 384 MiB would widen the margin, and is untried. Each 10 million allocations took longer (51, 61, 87, 133 and 239 s), while the machine's load average rose from 14 to 207.
 The two causes were not separated. Over half of the 1,000 depots got no allocation, and the fullest got 1.6 million.
 That is the [design of placement](late-binding.md): all clients use one depot of each site for ten minutes, unless it fills or saturates. Allocations of 64 bytes do neither, so this benchmark no longer spreads renewal over the pool.
+
+A run of e049561 with `-files 1000000 -depots 200`, on eight cores at a load average of 80 to 210, was stopped for lack of time at 43 million allocations. The managers had peaked at 1,114 to 1,123 MiB,
+through a 10 s pause of the leader at 40 million. No put failed. In one profile at 23 million, sweeps of the ten-minute leases took 27% of the leader's CPU, compactions 19% and applying 12%.
 
 Saving in `storm`, with 2 million allocations, took 53, 46 and 46 s in e049561, and 63, 67 and 40 s in 19b02c2, alternating at a load average of 50 to 185. The managers used 368, 334 and 320 CPU seconds,
 against 363, 373 and 305. So the slowdown above does not show at this size and load; an idle machine was not available.
