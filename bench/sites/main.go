@@ -12,7 +12,7 @@
 //	peak       the same, beside two readers for each site, of earlier runs chosen by Zipf's law
 //	broadcast  the slowest site of the faster half saves 1 GiB, which the rest of that half follow
 //	lone       the fastest site saves 1 GiB, and then the next one downloads it
-//	fill       each site fills 80% of its own depots, for the workloads that follow
+//	fill       each site fills 70% of its own depots, so that writers then ends near 80%
 //	loss       peak with a tenth of the depots dead, and the leader's site stopped after 10 s; it must come last
 package main
 

@@ -120,7 +120,7 @@ func (t *trial) measureLoneTransfers(ctx context.Context) error {
 // fillDepots saves single replicas, which cross no link.
 func (t *trial) fillDepots(ctx context.Context) error {
 	site, path := getSiteName(t.index), filepath.Join(t.clientDirectory, "filler")
-	err := errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, int64(t.sites[t.index].Depots*getDepotCapacity()*4/5)))
+	err := errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, int64(t.sites[t.index].Depots*getDepotCapacity()*7/10)))
 	put := task{Name: "fill", execute: t.bindCommand("put", path, "/filler/"+site, "--replicas", "1", "--site", site)}
 	return t.measure(ctx, "(fill)", taskList{[]task{put}, err})
 }
