@@ -414,3 +414,24 @@ func testFollowerSeesMoveIntoNewDirectory(t *testing.T, user harness.User) {
 	follower.Wait().RequireExitCode(0)
 	require.Equal(t, readFiles(t, run.source), readFiles(t, destination))
 }
+
+// The temporary name is in use again, so the second watch repeats the rename file by file.
+func testMoveIntoFinishedOutputReopensIt(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/reopened")
+	run.writeFile("plt1/a", "old")
+	run.writeFile("plt1/b", "old")
+	runPut(user, run.source, run.remotePath)
+	watch := run.startWatch()
+	run.writeAndWait("plt1.temp/b")
+	killCommand(t, watch)
+	run.writeFile("plt1.temp/a", "new")
+	require.NoError(t, os.RemoveAll(run.source+"/plt1"))
+	run.renameEntry("plt1.temp", "plt1")
+	require.NoError(t, os.Mkdir(run.source+"/plt1.temp", 0o755))
+	watch = run.startWatch("--min-age", "1h")
+	run.waitUntilSaved("plt1/b", []byte("plt1.temp/b"))
+	run.runGet("plt1").RequireExitCode(6)
+	run.endWatch(watch)
+	run.runGet("plt1").RequireExitCode(0)
+	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))
+}

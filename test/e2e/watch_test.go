@@ -107,8 +107,9 @@ func TestWatch(t *testing.T) {
 		"rename replaces the half output of a dead job":       testRenameReplacesHalfOutputOfDeadJob,
 		"follower keeps its copies apart from numbered names": testFollowerKeepsThreeVersionsApart,
 		"follower sees a move into a new directory":           testFollowerSeesMoveIntoNewDirectory,
-		"model":                  testRunsAgainstModel,
-		"job chain of the guide": testJobChainOfTheGuide,
+		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
+		"model":                                               testRunsAgainstModel,
+		"job chain of the guide":                              testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/suvela/depotfs/internal/transfer/listing"
 	"github.com/suvela/depotfs/internal/transfer/managerclient"
 	"github.com/suvela/depotfs/internal/transfer/upload/localsource"
+	"github.com/suvela/depotfs/internal/transfer/upload/outputs"
 	"github.com/suvela/depotfs/internal/transfer/upload/session"
 )
 
@@ -35,7 +36,8 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	remotes, err := p.statPaths(p.ctx, []string{rename.OldPath, rename.NewPath, localsource.GetParent(rename.NewPath)}, false)
-	if err == nil && remotes[0].Type != "" && remotes[2].Type == "" {
+	output := outputs.FindDirectoryOutput(localsource.GetParent(rename.NewPath))
+	if err == nil && remotes[0].Type != "" && (remotes[2].Type == "" || output != "" && !exnode.IsWithin(rename.OldPath, output)) {
 		err = p.openAncestors(rename.NewPath)
 	}
 	if err != nil {
@@ -57,7 +59,8 @@ func (p *pipeline) renameSavedEntry(rename localsource.Rename) error {
 	return err
 }
 
-// openAncestors saves the directories above relativePath as unfinished. The catalog would create them as private ones, into which no follower sees a move.
+// openAncestors saves the directories above relativePath as unfinished, since an output that gains an entry may gain
+// more. The catalog would also create missing ones as private, and no follower sees a move into those.
 func (p *pipeline) openAncestors(relativePath string) error {
 	batch, d := ancestorBatch{tree: p.tree, isListed: map[string]bool{"": true}}, newDeclarations(map[string]bool{})
 	batch.addAncestors(relativePath)
@@ -66,6 +69,10 @@ func (p *pipeline) openAncestors(relativePath string) error {
 			return err
 		}
 		p.addTask(d, t, false)
+	}
+	parent := d.addWork(localsource.GetParent(relativePath))
+	if outputs.FindDirectoryOutput(parent.relativePath) != "" && p.hasLocalFile(relativePath) && (p.watch == nil || !p.options.Watch.ByAge) {
+		parent.Names = append(parent.Names, getSiblingsName(path.Base(relativePath)))
 	}
 	d.openDirectories()
 	return p.startDeclarations(d)(func(*sourceFile, session.Saved, error) {}) // the rename meets the same rejection
