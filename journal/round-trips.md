@@ -121,7 +121,16 @@ None was kept. Taking over a tail gained 2%, which is within the noise. Only the
 last `get`, would give about 63%. The fixed steps alone leave at most 59% to commands in phase, and 80% to commands that alternate perfectly on warm connections. That would need a scheduler at the sender, which learns its link's rate.
 
 Beside 19b02c2 on one such machine, three alternating runs of `new-process` put 100 MiB in 3.74 to 4.03 s against 3.66 to 4.73, and got it in 2.16 to 2.81 s against 2.29 to 2.45. Two of `unequal -scale 0.2`, which is bound by CPU there,
-put in 30.5 and 26.3 s against 30.5 and 40.4, and got in 14.7 and 15.0 s against 15.1 and 16.5. So the losses in earlier single runs did not recur. On a new cluster, refusals by sites without a rate cost that `put` up to 0.3 s.
+put in 30.5 and 26.3 s against 30.5 and 40.4, and got in 14.7 and 15.0 s against 15.1 and 16.5. Three alternating runs on an idle 32-core machine, in seconds:
+
+| Work | d731b53 | 19b02c2 |
+|---|---|---|
+| `unequal -scale 0.2`, `put` | 21.5, 20.3, 18.6 | 19.2, 23.8, 19.4 |
+| Its `get` | 14.7, 15.6, 14.7 | 14.8, 14.6, 15.4 |
+| `new-process`, `put` of 100 MiB | 3.49, 3.69, 3.72 | 3.01, 3.72, 3.03 |
+| Its `get` | 2.42, 2.42, 2.62 | 2.33, 2.61, 2.08 |
+
+So `unequal` has not regressed, but that `put` has. In one trace, sites without a rate refused offers for up to 0.3 s, the last two of 13 extents waited 0.8 s for the window, and the pulls ended 0.7 s after the client's last write.
 
 ## Not built
 
