@@ -184,3 +184,9 @@ With the earlier draw of faults, 19b02c2 passed these seeds at 4 minutes each: 1
 
 On 53ab93e, seeds 2000 to 2033 ran one round each, and all but 2019 passed. That one failed "extents are back at k within W", and had passed on 8c74032. Its repair kept waiting for purges of the trash, whose space
 other work took; b9fd0bb [fixed that](reconciler.md#a-repair-that-waited-for-the-trash).
+
+## A floor under the wait for a purge
+
+On d37e33b, seeds 3100 to 3131 ran for 3 minutes each. 3101, 3110 and 3125, all with a full pool, failed "extents are back at k within W". The leader's logs showed
+up to 10 s between purges of the trash, with W = 20 s. A purge had just been allowed at least 10 s to be collected, to suit a slow test machine, and the users' own removals
+kept the collector busy for all of it. That wait is again limited to W/8.

@@ -71,7 +71,7 @@ func (p *trashPurger) purgeItems(ctx context.Context, view *catalog.View, needs 
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
 	p.freed, p.delistedRevision, p.reportedAt = freed, 0, time.Now().Add(p.getFreeReportDelay())
-	p.collectedAt = time.Now().Add(max(minDisplacementTimeout, view.Settings().RepairWindow/graceDivisor))
+	p.collectedAt = time.Now().Add(view.Settings().RepairWindow / graceDivisor)
 	return nil
 }
 
@@ -188,7 +188,7 @@ func (p *trashPurger) isCollecting(current *snapshot) (bool, error) {
 		if err := cmp.Or(entriesErr, garbageErr); hasEntries || hasGarbage || err != nil {
 			return true, err
 		}
-		p.delistedRevision, p.collectedAt = current.view.Revision(), time.Now().Add(maxFreeTime)
+		p.delistedRevision, p.collectedAt = current.view.Revision(), time.Now().Add(min(maxFreeTime, time.Until(p.collectedAt)))
 	}
 	depots, err := current.view.ListDepotsWithFrees()
 	for _, number := range depots {
