@@ -100,7 +100,7 @@ The fastest sites had 4 cores and the others 2, with the nodes on disk. This was
 | New | 68.3 | 26.9 | 19.1 | None | One election, with no leader for 0.7 s; no offline depot or demotion |
 | 19b02c2 | 88.8 | 27.8 | 58.5 | Three puts | 97 lines of a changed leader, 8 of changed membership, and 1,489 of an offline depot |
 
-The tunnels and the machines' own agent took a quarter to a third of those cores. A `broadcast` on a new cluster took 96 s, with a median of 48 s. The cores of seven followers were 73 to 90% busy, and over a quarter of the
+The tunnels and other system processes took a quarter to a third of those cores. A `broadcast` on a new cluster took 96 s, with a median of 48 s. The cores of seven followers were 73 to 90% busy, and over a quarter of the
 requests to a site's own cache were replaced, which adds load. With ample cores that happened a few times in three runs. `loss` was not measured there.
 
 ## A nearly full pool
