@@ -79,3 +79,13 @@ This was decided by argument. The records are not synced, so a power cut can sti
 The first cleanup judged by age and locks. With no minimum age it could delete the live file of a `get` on another host, and with one it left its own for
 half an hour after a writer's rename. Now the hidden names carry the subscription's tag, and it removes exactly its own. The first poll lists the pending
 files, so that a restart keeps what it had prefetched of those.
+
+## The cost of one output, in real processes
+
+`docs/performance.md` has the table, for 7eebd04 and 19b02c2. The two ran at the same time, each on its own two cores. Each output was a `put` of one file, 0.1 s after the previous one reached the follower.
+CPU is the process's CPU clock. The million files were in 1,000 directories.
+
+- The expectation was that 19b02c2's cost grows with the run. With this workload its follower's does not, so the measurement shows no gain in scaling. Outputs from a watch, and a reconnection, were not measured.
+- The managers read 2.6 times as many bytes in the large run (121 against 46 kB), and write 1.1 times as many. 19b02c2 does the same. Reads of the catalog's files are the likely cause; they were not separated from sockets.
+- The load average was 16 to 23 for the empty runs, about 30 for 19b02c2's large run and about 65 for 7eebd04's, which may explain the latter's 1.2 to 1.3 times the CPU.
+- One observation each, at those different loads: saving the million empty files took about 225 s against 150 in 19b02c2, and the follower's first download 185 s against 111.

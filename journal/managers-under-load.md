@@ -133,3 +133,17 @@ through a 10 s pause of the leader at 40 million. No put failed. In one profile 
 
 Saving in `storm`, with 2 million allocations, took 53, 46 and 46 s in e049561, and 63, 67 and 40 s in 19b02c2, alternating at a load average of 50 to 185. The managers used 368, 334 and 320 CPU seconds,
 against 363, 373 and 305. So the slowdown above does not show at this size and load; an idle machine was not available.
+
+### Beside 19b02c2, on an idle machine
+
+One run each of `go run ./bench/scale catalog -files 1000000 -duration 40s`, on 32 idle cores and tmpfs, without cgo. The leader got SIGSTOP for 10 s at 40 million allocations.
+Each version ran its own benchmark, whose workload is the same but whose client library is not. The new one cannot drive 19b02c2, which rejects its catalog format and its `put` command.
+
+| | 19b02c2 | 7eebd04 |
+|---|---|---|
+| Highest peak of a manager before the pause; at the end, MiB | 1,415; 1,813 | 1,106; 1,112 |
+| Seconds for each 10 million allocations | 47, 48, 48, 47, 128 | 49, 51, 54, 54, 51 |
+| Raft term before the pause; at the end | 3; 30 | 3; 4 |
+| Final check of leases and replicas | Unfinished at the run's timeout of 590 s | No lapsed lease or missing replica |
+
+So until the pause, loading is 9% slower than in 19b02c2, and the earlier slowdown with size does not show on an idle machine.
