@@ -98,6 +98,12 @@ The test then passed 500 of 500 runs. The same fault had held back the larger si
 
 The change has not been measured on forty machines, where the factor was introduced together with a larger first window.
 
+## Extents in a pool that is full of trash
+
+The extent size followed the depots' free space, which excludes trash. On five depots of 128 MiB, a file of 10 MiB that was saved and removed 40 times got 20 to 10,240 extents
+from the 22nd time on, instead of 3. A sixteenth of each depot now counts as free, and that file gets 20. Its `put` still takes up to 6 s, against 0.1 s in an empty pool, probably waiting for a purge.
+Two options were rejected without being built. The directory has no trash bytes for each depot, and a size from the capacity alone would shrink the extents of small, empty depots too.
+
 ## CPU on one machine
 
 A put of 4 GiB over loopback to tmpfs takes 15 CPU seconds per GB, against 11.7 for 19b02c2. In a profile of all processes during a put and a get of 2 GiB on a busy

@@ -147,3 +147,9 @@ Each version ran its own benchmark, whose workload is the same but whose client 
 | Final check of leases and replicas | Unfinished at the run's timeout of 590 s | No lapsed lease or missing replica |
 
 So until the pause, loading is 9% slower than in 19b02c2, and the earlier slowdown with size does not show on an idle machine.
+
+## A client that outlives its managers
+
+A watch or subscriber stalled once all three of its first managers had been replaced, because it read their list only at its start. Each reply now names the members, and a client
+that makes no calls asks every 10 s. It drops none, since a reply may be outdated. An end-to-end test replaces all three under a subscriber; the cost of the headers has not been measured.
+The first version saved the list even if a later `login` had pointed the configuration at another cluster.

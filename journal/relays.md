@@ -15,3 +15,4 @@ The first version hid a proxy's 407 behind "no reply", because the direct attemp
 
 A paused relay failed a `put` with exit 4 in 3 of 5 runs, although the site had another. Its kernel kept the pooled tunnels open, and each timeout was charged to the
 depot at the far end. A client now probes a relay whose tunnels have been silent for a second after a write, and closes them all if that fails.
+With that, 14 of 14 such puts of 100 MiB succeeded, in 5 to 10 s.

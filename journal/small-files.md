@@ -99,3 +99,6 @@ A second run, on a busier machine, took 669 s and peaked at 2,982 MiB, well abov
 On 8 cores that also ran builds, an earlier run failed at 30% of the load: there was no leader for 60 s. By then the leader had handed over 90 times
 for "stalled storage", and one follower held 160 MB of unapplied log. The likely cause is that nothing bounds a follower's backlog, while a
 successor is chosen by what it has stored and not by what it has applied. That is neither confirmed nor fixed.
+
+On an idle 32-core machine, 72c8b9b alternated with 19b02c2: `put` took 10.0, 9.2 and 8.5 s against 11.8, 10.2 and 8.6, and `put` again 2.8, 2.8 and 2.9 s against 4.0, 3.7 and 3.6.
+The host was busy during the first two pairs. These runs do not separate the gains of the changes above.
