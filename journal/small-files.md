@@ -42,6 +42,9 @@ Other programs kept the load average at 20 to 170 during all of this, so the evi
 depots in a chain), and then cycles of about 2.3 s for each window of 32,768 files. In six alternating runs at a load of 80 to 170, `put` took 8.7 to 14.6 s against 7.9 to 19.1 in 19b02c2, and `put` again
 2.9 to 5.8 against 3.7 to 7.6. That shows no gain for `put`; it needs an idle machine. These runs gave the command the default nice value, because the 19 of `bench/wan` starves it on a shared machine.
 
+On an idle 32-core machine, 72c8b9b alternated with 19b02c2: `put` took 10.0, 9.2 and 8.5 s against 11.8, 10.2 and 8.6, and `put` again 2.8, 2.8 and 2.9 s against 4.0, 3.7 and 3.6.
+The host was busy during the first two pairs. These runs do not separate the gains of the changes above.
+
 ## MD5
 
 `put` of 20,000 files of 64 KiB over loopback, two alternating runs:
@@ -99,6 +102,3 @@ A second run, on a busier machine, took 669 s and peaked at 2,982 MiB, well abov
 On 8 cores that also ran builds, an earlier run failed at 30% of the load: there was no leader for 60 s. By then the leader had handed over 90 times
 for "stalled storage", and one follower held 160 MB of unapplied log. The likely cause is that nothing bounds a follower's backlog, while a
 successor is chosen by what it has stored and not by what it has applied. That is neither confirmed nor fixed.
-
-On an idle 32-core machine, 72c8b9b alternated with 19b02c2: `put` took 10.0, 9.2 and 8.5 s against 11.8, 10.2 and 8.6, and `put` again 2.8, 2.8 and 2.9 s against 4.0, 3.7 and 3.6.
-The host was busy during the first two pairs. These runs do not separate the gains of the changes above.
