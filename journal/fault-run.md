@@ -191,7 +191,7 @@ On d37e33b, seeds 3100 to 3131 ran for 3 minutes each. 3101, 3110 and 3125, all 
 up to 10 s between purges of the trash, with W = 20 s. A purge had just been allowed at least 10 s to be collected, to suit a slow test machine, and the users' own removals
 kept the collector busy for all of it. That wait is again limited to W/8.
 
-That was only part of the cause. On 9885035, seed 3101 passed 4 of 4 runs, but **3110 and 3125 failed 4 of 4 each, and are not fixed.** Both also failed on 2201425, in one shorter run each.
+That was only part of the cause. On 9885035, seed 3101 passed 4 of 4 runs, but 3110 and 3125 failed 4 of 4 each. Both also failed on 2201425, in one shorter run each.
 They have 36 and 38 sites, nearly all of 16 MiB and full, and lose the one or two sites that have ten times as much. In two logs, the first displacement was planned 10 and 11 s after the loss, following
 the grace period and the wait for a purge. Each plan then took 0.2 to 1 s on the six shared cores, and most held a few dozen replicas. At the end of W, 54 to 283 checks of extents found fewer than k replicas.
-No other check failed. Whether the same happens with a W of hours is not known.
+No other check failed. [The reconciler's journal](reconciler.md#accounting-for-purged-space) has the causes and the fix.

@@ -104,3 +104,21 @@ So it is slower on six cores, which the emulator shares with all nodes; I did no
 Fault seed 2019 missed W in 2 of 9 runs. **Wrong guess:** that the free space of a site that could not pull was counted. The leader's log showed a purge of the trash every 4 s, and no
 displacement in the whole window. Evictions waited whenever a purge covered the shortage; other work evidently took that space, and users supplied new trash. Now the short sites are
 reserved during a purge, and a repair waits for purges only once. A repair's deadline also leaves at least 30 s, since timeouts do not shrink with W.
+
+## Accounting for purged space
+
+Fault seeds 3110 and 3125 missed W in every run. **Wrong guess:** that the repair spent its time in the timed wait for a purge. A trace of each pass showed three other causes,
+all of which need many sites. Copies are grouped by the sites that could take them, and the loss of two of 38 sites gave 975 groups.
+
+| Cause | Change |
+|---|---|
+| A group's need included only the groups whose sites were a subset of its own, and hardly any is. All groups counted the same purged bytes, so a purge met a small part of the 95 MiB that were missing, and was then waited for as if it sufficed | One more need sums all essential copies |
+| Comparing all pairs of groups is quadratic in both groups and sites. One pass took 5.7 s to reach its purge, at a load average of over 100 | The comparison is deleted |
+| A search that left a need unmet paused all purges for 100 times its duration, including its Raft command: 13 s without a purge in one log | 4 times the search alone |
+
+The timers went too. They let `TestTrashGivesWayOldestFirst` purge a second item if collection took over W/8, and let unrelated garbage delay a purge for as long.
+A ledger now follows each purge on each depot: until its own files are delisted, until that depot's free queue has passed that revision, and until a later heartbeat. Once delisted, it counts
+only as far as the depot reports unlisted bytes. A scan's shortage is compared with the ledger as of that scan. The planner counts the same bytes, so evictions start in the same pass
+as the purge, for the remainder. Finished displacements use the same ledger.
+
+The changes were made together, so their separate gains are unknown. In the first run with them, 3110 had no essential work left 8 s after the loss.

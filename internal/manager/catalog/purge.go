@@ -87,41 +87,43 @@ func (c *Catalog) PurgeTrash(ctx context.Context, byteCount int64) (purgedBytes 
 
 // TrashSpace is the depot space that an item of the trash occupies.
 type TrashSpace struct {
-	ID          TrashID
-	BytesBySite map[exnode.Site]int64
+	ID           TrashID
+	Contents     []exnode.ContentID
+	BytesByDepot map[DepotNumber]int64
 }
 
 // ScanTrashSpace iterates over all items in order of age. It reads every extent of each item that it yields.
 func (r *reader) ScanTrashSpace() Scan[TrashSpace] {
-	measured := map[TrashID]map[exnode.Site]int64{} // by earlier iterations
 	return func(yield func(TrashSpace, error) bool) {
 		for item, err := range r.scanOldestTrash() {
-			if err == nil && measured[item.ID] == nil {
-				measured[item.ID], err = r.sumReplicaBytes(item.Entry)
+			var space TrashSpace
+			if err == nil {
+				space, err = r.measureTrashItem(item)
 			}
-			if !yield(TrashSpace{item.ID, measured[item.ID]}, err) || err != nil {
+			if !yield(space, err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
-func (r *reader) sumReplicaBytes(root Entry) (map[exnode.Site]int64, error) {
-	bytesBySite := map[exnode.Site]int64{}
-	for file, err := range r.NewAccess(nil).ScanFiles(root, "") {
+func (r *reader) measureTrashItem(item TrashItem) (TrashSpace, error) {
+	space := TrashSpace{ID: item.ID, BytesByDepot: map[DepotNumber]int64{}}
+	for file, err := range r.NewAccess(nil).ScanFiles(item.Entry, "") {
 		if err != nil {
-			return nil, err
+			return space, err
 		}
+		space.Contents = append(space.Contents, file.ID)
 		for extent, err := range r.ScanExtents(file.ID, 0) {
 			if err != nil {
-				return nil, err
+				return space, err
 			}
 			for _, replica := range extent.Replicas {
-				bytesBySite[r.depots.rows[replica.Depot-1].Site] += extent.Length
+				space.BytesByDepot[replica.Depot] += extent.Length
 			}
 		}
 	}
-	return bytesBySite, nil
+	return space, nil
 }
 
 // PurgeTrashItems purges those of the items that are still in the trash. The collector frees the allocations.
@@ -185,6 +187,17 @@ func (t *transaction) purgeTrash(command *pb.PurgeTrashCommand) (*pb.PurgeTrashR
 func (r *reader) HasPurgedEntries() (bool, error) {
 	purged, err := r.getDirectory(purgedDirectory)
 	return err == nil && len(purged.summary.users) > 0, err
+}
+
+// IsAwaitingCollection reports whether a content has been purged, but may still list replicas.
+func (r *reader) IsAwaitingCollection(id exnode.ContentID) (bool, error) {
+	content, found, err := r.GetContent(id)
+	if found {
+		top, _, err := r.getDirectoryPath(content.directory)
+		return top == purgedDirectory, err
+	}
+	_, isGarbage, garbageErr := rowstore.Get(&r.rows, newKey(tableGarbage).withContent(id), decodeInt64Value)
+	return isGarbage, cmp.Or(err, garbageErr)
 }
 
 // collectEntries deletes one batch of the entries of purged trees.

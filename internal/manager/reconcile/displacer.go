@@ -16,17 +16,10 @@ import (
 
 const (
 	displacementInterval = 250 * time.Millisecond
-	// freeDelay is how long the collector may take to free a delisted replica.
-	freeDelay = 1500 * time.Millisecond
 	// A displacement is abandoned after this part of the repair window, but no less than minDisplacementTimeout.
 	displacementTimeoutDivisor = 4
 	minDisplacementTimeout     = 10 * time.Second
 )
-
-// getFreeReportDelay returns how long it may take until a depot has reported the space of a delisted replica.
-func (r *Reconciler) getFreeReportDelay() time.Duration {
-	return freeDelay + r.config.Resolver.Directory.GetHeartbeatInterval()
-}
 
 // shortageTable passes the latest findings of each scanner to the displacer.
 type shortageTable struct {
@@ -49,33 +42,30 @@ func (t *shortageTable) publishResult(scanner int, result scanResult) {
 
 // readResults omits the shortages of a scan that preceded the return of one of sites. The replicas
 // there may have ended them, and its free space would attract needless moves. Another scan follows.
-func (t *shortageTable) readResults(sites []exnode.Site) (shortages []shortage, hasEssentialWork bool, version int) {
+func (t *shortageTable) readResults(sites []exnode.Site) (results []scanResult, hasEssentialWork bool, version int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, result := range t.results {
 		hasEssentialWork = hasEssentialWork || result.hasEssentialWork
 		if len(result.shortages) > 0 && len(exnode.SubtractSites(sites, result.space.sites)) == 0 {
-			shortages = append(shortages, result.shortages...)
+			results = append(results, result)
 		}
 	}
-	slices.SortFunc(shortages, compareShortages)
-	return shortages, hasEssentialWork, t.version
+	return results, hasEssentialWork, t.version
 }
 
 // displacer runs the [displacementPlanner], and follows its displacements to their end.
 type displacer struct {
 	*dispatcher
 	purger trashPurger
-	// unresolvedShortages are those of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
-	unresolvedShortages []shortage
-	entries             map[catalog.ExtentID][]runningDisplacement
-	// finished displacements have delisted their replica, but its depot may not have reported the space yet.
-	finished      []runningDisplacement
-	reservedSites []exnode.Site
+	// unresolved has the shortages of pins, of replicas above k and of depots above their capacity, if the last pass could displace nothing.
+	unresolved    []scanResult
+	entries       map[catalog.ExtentID][]runningDisplacement
+	finished      releaseLedger // of the displacements that have delisted their replica
+	reservedSites map[exnode.Site]bool
 	// Without essential work, the planner pauses until nextPlanAt. If nothing has changed since plannedVersion, it pauses until idleUntil.
 	nextPlanAt, idleUntil time.Time
-	foundNothing          bool      // the last pass avoided the penalized sites, and found nothing to displace
-	shortSince            time.Time // when the current repair first lacked space
+	foundNothing          bool // the last pass avoided the penalized sites, and found nothing to displace
 	plannedVersion        int
 }
 
@@ -97,7 +87,17 @@ func (m *displacer) runPass(ctx context.Context) error {
 	}
 	current := m.newSnapshot(view)
 	defer current.Close()
-	shortages, hasEssentialWork, version := m.shortages.readResults(current.space.sites)
+	results, hasEssentialWork, version := m.shortages.readResults(current.space.sites)
+	var shortages []shortage
+	optional := slices.Clone(results)
+	for index, result := range results {
+		shortages = append(shortages, result.shortages...)
+		results[index].shortages, optional[index].shortages = selectShortages(result.shortages, true), selectShortages(result.shortages, false)
+	}
+	slices.SortFunc(shortages, compareShortages)
+	// The trash gives way first. Replicas are displaced only for what its space will not cover.
+	purgeErr := m.purger.purgeForSpace(ctx, current, append(results, m.unresolved...))
+	m.unresolved = nil // only a new plan proves that they remain
 	isShort := isRepairShort(shortages)
 	tasks, err := m.updateEntries(current, isShort)
 	if err != nil {
@@ -108,13 +108,8 @@ func (m *displacer) runPass(ctx context.Context) error {
 	for id := range m.entries {
 		planner.running[id] = true
 	}
-	// The trash gives way before replicas above k do. If it cannot be purged, the others still can.
-	essential := slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return !next.isEssential })
-	isPurging, purgeErr := m.purger.purgeForSpace(ctx, current, slices.Concat(essential, m.unresolvedShortages))
-	m.unresolvedShortages = nil // only a new plan proves that they remain
-	isPurging = m.limitPurgeWait(view.Settings(), isShort, hasEssentialWork) && isPurging
-	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0
-	if startedAt := time.Now(); !isPurging && (hasEssentialWork || startedAt.After(m.nextPlanAt)) && (hasChanged || startedAt.After(m.idleUntil)) {
+	hasChanged := version != m.plannedVersion || len(m.entries)+len(m.finished) > 0 || isShort && len(m.purger.releases) > 0
+	if startedAt := time.Now(); (hasEssentialWork || startedAt.After(m.nextPlanAt)) && (hasChanged || startedAt.After(m.idleUntil)) {
 		if m.foundNothing {
 			current.space.penalizedSites = nil // a penalty is only a guess
 		}
@@ -126,7 +121,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 		}
 		m.plannedVersion, m.nextPlanAt, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		if len(m.entries)+len(m.finished)+len(planner.planned) == 0 {
-			m.unresolvedShortages = append(listExcesses(current.space), shortages[len(essential):]...)
+			m.unresolved = slices.Concat(optional, []scanResult{{space: current.space, shortages: listExcesses(current.space)}})
 		}
 	}
 
@@ -139,11 +134,8 @@ func (m *displacer) runPass(ctx context.Context) error {
 		m.entries[id] = append(m.entries[id], runningDisplacement{displacement: next.displacement, policyVersion: next.extent.content.PolicyVersion, expiresAt: expiresAt})
 	}
 	m.displacedReplicas.Add(float64(len(planner.planned)))
-	if !isPurging {
-		essential = nil
-	}
-	m.updateReservedSites(hasEssentialWork, planner.reservedSites, essential)
-	m.displacements.replaceState(m.entries, m.reservedSites)
+	m.updateReservedSites(hasEssentialWork, planner.reservedSites, shortages)
+	m.displacements.replaceState(m.entries, slices.Sorted(maps.Keys(m.reservedSites)))
 	if len(tasks) > 0 {
 		m.postEvent(ctx, func() { m.queue.addTasks(tasks) })
 	}
@@ -151,27 +143,22 @@ func (m *displacer) runPass(ctx context.Context) error {
 }
 
 // updateReservedSites reserves the space that displacements and purges make for a repair, until the repair has used it.
-func (m *displacer) updateReservedSites(hasEssentialWork bool, searchedSites map[exnode.Site]bool, awaitingPurge []shortage) {
-	if !hasEssentialWork && len(m.entries)+len(m.finished) == 0 {
-		m.reservedSites = nil
+func (m *displacer) updateReservedSites(hasEssentialWork bool, searchedSites map[exnode.Site]bool, shortages []shortage) {
+	if m.reservedSites == nil || !hasEssentialWork && len(m.entries)+len(m.finished) == 0 {
+		m.reservedSites = map[exnode.Site]bool{}
 	}
-	m.reservedSites = listDistinctSites(m.reservedSites, slices.Collect(maps.Keys(searchedSites)))
-	for _, next := range awaitingPurge {
-		if next.missingBytes > 0 {
-			m.reservedSites = listDistinctSites(m.reservedSites, next.sites)
+	maps.Copy(m.reservedSites, searchedSites)
+	for _, next := range shortages {
+		if next.isEssential && next.missingBytes > 0 {
+			for _, site := range next.sites {
+				m.reservedSites[site] = true
+			}
 		}
 	}
 }
 
-// limitPurgeWait reports whether displacements may still wait for the space of purged trash. A repair waits
-// only as long as one purge may take, because uploads can take the space of each and add trash for the next.
-func (m *displacer) limitPurgeWait(settings catalog.Settings, isShort, hasEssentialWork bool) (mayWait bool) {
-	if !hasEssentialWork {
-		m.shortSince = time.Time{}
-	} else if isShort && m.shortSince.IsZero() {
-		m.shortSince = time.Now()
-	}
-	return m.shortSince.IsZero() || time.Since(m.shortSince) < settings.RepairWindow/graceDivisor+m.getFreeReportDelay()
+func selectShortages(shortages []shortage, isEssential bool) []shortage {
+	return slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return next.isEssential != isEssential })
 }
 
 // listExcesses describes the depots above their capacity as shortages.
@@ -198,6 +185,7 @@ func (m *displacer) updateEntries(current *snapshot, isShort bool) (tasks []task
 		depots[depot.number] = depot
 	}
 	entries, abandoned, now := map[catalog.ExtentID][]runningDisplacement{}, m.displacements.takeAbandoned(), time.Now()
+	finishedBytes := map[catalog.DepotNumber]int64{}
 	for id, displacements := range m.entries {
 		extent, err := current.readExtent(id)
 		if err != nil {
@@ -207,8 +195,7 @@ func (m *displacer) updateEntries(current *snapshot, isShort bool) (tasks []task
 			switch source := depots[running.depot]; {
 			case source == nil || now.After(running.expiresAt) || abandoned[id]:
 			case extent == nil || extent.findReplicaOn(running.depot) < 0:
-				running.expiresAt = now.Add(m.getFreeReportDelay())
-				m.finished = append(m.finished, running)
+				finishedBytes[running.depot] += running.length
 			case extent.content.PolicyVersion != running.policyVersion, isShort && !running.isEssential && source.freeBytes >= 0:
 			default:
 				entries[id] = append(entries[id], running)
@@ -223,13 +210,10 @@ func (m *displacer) updateEntries(current *snapshot, isShort bool) (tasks []task
 		}
 	}
 	m.entries = entries
-	m.finished = slices.DeleteFunc(m.finished, func(finished runningDisplacement) bool { return now.After(finished.expiresAt) })
-	for _, finished := range m.finished {
-		// Once the depot has reported the space, it is no longer unlisted, and must not count twice.
-		if source := depots[finished.depot]; source != nil {
-			pendingBytes := min(finished.length, source.unlistedBytes)
-			source.vacatedBytes, source.unlistedBytes = source.vacatedBytes+pendingBytes, source.unlistedBytes-pendingBytes
-		}
+	m.finished.addReleases(finishedBytes, nil)
+	err = m.finished.advanceReleases(current, current.space.readAt)
+	for depot, byteCount := range slices.Concat(m.finished, m.purger.releases).sumPendingBytes(current.space) {
+		depot.vacatedBytes += byteCount
 	}
-	return tasks, nil
+	return tasks, err
 }

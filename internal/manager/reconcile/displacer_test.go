@@ -159,8 +159,8 @@ func TestRepairDoesNotCountOnTheSpaceOfAnOptionalMove(t *testing.T) {
 func TestReportedSpaceOfAFinishedDisplacementCountsOnce(t *testing.T) {
 	f := newFixture(t, 1)
 	release := f.fillDepot(1, 0)
-	finished := runningDisplacement{displacement: displacement{depot: 1, length: audittest.ExtentLength}, expiresAt: time.Now().Add(time.Hour)}
-	runner := &displacer{dispatcher: newDispatcher(f.reconciler), finished: []runningDisplacement{finished}}
+	runner := &displacer{dispatcher: newDispatcher(f.reconciler)}
+	runner.finished.addReleases(map[catalog.DepotNumber]int64{1: audittest.ExtentLength}, nil)
 	getVacatedBytes := func() int64 {
 		f.SendHeartbeat(1)
 		current := runner.newSnapshot(f.Catalog.GetView())

@@ -5,8 +5,8 @@
 // queue. The dispatcher plans each one again from the latest catalog (plan.go),
 // so work that has become needless is dropped, and starts batches of copies and
 // removals as the site links allow (pacer.go). For a copy that no depot has space
-// for, other replicas are moved or evicted (displacer.go, displacementplan.go), and allocations
-// that the catalog can never list are freed (reclaim.go).
+// for, trash is purged (trash.go), other replicas are moved or evicted (displacer.go, displacementplan.go),
+// and allocations that the catalog can never list are freed (reclaim.go).
 //
 // It runs on the leader, so that one process paces each site. Safety does not
 // depend on that: it keeps no state that matters, frees no listed replica, and the

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/manager/catalog"
@@ -28,8 +29,10 @@ type depotSpace struct {
 
 // spaceMap says where copies can go.
 type spaceMap struct {
-	sites  []exnode.Site // in order
-	depots map[exnode.Site][]*depotSpace
+	readAt   time.Time
+	revision catalog.Revision
+	sites    []exnode.Site // in order
+	depots   map[exnode.Site][]*depotSpace
 	// reservedSites are short of space for essential copies, and take no others.
 	reservedSites []exnode.Site
 	// penalizedSites have recently been unreachable as targets, in the order in which to try them again.
@@ -47,12 +50,15 @@ func newSpaceMap(depots []*depotSpace) *spaceMap {
 
 func readSpace(view *catalog.View, resolver *renewal.Resolver) *spaceMap {
 	var depots []*depotSpace
+	readAt := time.Now()
 	for _, candidate := range listCandidates(view, resolver.ListDepots(view)) {
 		number := catalog.DepotNumber(candidate.Number)
 		unlistedBytes := candidate.CapacityBytes - view.GetDepotUsage(number).Bytes - candidate.FreeBytes
 		depots = append(depots, &depotSpace{number: number, site: candidate.Site, freeBytes: candidate.FreeBytes, unlistedBytes: unlistedBytes})
 	}
-	return newSpaceMap(depots)
+	space := newSpaceMap(depots)
+	space.readAt, space.revision = readAt, view.Revision()
+	return space
 }
 
 // listCandidates corrects the free space of each depot by the replicas that were listed after its last heartbeat.
@@ -151,6 +157,14 @@ type shortageKey struct {
 	lengthClass int
 }
 
+func newShortageKey(sites []exnode.Site, isEssential bool, length int64) shortageKey {
+	var names strings.Builder
+	for _, site := range sites {
+		names.WriteString(string(site) + "/")
+	}
+	return shortageKey{names.String(), isEssential, bits.Len64(uint64(length))}
+}
+
 // shortageSet groups the copies that a scan finds, so that its size does not grow with their number.
 type shortageSet map[shortageKey]shortage
 
@@ -161,11 +175,7 @@ func (s shortageSet) addCopies(space *spaceMap, work plan, extent *extentState) 
 		return
 	}
 	length, copyCount := extent.Length, min(max(extent.content.Policy.MinReplicas-len(work.lastingSites), 1), len(sites))
-	var names strings.Builder
-	for _, site := range sites {
-		names.WriteString(string(site) + "/")
-	}
-	key := shortageKey{names.String(), work.isEssential, bits.Len64(uint64(length))}
+	key := newShortageKey(sites, work.isEssential, length)
 	s[key] = shortage{sites: sites, isEssential: work.isEssential, length: max(length, s[key].length), byteCount: int64(copyCount)*length + s[key].byteCount}
 }
 

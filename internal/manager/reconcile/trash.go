@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -26,125 +27,152 @@ type spaceNeed struct {
 // trashPurger purges the oldest items of the trash that have replicas where uploads and copies lack space.
 type trashPurger struct {
 	*Reconciler
-	// freed is the space of the last purges. Depots are expected to have reported it at
-	// reportedAt, which moves while the collector works, until collectedAt.
-	freed                   siteBytes
-	reportedAt, collectedAt time.Time
-	delistedRevision        catalog.Revision // by which the collector had delisted the last purge, or else 0
-	nextSearchAt            time.Time        // after a search of the trash that left a need unmet
+	releases     releaseLedger
+	nextSearchAt time.Time // after a search of the whole trash
 }
 
-// purgeForSpace purges trash if space is short. It reports whether other ways to make room should wait for the result.
-func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, shortages []shortage) (isPending bool, err error) {
-	now := time.Now()
-	if len(p.freed) > 0 && now.Before(p.collectedAt) {
-		if isCollecting, err := p.isCollecting(current); err != nil {
-			return false, err
-		} else if isCollecting {
-			p.reportedAt = now.Add(p.getFreeReportDelay())
+// purgeForSpace purges what the shortages of results and the open uploads need beyond the earlier purges.
+func (p *trashPurger) purgeForSpace(ctx context.Context, current *snapshot, results []scanResult) error {
+	oldestReadAt := current.space.readAt
+	for _, result := range results {
+		if result.space.readAt.Before(oldestReadAt) {
+			oldestReadAt = result.space.readAt
 		}
-	}
-	if now.After(p.reportedAt) {
-		p.freed = siteBytes{}
 	}
 	hasTrash, err := current.view.HasTrash()
-	if err != nil || !hasTrash && len(p.freed) == 0 || current.hasUnreportedDepot() {
-		return false, err
+	err = cmp.Or(err, p.releases.advanceReleases(current, oldestReadAt))
+	startedAt := time.Now()
+	if err != nil || !hasTrash || current.hasUnreportedDepot() || startedAt.Before(p.nextSearchAt) {
+		return err
 	}
-	needs, err := current.listSpaceNeeds(shortages)
-	isUnmet := func(need spaceNeed) bool { return need.countMissing(p.freed) > 0 }
-	if err == nil && slices.ContainsFunc(needs, isUnmet) && now.After(p.nextSearchAt) {
-		if err = p.purgeItems(ctx, current.view, needs); slices.ContainsFunc(needs, isUnmet) {
-			p.nextSearchAt = time.Now().Add(idleFactor * time.Since(now))
-		}
+	var needs []spaceNeed
+	for _, result := range results {
+		needs = append(needs, listCopyNeeds(result.shortages, p.sumPendingBytes(result.space))...)
 	}
-	return len(p.freed) > 0 && !slices.ContainsFunc(needs, isUnmet), err
+	uploadNeeds, err := current.listUploadNeeds(p.sumPendingBytes(current.space))
+	if err != nil {
+		return err
+	}
+	items, isExhausted, err := selectTrash(current.view, append(needs, uploadNeeds...))
+	if isExhausted {
+		p.nextSearchAt = time.Now().Add(pauseFactor * time.Since(startedAt))
+	}
+	if err != nil || len(items) == 0 {
+		return err
+	}
+	return p.purgeItems(ctx, items)
 }
 
-func (p *trashPurger) purgeItems(ctx context.Context, view *catalog.View, needs []spaceNeed) error {
-	ids, freed, err := selectTrash(view.ScanTrashSpace(), needs, p.freed)
-	if err != nil || len(ids) == 0 {
-		return err
+func (p *trashPurger) sumPendingBytes(space *spaceMap) siteBytes {
+	pending := siteBytes{}
+	for depot, byteCount := range p.releases.sumPendingBytes(space) {
+		pending[depot.site] += byteCount
+	}
+	return pending
+}
+
+func (p *trashPurger) purgeItems(ctx context.Context, items []catalog.TrashSpace) error {
+	var ids []catalog.TrashID
+	var contents []exnode.ContentID
+	bytesByDepot := map[catalog.DepotNumber]int64{}
+	for _, item := range items {
+		ids, contents = append(ids, item.ID), append(contents, item.Contents...)
+		for depot, byteCount := range item.BytesByDepot {
+			bytesByDepot[depot] += byteCount
+		}
 	}
 	if err := p.config.Catalog.PurgeTrashItems(ctx, ids); err != nil {
 		return err
 	}
 	p.config.Logger.Info("purged trash to make room", "items", len(ids))
-	p.freed, p.delistedRevision, p.reportedAt = freed, 0, time.Now().Add(p.getFreeReportDelay())
-	p.collectedAt = time.Now().Add(view.Settings().RepairWindow / graceDivisor)
+	p.releases.addReleases(bytesByDepot, contents)
 	return nil
 }
 
-// selectTrash returns, for each need in turn, the first items that lessen it, and their space added to freed.
-func selectTrash(items catalog.Scan[catalog.TrashSpace], needs []spaceNeed, freed siteBytes) ([]catalog.TrashID, siteBytes, error) {
-	isSelected := map[catalog.TrashID]bool{}
+// selectTrash returns, for each need in turn, the oldest items that lessen it. isExhausted means that it has read the whole trash.
+func selectTrash(view *catalog.View, needs []spaceNeed) (selected []catalog.TrashSpace, isExhausted bool, _ error) {
+	readNext, stop := iter.Pull2(view.ScanTrashSpace())
+	defer stop()
+	var unselected []catalog.TrashSpace // of the items that were read
+	freed := siteBytes{}
 	for _, need := range needs {
-		missingBytes, tentative, isTentative := need.countMissing(freed), freed, map[catalog.TrashID]bool{}
-		if missingBytes == 0 {
-			continue
+		missingBytes, tentative := need.countMissing(freed), freed
+		var useful, others []catalog.TrashSpace
+		for index := 0; missingBytes > 0; index++ {
+			if index == len(unselected) {
+				item, err, found := readNext()
+				if err != nil {
+					return nil, false, err
+				} else if isExhausted = !found; isExhausted {
+					break
+				}
+				unselected = append(unselected, item)
+			}
+			item, next := unselected[index], maps.Clone(tentative)
+			for number, byteCount := range item.BytesByDepot {
+				depot, _ := view.Depots().Get(number)
+				next[depot.Site] += byteCount
+			}
+			if nextMissingBytes := need.countMissing(next); nextMissingBytes < missingBytes {
+				missingBytes, tentative, useful = nextMissingBytes, next, append(useful, item)
+			} else {
+				others = append(others, item)
+			}
 		}
-		for item, err := range items {
-			if err != nil {
-				return nil, nil, err
-			}
-			if next := addSiteBytes(tentative, item.BytesBySite); !isSelected[item.ID] && need.countMissing(next) < missingBytes {
-				missingBytes, tentative, isTentative[item.ID] = need.countMissing(next), next, true
-			}
-			if missingBytes == 0 {
-				break
-			}
-		}
-		if missingBytes == 0 || need.isDivisible {
-			freed = tentative
-			maps.Copy(isSelected, isTentative)
+		if len(useful) > 0 && (missingBytes == 0 || need.isDivisible) {
+			freed, selected, unselected = tentative, append(selected, useful...), append(others, unselected[len(useful)+len(others):]...)
 		}
 	}
-	return slices.Sorted(maps.Keys(isSelected)), freed, nil
+	return selected, isExhausted, nil
 }
 
-func addSiteBytes(a, b siteBytes) siteBytes {
-	sum := siteBytes{}
-	maps.Copy(sum, a)
-	for site, byteCount := range b {
-		sum[site] += byteCount
-	}
-	return sum
-}
-
-// newSiteNeed returns the need for missingBytes at any of sites.
-func newSiteNeed(sites []exnode.Site, missingBytes int64, isDivisible bool) spaceNeed {
+// newSiteNeed returns the need for missingBytes at any of sites, toward which pending counts.
+func newSiteNeed(sites []exnode.Site, missingBytes int64, pending siteBytes, isDivisible bool) spaceNeed {
 	return spaceNeed{isDivisible: isDivisible, countMissing: func(freed siteBytes) int64 {
 		remainingBytes := missingBytes
 		for _, site := range sites {
-			remainingBytes -= freed[site]
+			remainingBytes -= pending[site] + freed[site]
 		}
 		return max(0, remainingBytes)
 	}}
 }
 
-// listSpaceNeeds returns the needs of shortages and of the open uploads. Some may be met already.
-func (s *snapshot) listSpaceNeeds(shortages []shortage) (needs []spaceNeed, _ error) {
+// listCopyNeeds returns a need for each set of sites in shortages. The last is that of all essential
+// copies together, because sets that overlap would otherwise each count the same freed bytes.
+func listCopyNeeds(shortages []shortage, pending siteBytes) (needs []spaceNeed) {
+	var essentialBytes int64
+	isEssentialSite, missingBytes := map[exnode.Site]bool{}, map[shortageKey]int64{}
 	for _, next := range shortages {
-		// The copies that can go only to these sites all compete for their space.
-		var missingBytes int64
-		for _, other := range shortages {
-			if next.missingBytes > 0 && (other.isEssential || !next.isEssential) && len(exnode.SubtractSites(other.sites, next.sites)) == 0 {
-				missingBytes += other.missingBytes
+		missingBytes[newShortageKey(next.sites, next.isEssential, 0)] += next.missingBytes
+	}
+	for _, next := range shortages {
+		if next.missingBytes == 0 {
+			continue
+		}
+		needs = append(needs, newSiteNeed(next.sites, missingBytes[newShortageKey(next.sites, next.isEssential, 0)], pending, next.isEssential))
+		if next.isEssential {
+			essentialBytes += next.missingBytes
+			for _, site := range next.sites {
+				isEssentialSite[site] = true
 			}
 		}
-		needs = append(needs, newSiteNeed(next.sites, missingBytes, next.isEssential))
 	}
+	return append(needs, newSiteNeed(slices.Collect(maps.Keys(isEssentialSite)), essentialBytes, pending, true))
+}
+
+// listUploadNeeds returns the needs of the open uploads. Some may be met already.
+func (s *snapshot) listUploadNeeds(pending siteBytes) (needs []spaceNeed, _ error) {
 	pool, err := s.view.ReadPoolWithTrash(s.resolver.EstimateSpace(s.view))
 	s.creditBytesInFlight(pool)
 	for _, site := range pool.Sites {
 		if pinnedBytes := pool.Reserved.Pins[site.Site]; pinnedBytes > 0 {
-			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, true))
+			needs = append(needs, newSiteNeed([]exnode.Site{site.Site}, pinnedBytes-site.FreeBytes+site.SlackBytes, pending, true))
 		}
 	}
 	return append(needs, spaceNeed{isDivisible: true, countMissing: func(freed siteBytes) int64 {
 		purged := admission.Pool{Sites: slices.Clone(pool.Sites), Reserved: admission.Demand{Classes: pool.Reserved.Classes}}
 		for index, site := range pool.Sites {
-			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + freed[site.Site]
+			purged.Sites[index].FreeBytes = max(site.FreeBytes, site.SlackBytes) + pending[site.Site] + freed[site.Site]
 		}
 		return purged.CountMissingUploadBytes()
 	}}), err
@@ -176,27 +204,4 @@ func (s *snapshot) hasUnreportedDepot() bool {
 		entry := s.resolver.Directory.Get(depot.ID)
 		return !entry.Online && !entry.IsOffline()
 	})
-}
-
-// isCollecting reports whether the collector has files of the last purge to delist, or their allocations to free on a depot that
-// is online. Later removals do not count: freed would outlast the upload that has used that space, and no purge would follow.
-func (p *trashPurger) isCollecting(current *snapshot) (bool, error) {
-	const maxFreeTime = 20 * time.Second // a depot may be online and still free nothing
-	if p.delistedRevision == 0 {
-		hasEntries, entriesErr := current.view.HasPurgedEntries()
-		_, hasGarbage, garbageErr := catalog.Collect(current.view.ScanGarbage(), 0)
-		if err := cmp.Or(entriesErr, garbageErr); hasEntries || hasGarbage || err != nil {
-			return true, err
-		}
-		p.delistedRevision, p.collectedAt = current.view.Revision(), time.Now().Add(min(maxFreeTime, time.Until(p.collectedAt)))
-	}
-	depots, err := current.view.ListDepotsWithFrees()
-	for _, number := range depots {
-		depot, _ := current.view.Depots().Get(number)
-		oldest, _, err := catalog.Collect(current.view.ScanFreeQueue(number), 1)
-		if err != nil || oldest[0].Revision <= p.delistedRevision && current.resolver.Directory.Get(depot.ID).Online {
-			return true, err
-		}
-	}
-	return false, err
 }

@@ -1,12 +1,13 @@
 package reconcile
 
 import (
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/suvela/depotfs/exnode"
+	"github.com/suvela/depotfs/internal/manager/audit/audittest"
 	"github.com/suvela/depotfs/internal/manager/catalog"
 	"github.com/suvela/depotfs/internal/manager/directory"
 	"github.com/suvela/depotfs/internal/rpc/pb"
@@ -22,8 +23,7 @@ func TestTrashIsKeptUntilAllDepotsHaveReported(t *testing.T) {
 	hasTrashAfterPass := func() bool {
 		current := d.newSnapshot(f.Catalog.GetView())
 		defer current.Close()
-		_, err := purger.purgeForSpace(t.Context(), current, nil)
-		require.NoError(t, err)
+		require.NoError(t, purger.purgeForSpace(t.Context(), current, nil))
 		hasTrash, err := f.Catalog.GetView().HasTrash()
 		require.NoError(t, err)
 		return hasTrash
@@ -39,82 +39,96 @@ func TestTrashIsKeptUntilAllDepotsHaveReported(t *testing.T) {
 	require.False(t, hasTrashAfterPass(), "a depot that is really full needs the space")
 }
 
-func TestShortageThatOutgrowsAPurgeDoesNotWaitForIt(t *testing.T) {
-	f := newFixture(t, 3)
-	f.SaveFile("/removed", 1, 1, 2, 3)
-	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/removed")}}})
-	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
-	isPending := func(missingBytes int64) bool {
-		current := d.newSnapshot(f.Catalog.GetView())
-		defer current.Close()
-		isPending, err := purger.purgeForSpace(t.Context(), current, []shortage{{sites: current.space.sites, missingBytes: missingBytes}})
-		require.NoError(t, err)
-		purger.reportedAt = time.Now().Add(time.Hour)
-		return isPending
-	}
-
-	require.True(t, isPending(1))
-	require.True(t, isPending(1))
-	require.False(t, isPending(1<<20))
+func (f *fixture) addTrash(path string, depots ...catalog.DepotNumber) {
+	f.SaveFile(path, 1, depots...)
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
 }
 
-func TestOnlyItsOwnFreesDelayTheNextPurge(t *testing.T) {
-	f := newFixture(t, 3)
-	f.SetRepairWindow(4 * time.Hour)
-	removeNewFile := func(request *pb.RemoveRequest) {
-		f.SaveFile(string(request.GetPath()), 1, 1, 2, 3)
-		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: request}})
+func (f *fixture) delistGarbage() {
+	command := &pb.CollectGarbageCommand{}
+	for content, err := range f.Catalog.GetView().ScanGarbage() {
+		require.NoError(f.t, err)
+		command.Contents = append(command.Contents, uint64(content))
 	}
-	removeNewFile(&pb.RemoveRequest{Path: []byte("/older")})
-	removeNewFile(&pb.RemoveRequest{Path: []byte("/newer")})
-	d, purger := newDispatcher(f.reconciler), trashPurger{Reconciler: f.reconciler}
-	requireItemsAfterPass := func(expectedCount int) {
-		current := d.newSnapshot(f.Catalog.GetView())
-		defer current.Close()
-		_, err := purger.purgeForSpace(t.Context(), current, []shortage{{sites: current.space.sites, missingBytes: 1}})
-		require.NoError(t, err)
-		items, _, err := catalog.Collect(f.Catalog.GetView().ScanTrash("/", ""), 2)
-		require.NoError(t, err)
-		require.Len(t, items, expectedCount)
-		purger.reportedAt = time.Time{} // the usual delay has passed
-	}
-	delistFile := func() {
-		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectEntries{CollectEntries: &pb.CollectEntriesCommand{}}})
-		command := &pb.CollectGarbageCommand{}
-		for content, err := range f.Catalog.GetView().ScanGarbage() {
-			require.NoError(t, err)
-			command.Contents = append(command.Contents, uint64(content))
-		}
-		require.Len(t, command.Contents, 1)
-		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
-	}
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_CollectGarbage{CollectGarbage: command}})
+}
 
-	requireItemsAfterPass(1)
-	requireItemsAfterPass(1)
-	delistFile()
-	requireItemsAfterPass(1)
-
+func (f *fixture) drainFreeQueue(number catalog.DepotNumber) {
+	f.deliverFreesTo(number)
 	dequeue := &pb.DequeueFreesCommand{}
-	for _, depot := range f.Catalog.GetView().Depots().List() {
-		dequeue.Batches = append(dequeue.Batches, &pb.DequeueFreesCommand_Batch{DepotNumber: uint32(depot.Number), Revision: uint64(purger.delistedRevision)})
+	for batch, err := range f.Catalog.GetView().ScanFreeQueue(number) {
+		require.NoError(f.t, err)
+		dequeue.Batches = append(dequeue.Batches, &pb.DequeueFreesCommand_Batch{DepotNumber: uint32(number), Revision: uint64(batch.Revision)})
 	}
-	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_DequeueFrees{DequeueFrees: dequeue}})
-	removeNewFile(&pb.RemoveRequest{Path: []byte("/unrelated"), Purge: true})
-	delistFile()
-	requireItemsAfterPass(0)
+	f.Catalog.MustPropose(f.t.Context(), &pb.Command{Operation: &pb.Command_DequeueFrees{DequeueFrees: dequeue}})
 }
 
-// purgeAndListTrash runs one pass, and returns the paths of the items that are left.
-func (f *fixture) purgeAndListTrash(t *testing.T, shortages ...shortage) (paths []string) {
-	current, purger := newDispatcher(f.reconciler).newSnapshot(f.Catalog.GetView()), trashPurger{Reconciler: f.reconciler}
+// newScanResult returns shortages as if a scan had just found them.
+func (f *fixture) newScanResult(shortages ...shortage) scanResult {
+	return scanResult{space: readSpace(f.Catalog.GetView(), f.Resolver), hasEssentialWork: true, shortages: shortages}
+}
+
+// runPurger runs one pass, and returns the paths of the items that are left.
+func (f *fixture) runPurger(purger *trashPurger, result scanResult) (paths []string) {
+	current := newDispatcher(f.reconciler).newSnapshot(f.Catalog.GetView())
 	defer current.Close()
-	_, err := purger.purgeForSpace(t.Context(), current, shortages)
-	require.NoError(t, err)
+	require.NoError(f.t, purger.purgeForSpace(f.t.Context(), current, []scanResult{result}))
 	for item, err := range f.Catalog.GetView().ScanTrash("/", "") {
-		require.NoError(t, err)
+		require.NoError(f.t, err)
 		paths = append(paths, item.Entry.Path)
 	}
 	return paths
+}
+
+func (f *fixture) purgeAndListTrash(shortages ...shortage) (paths []string) {
+	return f.runPurger(&trashPurger{Reconciler: f.reconciler}, f.newScanResult(shortages...))
+}
+
+func TestPurgedSpaceCountsUntilItsDepotReportsIt(t *testing.T) {
+	f := newFixture(t, 3)
+	f.addTrash("/older", 1, 2, 3)
+	f.addTrash("/newer", 1, 2, 3)
+	f.SaveFile("/unrelated", 1, 2, 3)
+	f.SendHeartbeat(1)
+	purger, missing := &trashPurger{Reconciler: f.reconciler}, shortage{sites: []exnode.Site{"site-01"}, missingBytes: 1}
+	firstScan, expected := f.newScanResult(missing), []string{"/newer"}
+
+	require.Equal(t, expected, f.runPurger(purger, firstScan))
+	require.Equal(t, expected, f.runPurger(purger, f.newScanResult(missing)), "the replica is still listed")
+	f.delistGarbage()
+	f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte("/unrelated"), Purge: true}}})
+	require.Equal(t, expected, f.runPurger(purger, f.newScanResult(missing)), "the depot has not freed it")
+	f.drainFreeQueue(1)
+	require.Equal(t, expected, f.runPurger(purger, f.newScanResult(missing)), "the depot has not reported its space")
+	f.SendHeartbeat(1)
+	require.Equal(t, expected, f.runPurger(purger, firstScan), "the scan preceded the report")
+
+	require.Empty(t, f.runPurger(purger, f.newScanResult(missing)), "neither other garbage nor other depots delay the next purge")
+}
+
+func TestItemThatWasRestoredBeforeItsPurgePromisesNoSpace(t *testing.T) {
+	f := newFixture(t, 1)
+	f.SaveFile("/restored", 1, 1)
+	var ledger releaseLedger
+	ledger.addReleases(map[catalog.DepotNumber]int64{1: audittest.ExtentLength}, []exnode.ContentID{f.ListExtents("/restored")[0].Content})
+	current := newSnapshot(f.Catalog.GetView(), f.Resolver)
+	defer current.Close()
+
+	require.NoError(t, ledger.advanceReleases(current, current.space.readAt))
+
+	require.Zero(t, ledger.sumPendingBytes(current.space)[current.space.depots["site-01"][0]])
+}
+
+func TestShortagesAtOverlappingSitesDoNotCountThePurgedSpaceTwice(t *testing.T) {
+	f := newFixture(t, 4)
+	var shortages []shortage
+	for index := range 4 {
+		f.addTrash(fmt.Sprint("/item-", index), 1)
+	}
+	for _, site := range []exnode.Site{"site-02", "site-03", "site-04"} {
+		shortages = append(shortages, shortage{sites: []exnode.Site{"site-01", site}, isEssential: true, missingBytes: audittest.ExtentLength})
+	}
+	require.Equal(t, []string{"/item-3"}, f.purgeAndListTrash(shortages...))
 }
 
 func TestOnlyTrashThatFreesTheMissingSpaceIsPurged(t *testing.T) {
@@ -127,9 +141,9 @@ func TestOnlyTrashThatFreesTheMissingSpaceIsPurged(t *testing.T) {
 		f.Catalog.MustPropose(t.Context(), &pb.Command{Operation: &pb.Command_Remove{Remove: &pb.RemoveRequest{Path: []byte(path)}}})
 	}
 	sites := []exnode.Site{f.Catalog.GetView().Depots().List()[3].Site}
-	require.Equal(t, paths, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1 << 30}), "the pin would still not fit")
-	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1}))
-	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(t, shortage{sites: sites, missingBytes: 1 << 30, isEssential: true}), "any repair is worth a purge")
+	require.Equal(t, paths, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1 << 30}), "the pin would still not fit")
+	require.Equal(t, []string{"/a-elsewhere", "/c-newer"}, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1}))
+	require.Equal(t, []string{"/a-elsewhere"}, f.purgeAndListTrash(shortage{sites: sites, missingBytes: 1 << 30, isEssential: true}), "any repair is worth a purge")
 }
 
 func TestBytesInFlightCountOnceAgainstTheTrash(t *testing.T) {
@@ -143,24 +157,28 @@ func TestBytesInFlightCountOnceAgainstTheTrash(t *testing.T) {
 		f.fillDepot(number, freeBytes/2)
 		f.SendHeartbeat(number)
 	}
-	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash(t))
+	require.Equal(t, []string{"/removed"}, f.purgeAndListTrash())
 }
 
-func TestRepairDoesNotWaitForOnePurgeAfterAnother(t *testing.T) {
-	f, d := newEvictionFixture(t)
-	f.SetRepairWindow(4 * time.Hour)
-	sites := []exnode.Site{"site-01"}
-	d.shortages.publishResult(affectedScanner, scanResult{space: readSpace(f.Catalog.GetView(), f.Resolver), hasEssentialWork: true, shortages: []shortage{{
-		sites: sites, isEssential: true, length: 1, byteCount: 1, missingBytes: 1,
-	}}})
+func TestReplicasAreEvictedAtOnceForWhatAPurgeDoesNotCover(t *testing.T) {
+	f := newSizedFixture(t, 2, 2*audittest.ExtentLength)
+	f.SaveFile("/file", 1, 1)
+	f.changePolicy("/file", &pb.PolicyChange{Replicas: 2})
+	d := newDispatcher(f.reconciler)
+	f.runRoundsUntilReplicaCount(d, 2)
+	f.addTrash("/removed", 1)
+	f.SendHeartbeat(1)
 	d.events = make(chan func(), 1)
-	runner := &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler, freed: siteBytes{"site-01": 1}, reportedAt: time.Now().Add(time.Hour)}}
+	sites, runner := []exnode.Site{"site-01"}, &displacer{dispatcher: d, purger: trashPurger{Reconciler: f.reconciler}}
+	runPass := func(byteCount int64) {
+		d.shortages.publishResult(affectedScanner, f.newScanResult(shortage{sites: sites, isEssential: true, length: audittest.ExtentLength, byteCount: byteCount, missingBytes: byteCount}))
+		require.NoError(t, runner.runPass(t.Context()))
+	}
 
-	require.NoError(t, runner.runPass(t.Context()))
+	runPass(audittest.ExtentLength)
 	require.Empty(t, runner.entries, "the trash gives way first")
 	require.Equal(t, sites, d.displacements.getReservedSites())
 
-	runner.shortSince = runner.shortSince.Add(-time.Hour)
-	require.NoError(t, runner.runPass(t.Context()))
-	require.NotEmpty(t, runner.entries)
+	runPass(2 * audittest.ExtentLength)
+	require.Len(t, runner.entries, 1)
 }
