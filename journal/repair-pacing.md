@@ -128,3 +128,13 @@ On idle 8-core machines, 867f8bf kept 104, 93, 92 and 78%. Repair takes 11 to 13
 The first guess was that pulls are more aggressive than pushes. But one stream for each batch left users 89%, against 90%. Letting the users go on after the repair showed that the baseline misleads: it is taken
 while the sites' caches are still cold. With 19b02c2 they then reached 38 MB/s, of which they had kept 85% during repair. With pulls they reached 32 to 36, and had kept 87 to 95%. So repair costs users about its share of the links in both builds.
 What remains is that these users, who move files of 4 MiB in extents of 1 MiB, are about a tenth slower once the caches are warm: a `get` took 2.3 s instead of 1.8, and a `put` 9.5 instead of 8.5. That was not traced.
+
+## The sources bound the benchmark
+
+`bench/repair` divides by all surviving links, but only a site that holds a replica can send it. Temporary logging counted the sources in one run of
+`-sites 9 -mbit 60 -size 1200MB -repair-window 40s` on 39836d7. The eight surviving sites held 4, 108, 249, 324, 356, 396, 418 and 425 of the replicas of about 1,140 extents.
+So six uplinks must carry at least 1,028 extents, which allows 83% of eight links. The links carried 1.13 bytes for each byte repaired, which leaves **74% as the bound
+for that placement**, with any pacer. The site with 4 replicas had a capacity of 1,080 MB; why the uploads avoided it was not traced.
+
+That run reached 53%, at load averages of up to 160, so it says nothing about the pacer, and no other design was timed. The placements of the idle-machine runs that gave 70% were not recorded.
+The pacer stays: [its one replacement](background-moves.md#the-pacer-that-came-with-it) was no faster and cost users more, and an early build without pacing left users [only 69%](#sharing-with-users).

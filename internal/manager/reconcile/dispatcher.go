@@ -22,12 +22,13 @@ const roundDelay = 10 * time.Millisecond
 // run touches the state from queue on; others send it functions with postEvent.
 type dispatcher struct {
 	*Reconciler
-	events          chan func()
-	backlogBytes    atomic.Int64 // of repair, as last scanned
-	jobs            sync.WaitGroup
-	shortages       shortageTable
-	displacements   displacementTable
-	targetPenalties targetPenalties
+	events        chan func()
+	backlogBytes  atomic.Int64 // of repair, as last scanned
+	jobs          sync.WaitGroup
+	shortages     shortageTable
+	displacements displacementTable
+	// targetPenalties has the sites at which a copy or a re-read failed to reach an online depot. A firewall cuts off a whole site.
+	targetPenalties penaltyTable[exnode.Site]
 
 	queue            taskQueue
 	copyCounts       map[catalog.ExtentID]int  // running copy batches that include the extent
@@ -38,21 +39,20 @@ type dispatcher struct {
 	pacer            *pacer
 	sources          backoffTable
 	targets          backoffTable
-	readPenalties    penaltyTable
+	readPenalties    penaltyTable[exnode.DepotID]
 }
 
 func newDispatcher(r *Reconciler) *dispatcher {
 	return &dispatcher{
-		Reconciler:    r,
-		events:        make(chan func()),
-		hasRemoval:    map[catalog.ExtentID]bool{},
-		copyCounts:    map[catalog.ExtentID]int{},
-		pool:          placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		charges:       chargeTable{},
-		pacer:         newPacer(),
-		sources:       backoffTable{},
-		readPenalties: penaltyTable{},
-		targets:       backoffTable{},
+		Reconciler: r,
+		events:     make(chan func()),
+		hasRemoval: map[catalog.ExtentID]bool{},
+		copyCounts: map[catalog.ExtentID]int{},
+		pool:       placement.NewPool(nil, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		charges:    chargeTable{},
+		pacer:      newPacer(),
+		sources:    backoffTable{},
+		targets:    backoffTable{},
 	}
 }
 
@@ -92,7 +92,7 @@ func (d *dispatcher) run(ctx context.Context) {
 // newSnapshot adds to a snapshot what only the leader knows about the sites.
 func (d *dispatcher) newSnapshot(view *catalog.View) *snapshot {
 	current := newSnapshot(view, d.config.Resolver)
-	current.space.reservedSites, current.space.penalizedSites = d.displacements.getReservedSites(), d.targetPenalties.listSites(time.Now())
+	current.space.reservedSites, current.space.penalizedSites = d.displacements.getReservedSites(), d.targetPenalties.listPenalized(time.Now())
 	current.silentSites = d.config.ListSilentSites()
 	current.space.penalizedSites = slices.Concat(exnode.SubtractSites(current.space.penalizedSites, current.silentSites), current.silentSites)
 	return current
@@ -190,9 +190,9 @@ func (d *dispatcher) startRemovalJob(ctx context.Context, batch *removalBatch, d
 		d.postEvent(ctx, func() {
 			d.removalJobCounts[batch.class]--
 			for depot := range unreachable {
-				d.readPenalties[depot] = time.Now()
+				d.readPenalties.addPenalty(depot, time.Now())
 				if entry := d.config.Resolver.Directory.Get(depot); entry.Online {
-					d.targetPenalties.penalizeSite(entry.Site, time.Now())
+					d.targetPenalties.addPenalty(entry.Site, time.Now())
 				}
 			}
 			for index, item := range batch.items {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/suvela/depotfs/exnode"
@@ -20,39 +18,6 @@ const (
 	displacementTimeoutDivisor = 4
 	minDisplacementTimeout     = 10 * time.Second
 )
-
-// shortageTable passes the latest findings of each scanner to the displacer.
-type shortageTable struct {
-	mutex   sync.Mutex
-	results [scannerCount]scanResult
-	version int
-
-	isRepairShort atomic.Bool
-}
-
-func (t *shortageTable) publishResult(scanner int, result scanResult) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(result.shortages)+len(t.results[scanner].shortages) > 0 {
-		t.version++
-	}
-	t.results[scanner] = result
-	t.isRepairShort.Store(slices.ContainsFunc(t.results[:], func(result scanResult) bool { return isRepairShort(result.shortages) }))
-}
-
-// readResults omits the shortages of a scan that preceded the return of one of sites. The replicas
-// there may have ended them, and its free space would attract needless moves. Another scan follows.
-func (t *shortageTable) readResults(sites []exnode.Site) (results []scanResult, hasEssentialWork bool, version int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, result := range t.results {
-		hasEssentialWork = hasEssentialWork || result.hasEssentialWork
-		if len(result.shortages) > 0 && len(exnode.SubtractSites(sites, result.space.sites)) == 0 {
-			results = append(results, result)
-		}
-	}
-	return results, hasEssentialWork, t.version
-}
 
 // displacer runs the [displacementPlanner], and follows its displacements to their end.
 type displacer struct {
@@ -89,14 +54,12 @@ func (m *displacer) runPass(ctx context.Context) error {
 	defer current.Close()
 	results, hasEssentialWork, version := m.shortages.readResults(current.space.sites)
 	var shortages []shortage
-	optional := slices.Clone(results)
-	for index, result := range results {
+	for _, result := range results {
 		shortages = append(shortages, result.shortages...)
-		results[index].shortages, optional[index].shortages = selectShortages(result.shortages, true), selectShortages(result.shortages, false)
 	}
 	slices.SortFunc(shortages, compareShortages)
 	// The trash gives way first. Replicas are displaced only for what its space will not cover.
-	purgeErr := m.purger.purgeForSpace(ctx, current, append(results, m.unresolved...))
+	purgeErr := m.purger.purgeForSpace(ctx, current, append(selectShortages(results, true), m.unresolved...))
 	m.unresolved = nil // only a new plan proves that they remain
 	isShort := isRepairShort(shortages)
 	tasks, err := m.updateEntries(current, isShort)
@@ -121,7 +84,7 @@ func (m *displacer) runPass(ctx context.Context) error {
 		}
 		m.plannedVersion, m.nextPlanAt, m.idleUntil = version, time.Now().Add(duration), time.Now().Add(idleFactor*duration)
 		if len(m.entries)+len(m.finished)+len(planner.planned) == 0 {
-			m.unresolved = slices.Concat(optional, []scanResult{{space: current.space, shortages: listExcesses(current.space)}})
+			m.unresolved = append(selectShortages(results, false), scanResult{space: current.space, shortages: listExcesses(current.space)})
 		}
 	}
 
@@ -155,10 +118,6 @@ func (m *displacer) updateReservedSites(hasEssentialWork bool, searchedSites map
 			}
 		}
 	}
-}
-
-func selectShortages(shortages []shortage, isEssential bool) []shortage {
-	return slices.DeleteFunc(slices.Clone(shortages), func(next shortage) bool { return next.isEssential != isEssential })
 }
 
 // listExcesses describes the depots above their capacity as shortages.

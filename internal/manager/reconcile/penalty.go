@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -14,24 +15,45 @@ import (
 // penaltyDuration is how long other depots are preferred to one whose request got no answer.
 const penaltyDuration = time.Minute
 
-// penaltyTable holds the time of each depot's last unanswered request. The fault
-// may be at the other end, so the depot stays usable where there is no alternative.
-type penaltyTable map[exnode.DepotID]time.Time
-
-// getPenalty is zero without a recent failure, and highest for the most recent one.
-func (t penaltyTable) getPenalty(depot exnode.DepotID, now time.Time) time.Duration {
-	return max(0, t[depot].Add(penaltyDuration).Sub(now))
+// penaltyTable holds the time of the last unanswered request to each depot or site. The fault may be
+// at the other end, so it stays usable where there is no alternative. It is safe for concurrent use.
+type penaltyTable[K comparable] struct {
+	mutex    sync.Mutex
+	failedAt map[K]time.Time
 }
 
-// listPenalties returns the penalties that are not zero.
-func (t penaltyTable) listPenalties(now time.Time) map[exnode.DepotID]time.Duration {
-	penalties := map[exnode.DepotID]time.Duration{}
-	for depot := range t {
-		if penalty := t.getPenalty(depot, now); penalty > 0 {
-			penalties[depot] = penalty
+func (t *penaltyTable[K]) addPenalty(key K, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.failedAt == nil {
+		t.failedAt = map[K]time.Time{}
+	}
+	t.failedAt[key] = now
+}
+
+func (t *penaltyTable[K]) clearPenalty(key K) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.failedAt, key)
+}
+
+// listPenalties returns the remaining time of each penalty, which is highest for the most recent failure.
+func (t *penaltyTable[K]) listPenalties(now time.Time) map[K]time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	penalties := map[K]time.Duration{}
+	for key, failedAt := range t.failedAt {
+		if penalty := penaltyDuration - now.Sub(failedAt); penalty > 0 {
+			penalties[key] = penalty
 		}
 	}
 	return penalties
+}
+
+// listPenalized returns the keys that have a penalty, the one that failed longest ago first.
+func (t *penaltyTable[K]) listPenalized(now time.Time) []K {
+	penalties := t.listPenalties(now)
+	return slices.SortedFunc(maps.Keys(penalties), func(a, b K) int { return cmp.Compare(penalties[a], penalties[b]) })
 }
 
 // recordPenalties penalizes the sources that were unreachable, and the site of a target that did not answer
@@ -40,44 +62,15 @@ func (d *dispatcher) recordPenalties(target exnode.Depot, outcome copyOutcome, n
 	isCutOff := errors.Is(outcome.targetErr, depotclient.ErrUnreachable)
 	for source, err := range outcome.sourceErrs {
 		if errors.Is(err, depotclient.ErrUnreachable) {
-			d.readPenalties[source], isCutOff = now, isCutOff || d.config.Resolver.Directory.Get(source).Online
+			d.readPenalties.addPenalty(source, now)
+			isCutOff = isCutOff || d.config.Resolver.Directory.Get(source).Online
 		} else if err == nil && len(outcome.copied) > 0 {
-			delete(d.readPenalties, source)
+			d.readPenalties.clearPenalty(source)
 		}
 	}
 	if len(outcome.copied) > 0 {
-		d.targetPenalties.clearSite(target.Site)
+		d.targetPenalties.clearPenalty(target.Site)
 	} else if isCutOff && d.config.Resolver.Directory.Get(target.ID).Online {
-		d.targetPenalties.penalizeSite(target.Site, now)
+		d.targetPenalties.addPenalty(target.Site, now)
 	}
-}
-
-// targetPenalties holds the time at which a copy or a re-read last failed to reach an online depot at each site.
-// A firewall cuts off a whole site, so its depots share the penalty. It is safe for concurrent use.
-type targetPenalties struct {
-	mutex    sync.Mutex
-	failedAt map[exnode.Site]time.Time
-}
-
-func (p *targetPenalties) clearSite(site exnode.Site) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delete(p.failedAt, site)
-}
-
-func (p *targetPenalties) penalizeSite(site exnode.Site, now time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.failedAt == nil {
-		p.failedAt = map[exnode.Site]time.Time{}
-	}
-	p.failedAt[site] = now
-}
-
-// listSites returns the sites that have a penalty, the one that failed longest ago first.
-func (p *targetPenalties) listSites(now time.Time) []exnode.Site {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	maps.DeleteFunc(p.failedAt, func(_ exnode.Site, failedAt time.Time) bool { return now.Sub(failedAt) >= penaltyDuration })
-	return slices.SortedFunc(maps.Keys(p.failedAt), func(a, b exnode.Site) int { return p.failedAt[a].Compare(p.failedAt[b]) })
 }

@@ -18,17 +18,17 @@ func TestPenaltyEndsOnlyWithADeliveredCopyOrWithTime(t *testing.T) {
 		d.recordPenalties(target, copyOutcome{sourceErrs: map[exnode.DepotID]error{source: sourceErr}, targetErr: targetErr, copied: make([]copyItem, copiedCount)}, now)
 	}
 	record(nil, depotclient.ErrNoSpace, 0)
-	require.Zero(t, d.readPenalties.getPenalty(source, now), "a full target is not the source's fault")
+	require.Zero(t, d.readPenalties.listPenalties(now)[source], "a full target is not the source's fault")
 
 	record(depotclient.ErrUnreachable, nil, 0)
 	record(depotclient.ErrAbsent, nil, 0)
-	require.Equal(t, penaltyDuration, d.readPenalties.getPenalty(source, now))
-	require.Equal(t, []exnode.Site{target.Site}, d.targetPenalties.listSites(now), "either end may be cut off")
-	require.Zero(t, d.readPenalties.getPenalty(source, now.Add(penaltyDuration)))
+	require.Equal(t, penaltyDuration, d.readPenalties.listPenalties(now)[source])
+	require.Equal(t, []exnode.Site{target.Site}, d.targetPenalties.listPenalized(now), "either end may be cut off")
+	require.Zero(t, d.readPenalties.listPenalties(now.Add(penaltyDuration))[source])
 
 	record(nil, nil, 1)
-	require.Zero(t, d.readPenalties.getPenalty(source, now))
-	require.Empty(t, d.targetPenalties.listSites(now))
+	require.Zero(t, d.readPenalties.listPenalties(now)[source])
+	require.Empty(t, d.targetPenalties.listPenalized(now))
 }
 
 func TestSilentSourceFailsNoCopy(t *testing.T) {
