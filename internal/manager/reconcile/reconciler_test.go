@@ -92,7 +92,8 @@ func TestDelayedFreeSparesANewCopyOnTheSameDepot(t *testing.T) {
 	f := newFixture(t, 4)
 	f.SaveFile("/file", 4, 1, 2, 3)
 	f.startReconciler()
-	for _, change := range []*pb.PolicyChange{{Replicas: 4}, {Trim: true, Replicas: 3}, {Replicas: 4}} {
+	sites := []string{"site-04"} // otherwise the trim prefers a depot whose re-read has stalled
+	for _, change := range []*pb.PolicyChange{{Replicas: 4}, {Trim: true, Replicas: 3, Sites: sites}, {Replicas: 4, Sites: sites}} {
 		f.changePolicy("/file", change)
 		f.waitForReplicas("/file", int(change.Replicas))
 	}
