@@ -229,25 +229,28 @@ func TestWatchReportsOnlyCopyRemovedDuringItsLastPass(t *testing.T) {
 
 func testRenameKeepsModeGroupAndPolicy(t *testing.T, user harness.User) {
 	run, reader := newWatchedRun(t, user, "/kept-modes"), user.LogInNewUser("reader")
-	for _, name := range []string{"restart", "replicated", "chk/state"} {
+	for _, name := range []string{"restart", "replicated", "chk/state", "plt/secret", "plt/late"} {
 		run.writeFile(name, "old")
 	}
 	require.NoError(t, os.Chmod(run.source, 0o755))
 	runPut(user, run.source, run.remotePath)
 	user.MustRun("group", "add", "kept", "admin")
 	user.MustRun("chown", ":kept", "/kept-modes/restart")
-	user.MustRun("chmod", "o=", "/kept-modes/restart", "/kept-modes/chk")
+	user.MustRun("chmod", "o=", "/kept-modes/restart", "/kept-modes/chk", "/kept-modes/plt/secret", "/kept-modes/plt/late")
 	user.MustRun("augment", "/kept-modes/replicated", "--replicas", "4")
 	watch := run.startWatch()
-	run.writeAndWait("restart.tmp", "replicated.tmp", "chk.tmp/state")
-	require.NoError(t, os.RemoveAll(run.source+"/chk"))
-	for _, name := range []string{"restart", "replicated", "chk"} {
+	run.writeAndWait("restart.tmp", "replicated.tmp", "chk.tmp/state", "plt.tmp/secret", "plt.tmp/public")
+	run.writeUnsavedFile("plt.tmp/late")
+	require.NoError(t, errors.Join(os.RemoveAll(run.source+"/chk"), os.RemoveAll(run.source+"/plt")))
+	for _, name := range []string{"restart", "replicated", "chk", "plt"} {
 		run.renameEntry(name+".tmp", name)
 	}
 	run.endWatch(watch)
 	reader.MustRun("cat", "/kept-modes/replicated")
-	reader.Run("cat", "/kept-modes/restart").RequireExitCode(1)
-	reader.Run("cat", "/kept-modes/chk/state").RequireExitCode(1)
+	reader.MustRun("cat", "/kept-modes/plt/public")
+	for _, name := range []string{"restart", "chk/state", "plt/secret", "plt/late"} {
+		reader.Run("cat", "/kept-modes/"+name).RequireExitCode(1)
+	}
 	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/restart").Stdout, `"group":"kept"`)
 	require.Contains(t, user.MustRun("ls", "--json", "/kept-modes/replicated").Stdout, `"target_replicas":4`)
 	require.Equal(t, readFiles(t, run.source), downloadFiles(t, user, run.remotePath))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -85,4 +86,26 @@ func testRenameReplacesItsOwnDirectory(t *testing.T, user harness.User) {
 	run.endWatch(watch)
 	run.runGet("").RequireExitCode(0)
 	require.Equal(t, []string{"chk/", "chk/new"}, listRemoteNames(user, run.remotePath))
+}
+
+func testOutputLeavesPrivateStagingDirectory(t *testing.T, user harness.User) {
+	run, reader := newWatchedRun(t, user, "/private-staging"), user.LogInNewUser("stranger")
+	require.NoError(t, errors.Join(os.Chmod(run.source, 0o755), os.Mkdir(run.source+"/staging", 0o700), os.Mkdir(run.source+"/closed", 0o700)))
+	watch := run.startWatch()
+	run.writeAndWait("staging/plt1/data", "closed/chk1/data")
+	user.MustRun("chmod", "700", "/private-staging/closed")
+	run.renameEntry("staging/plt1", "plt1")
+	run.renameEntry("closed/chk1", "chk1")
+	run.endWatch(watch)
+	reader.MustRun("cat", "/private-staging/plt1/data")
+	reader.Run("cat", "/private-staging/chk1/data").RequireExitCode(1)
+}
+
+func testDirectoryTakesNameOfRemovedFile(t *testing.T, user harness.User) {
+	run := newWatchedRun(t, user, "/file-then-directory")
+	run.writeFile("out1", "only copy")
+	runPut(user, run.source, run.remotePath, "--remove-source")
+	run.writeFile("out1/data", "data")
+	run.endWatch(run.startWatch())
+	require.Regexp(t, `^map\[out1.~\d+~:only copy out1/data:data\]$`, fmt.Sprint(downloadFiles(t, user, run.remotePath)))
 }

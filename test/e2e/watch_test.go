@@ -108,8 +108,10 @@ func TestWatch(t *testing.T) {
 		"follower keeps its copies apart from numbered names": testFollowerKeepsThreeVersionsApart,
 		"follower sees a move into a new directory":           testFollowerSeesMoveIntoNewDirectory,
 		"move into a finished output reopens it":              testMoveIntoFinishedOutputReopensIt,
-		"model":                                               testRunsAgainstModel,
-		"job chain of the guide":                              testJobChainOfTheGuide,
+		"output leaves a private staging directory":           testOutputLeavesPrivateStagingDirectory,
+		"directory takes the name of a removed file":          testDirectoryTakesNameOfRemovedFile,
+		"model":                  testRunsAgainstModel,
+		"job chain of the guide": testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -43,7 +43,9 @@ func (s *fileSaver) declareDirectory(path string, update *pb.FileUpdate) error {
 		return err
 	}
 	if commit := update.GetCommit(); commit != nil {
-		if err := s.commitAttributes(path, commit); err != nil {
+		if err := s.preserveOnlyCopyAt(path, commit); err != nil {
+			return err
+		} else if err := s.commitAttributes(path, commit); err != nil {
 			return err
 		}
 	}

@@ -112,8 +112,13 @@ func (t *transaction) restrictEntry(entry, parent Entry, former []protection) (E
 
 // restrictMovedEntry is restrictEntry for an entry that is moved or restored into parent.
 func (t *transaction) restrictMovedEntry(entry, parent Entry) (Entry, error) {
-	// An upload's rename does not count a directory that is private only until its open mode arrives.
-	former := slices.DeleteFunc(listProtections(entry.above), func(p protection) bool { return t.saving.result != nil && p.modePendingFrom == anyUpload })
+	// An upload's rename does not count a directory that is private only until its open mode arrives, or only as its source is.
+	above := entry.above
+	for upload := t.saving.upload; upload.IsResumable() && above.HasSourceMode() && above.Owner == upload.Owner && entry.modeSource == above.modeSource &&
+		above.modeSource == crc32.ChecksumIEEE(upload.Source); {
+		above = above.above
+	}
+	former := slices.DeleteFunc(listProtections(above), func(p protection) bool { return t.saving.result != nil && p.modePendingFrom == anyUpload })
 	if len(former) == 0 || t.predatesFormat(3) {
 		return entry, nil
 	}

@@ -74,11 +74,17 @@ func (t *transaction) putEntry(destination target, entry Entry) (Entry, error) {
 	}
 	parent := t.createParents(destination, entry.Attributes.GetModTimeSeconds())
 	entry.Owner, entry.Group = t.caller.GetName(), parent.Group
-	replaced := cmp.Or(existing, destination.unlinked)
-	if replaced != nil {
+	former, err := t.takeAccessTombstone(destination.path)
+	if err != nil {
+		return Entry{}, err
+	}
+	replaced := cmp.Or(existing, destination.unlinked, former)
+	if replaced != nil && replaced.IsDirectory() != entry.IsDirectory() {
+		replaced = nil
+	} else if replaced != nil {
 		entry.Group = replaced.Group
 	}
-	entry, err := t.restrictSavedEntry(entry, destination.path, parent, replaced)
+	entry, err = t.restrictSavedEntry(entry, destination.path, parent, replaced)
 	if err == nil && existing != nil {
 		err = t.discardReplacedEntry(*existing, entry)
 	}

@@ -47,6 +47,18 @@ func (t *transaction) preserveOnlyCopy(destination *target, commit *pb.FileCommi
 	return err
 }
 
+// preserveOnlyCopyAt precedes the commit of a directory, which replaces no file.
+func (t *transaction) preserveOnlyCopyAt(path string, commit *pb.FileCommit) error {
+	if !commit.GetPreservesOnlyCopy() {
+		return nil
+	}
+	destination, err := t.findTarget(path)
+	if err != nil {
+		return err
+	}
+	return t.preserveOnlyCopy(&destination, commit)
+}
+
 // moveToNumberedName writes nothing if it is rejected.
 func (t *transaction) moveToNumberedName(entry Entry) error {
 	for version := uint64(entry.Revision); ; version++ {
@@ -78,17 +90,24 @@ func (s *fileSaver) renameEntry(oldPath, newPath string, mergesDirectory bool) e
 	if err := cmp.Or(err, s.checkDetachable(source), s.checkPathLengths(source, newPath)); err != nil {
 		return err
 	}
+	renamed := source
 	if existing := destination.existing; existing != nil && mergesDirectory && existing.IsDirectory() && source.IsDirectory() {
 		mover := treeMover{transaction: s.transaction, displaceFile: s.displaceEntry, inherit: s.inheritAccess}
-		return cmp.Or(s.reviewMarks(source.parent), mover.moveEntry(source, newPath))
+		return cmp.Or(s.reviewMarks(source.parent), mover.moveEntry(source, newPath), s.applyAccessTombstones(newPath))
 	} else if existing != nil {
 		if err := s.displaceEntry(*existing); err != nil {
 			return err
+		} else if err := s.writeAccessTombstones(*existing); err != nil {
+			return err
 		}
-		source = s.inheritAccess(*existing, source)
+		s.writeTombstone(*existing)
+		renamed = s.inheritAccess(*existing, source)
 	}
-	s.writeTombstone(source)
-	return cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(source, destination))
+	s.writeTombstone(renamed)
+	if err := cmp.Or(s.reviewMarks(source.parent), s.recordRemoval(source, newPath), s.attachEntry(renamed, destination)); err != nil {
+		return err
+	}
+	return cmp.Or(s.writeAccessTombstones(source), s.applyAccessTombstones(newPath))
 }
 
 // checkDetachable rejects taking an entry from its path if the caller may not, or another upload is saving into it.

@@ -25,25 +25,28 @@ func encodeTrashTombstonePrefix(directory string) key {
 	return newKey(tableTombstone).withString("t").withString(exnode.DirectoryPrefix(directory))
 }
 
+func encodeTombstoneOrderKey(sequence uint64) key {
+	return newKey(tableTombstoneAge).withUint64(sequence)
+}
+
 func (r *reader) getTombstone(rowKey key) (*pb.TombstoneRecord, bool, error) {
 	return rowstore.Get(&r.rows, rowKey, rowstore.DecodeMessage[pb.TombstoneRecord])
 }
 
 // setTombstone deletes the oldest tombstone if the table is full.
 func (t *transaction) setTombstone(rowKey key, record *pb.TombstoneRecord) {
-	encodeOrderKey := func(sequence uint64) key { return newKey(tableTombstoneAge).withUint64(sequence) }
 	last, _, lastErr := rowstore.Get(&t.rows, newKey(tableTombstoneAge), decodeInt64Value)
 	previous, found, err := t.getTombstone(rowKey)
 	if record.Sequence = previous.GetSequence(); !found || uint64(last)-record.GetSequence() >= maxTombstones/2 {
 		record.Sequence = uint64(last) + 1
-		oldestOrderKey := encodeOrderKey(record.GetSequence() - maxTombstones)
+		oldestOrderKey := encodeTombstoneOrderKey(record.GetSequence() - maxTombstones)
 		oldestKey, isFull, oldestErr := rowstore.Get(&t.rows, oldestOrderKey, func(_, value []byte) (key, error) { return slices.Clone(value), nil })
 		if err = cmp.Or(err, oldestErr); isFull {
 			t.deleteRow(oldestKey)
 			t.deleteRow(oldestOrderKey)
 		}
-		t.deleteRow(encodeOrderKey(previous.GetSequence()))
-		t.setRow(encodeOrderKey(record.GetSequence()), rowKey)
+		t.deleteRow(encodeTombstoneOrderKey(previous.GetSequence()))
+		t.setRow(encodeTombstoneOrderKey(record.GetSequence()), rowKey)
 		t.setRow(newKey(tableTombstoneAge), appendInt64(nil, last+1))
 	}
 	t.setMessage(rowKey, record)

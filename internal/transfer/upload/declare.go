@@ -160,6 +160,7 @@ func (o *operation) startDeclarations(d *declarations) (waitForResults func(onRe
 		directory.Path, all[index] = o.getRemotePath(directory.relativePath), &directory.Declaration
 		if directory.source != nil {
 			directory.Commit = o.options.newCommit(directory.source.attributes, 0)
+			directory.Commit.PreservesOnlyCopy = directory.source.preservesOnlyCopy && directory.source.replacedPolicy != nil
 		} else {
 			directory.source = &sourceFile{path: directory.Path, comparison: comparison{saved: &savedEntry{}}}
 		}
