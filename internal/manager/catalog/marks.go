@@ -207,3 +207,11 @@ func (t *transaction) clearMarksWithin(upload UploadID, path string) error {
 	}
 	return nil
 }
+
+func (t *transaction) clearAllMarksWithin(path string) error {
+	marks, err := t.NewAccess(nil).ListMarksAt(path)
+	for _, mark := range marks {
+		err = cmp.Or(err, t.clearMarksWithin(mark.Upload, path))
+	}
+	return err
+}

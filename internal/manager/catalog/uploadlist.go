@@ -56,12 +56,26 @@ func (a *Access) ListUploads(path string) ([]*pb.UploadInfo, error) {
 	return visible, nil
 }
 
+// ExpectsMore reports whether an upload has declared that more is to come in the directory at path.
+func (a *Access) ExpectsMore(path string) (bool, error) {
+	directory, _, err := a.GetEntry(path)
+	if !directory.IsDirectory() {
+		return false, ignoreRefusal(err)
+	}
+	marks, err := a.reader.listDirectMarks(directory.Directory)
+	return slices.ContainsFunc(marks, func(mark Mark) bool { return mark.record.GetIsDeclared() && !mark.record.GetIsClosed() }), err
+}
+
 func (r *reader) describeUpload(upload Upload) *pb.UploadInfo {
-	return &pb.UploadInfo{
+	info := &pb.UploadInfo{
 		Id: uint64(upload.ID), Owner: upload.Owner, Root: []byte(upload.Root), State: upload.GetState(), WriterSite: string(upload.WriterSite),
 		RemainingBytes: upload.RemainingBytes, AgeNanos: int64(r.time.Sub(upload.OpenedAt)), IdleNanos: int64(r.time.Sub(upload.LastHeartbeat)),
 		RegisteredBytes: upload.RegisteredBytes,
 	}
+	if !r.predatesFormat(3) {
+		info.LastRequestVersion, info.SourceChecksum = max(upload.Epoch, uint64(upload.LastRequest)), upload.getSourceChecksum()
+	}
+	return info
 }
 
 // describeMark describes an upload from its marks. It finds the root only for one that has ended.

@@ -41,13 +41,14 @@ func (t *Tracker) FindOutput(relativePath string) string {
 	if outputPath := FindDirectoryOutput(directory); outputPath != "" && !t.options.ByAge {
 		return outputPath
 	}
-	if t.options.ByAge || hasNumber(name) {
+	if t.options.ByAge || HasNumber(name) {
 		return relativePath
 	}
 	return ""
 }
 
-func hasNumber(fileName string) bool {
+// HasNumber reports whether fileName has a digit other than that of a file format.
+func HasNumber(fileName string) bool {
 	return strings.ContainsAny(fileName, digits) && strings.ContainsAny(formatPattern.ReplaceAllString(fileName, ""), digits)
 }
 
