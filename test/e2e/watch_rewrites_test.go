@@ -177,3 +177,23 @@ func testRestartedHostAddsToPartOfRunningHost(t *testing.T, user harness.User) {
 	running.endWatch(runningWatch)
 	require.Equal(t, []string{"plt1/", "plt1/a", "plt1/b"}, listRemoteNames(user, running.remotePath))
 }
+
+// The first job declares its files and saves none. The second saves nothing before its renames.
+func testRenameOverUnsavedDeclarations(t *testing.T, user harness.User) {
+	first, second := newWatchedRun(t, user, "/only-declared"), newWatchedRun(t, user, "/only-declared")
+	for _, name := range []string{"rewritten1/rank0", "rewritten1/rank1", "shared1/rank1"} {
+		harness.WriteRandomFile(t, first.source+"/"+name, 2<<20)
+	}
+	put := user.Command("put", first.source, first.remotePath, "--partial", "--bwlimit", "10K").Start()
+	harness.WaitUntil(t, "the files are declared", func() bool { return user.Run("stat", first.remotePath+"/shared1").ExitCode == 0 })
+	require.NoError(t, put.Process.Signal(os.Interrupt))
+	put.Wait()
+	watch := second.startWatch()
+	for _, output := range []string{"rewritten1", "shared1"} {
+		require.NoError(t, os.Mkdir(second.source+"/"+output+".temp", 0o755))
+		second.writeUnsavedFile(output + ".temp/rank0")
+		second.renameEntry(output+".temp", output)
+	}
+	second.endWatch(watch)
+	second.requireExitCodes(map[string]int{"rewritten1": 0, "shared1": 6})
+}

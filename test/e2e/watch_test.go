@@ -117,8 +117,9 @@ func TestWatch(t *testing.T) {
 		"rename replaces the half output of its own upload":   testRenameReplacesHalfOutputOfOwnUpload,
 		"part of an earlier host stays":                       testPartOfEarlierHostStays,
 		"restarted host adds to the part of a running one":    testRestartedHostAddsToPartOfRunningHost,
-		"model":                  testRunsAgainstModel,
-		"job chain of the guide": testJobChainOfTheGuide,
+		"rename over unsaved declarations":                    testRenameOverUnsavedDeclarations,
+		"model":                                               testRunsAgainstModel,
+		"job chain of the guide":                              testJobChainOfTheGuide,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -171,7 +171,7 @@ func (t *transaction) abortListedUpload(info *pb.UploadInfo, path string, ownsDi
 // clearListedMarks clears an upload's marks at or below path, until rowBudget is used up. Unless the upload is the caller's own, it skips others' directories.
 func (t *transaction) clearListedMarks(upload UploadID, path string, isOwn bool, rowBudget *int) (hasCleared bool, err error) {
 	for directory, err := range t.scanMarkedDirectories(upload) {
-		shouldClear := err == nil && directory.path != "" && exnode.IsWithin(directory.path, path)
+		shouldClear := err == nil && (path == "" || directory.path != "" && exnode.IsWithin(directory.path, path))
 		if shouldClear && !isOwn {
 			var entry Entry
 			entry, _, err = t.GetEntry(directory.path)

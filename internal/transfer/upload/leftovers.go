@@ -39,7 +39,7 @@ func (p *pipeline) resolveRenameOverDirectory(rename localsource.Rename) error {
 		return p.repeatRename(rename)
 	} else if err != nil || lookupErr != nil || !entry.IsDir() || c.staleCount > 0 && !c.hasCommonName() {
 		return err
-	} else if isInUse, err := p.hasOtherWriter(rename.OldPath); err != nil || isInUse {
+	} else if isInUse, err := p.hasOtherWriter(c); err != nil || isInUse {
 		return err
 	}
 	p.renameLock.Lock()

@@ -106,7 +106,7 @@ func (p *pipeline) renameSavedDirectory(rename localsource.Rename, entry *locals
 	}
 	if source.Type != "" {
 		return p.renameOverDirectory(rename.OldPath, rename.NewPath, displacement)
-	} else if displacement == pb.Displacement_DISPLACEMENT_MERGE || !c.hasRemains(existing) {
+	} else if displacement == pb.Displacement_DISPLACEMENT_MERGE || !c.hasRemains(existing, true) {
 		return connect.NewError(connect.CodeNotFound, nil)
 	}
 	return p.replaceWithEmptyDirectory(rename.NewPath, rename.OldPath, entry, displacement)

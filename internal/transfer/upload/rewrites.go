@@ -62,7 +62,7 @@ func (p *pipeline) displaceEarlierVersion(output string, overwrittenTime int64) 
 		return false, err
 	}
 	remotes, err := p.statPaths(p.ctx, []string{output}, false)
-	if err != nil || !c.hasRemains(remotes[0].File) && (!p.recreated[output] || len(remotes[0].Tree.Unfinished) == 0) {
+	if err != nil || !c.hasRemains(remotes[0].File, p.recreated[output]) {
 		return false, err
 	}
 	listed, err := p.cluster.Uploads.ListUploads(p.ctx, &pb.ListUploadsRequest{Path: []byte(p.root)})

@@ -39,9 +39,10 @@ type directoryComparison struct {
 
 func (c directoryComparison) hasCommonName() bool { return len(c.savedNames) > c.staleCount }
 
-// hasRemains reports whether saving the local files over existing may leave files or declarations of an earlier version.
-func (c directoryComparison) hasRemains(existing exnode.File) bool {
-	return c.staleCount > 0 || c.hasOnlyCopy || c.hasEarlierFile && len(existing.Tree.Unfinished) > 0
+// hasRemains reports whether saving the local files over existing may leave files or declarations of an earlier
+// version. isNewDirectory means that the local directory was seen to take its path, so that it has declared nothing there.
+func (c directoryComparison) hasRemains(existing exnode.File, isNewDirectory bool) bool {
+	return c.staleCount > 0 || c.hasOnlyCopy || len(existing.Tree.Unfinished) > 0 && (c.hasEarlierFile || isNewDirectory && !c.sharesFile)
 }
 
 func (p *pipeline) compareDirectory(relativePath, localPath string) (directoryComparison, error) {
@@ -59,7 +60,8 @@ func (p *pipeline) compareDirectory(relativePath, localPath string) (directoryCo
 			break
 		} else if err != nil {
 			return c, err
-		} else if remote.Type == exnode.TypeDirectory {
+		}
+		if remote.Type == exnode.TypeDirectory {
 			continue
 		}
 		name := strings.TrimPrefix(p.getRelativePath(remote.Path), relativePath+"/")
@@ -89,7 +91,7 @@ func (p *pipeline) hasPartOfOtherHost(c directoryComparison, sinceVersion exnode
 	switch {
 	case c.foreignVersion == 0 && c.staleCount > 0 || c.relativePath == "":
 		return false, nil
-	case c.foreignVersion > sinceVersion || !c.hasCommonName() && outputs.AreOtherRanks(c.savedNames, c.localNames):
+	case c.foreignVersion > sinceVersion || outputs.AreOtherRanks(c.savedNames, c.localNames):
 		return true, nil
 	case c.foreignVersion != 0 && !c.hasCommonName():
 		listed, err := p.listSettledUploads(p.root)
@@ -99,12 +101,20 @@ func (p *pipeline) hasPartOfOtherHost(c directoryComparison, sinceVersion exnode
 			return true, err
 		}
 	}
-	return p.hasOtherWriter(c.relativePath)
+	return p.hasOtherWriter(c)
 }
 
-// hasOtherWriter reports whether another running upload has yet to finish a directory.
-func (p *pipeline) hasOtherWriter(relativePath string) (bool, error) {
-	listed, err := p.listSettledUploads(p.getRemotePath(relativePath))
+// hasOtherWriter reports whether another running upload has yet to finish the remote directory, or a stopped one has declared other ranks there.
+func (p *pipeline) hasOtherWriter(c directoryComparison) (bool, error) {
+	listed, err := p.listSettledUploads(p.getRemotePath(c.relativePath))
+	var missingNames []string
+	for _, missingPath := range listed.GetMissingPaths() {
+		missingNames = append(missingNames, strings.TrimPrefix(p.getRelativePath(string(missingPath)), c.relativePath+"/"))
+	}
+	slices.Sort(missingNames)
+	if !c.hasCommonName() && outputs.AreOtherRanks(slices.Compact(missingNames), c.localNames) {
+		return true, err
+	}
 	return slices.ContainsFunc(listed.GetUploads(), func(upload *pb.UploadInfo) bool {
 		return p.isOtherUpload(upload) && upload.GetState() == pb.UploadState_UPLOAD_STATE_ACTIVE
 	}), err

@@ -35,8 +35,11 @@ func findFirstMembers(names []string) map[string]string {
 	return firstByPattern
 }
 
-// AreOtherRanks reports whether a name in one list differs from one in the other only by having zero as its last number.
-func AreOtherRanks(a, b []string) bool { return hasRankZeroOf(a, b) || hasRankZeroOf(b, a) }
+// AreOtherRanks reports whether a and b are disjoint, and a name in one differs from a name in the other only by having zero as its last number.
+func AreOtherRanks(a, b []string) bool {
+	union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	return len(union) == len(a)+len(b) && (hasRankZeroOf(a, b) || hasRankZeroOf(b, a))
+}
 
 func hasRankZeroOf(names, others []string) bool {
 	hasRankZero := map[string]bool{}

@@ -15,6 +15,7 @@ func TestNamesTellRewritesFromAdditions(t *testing.T) {
 		{"Header a.h5", "b.h5", true, false},
 		{"Level_0/a Level_1/b", "Level_0/c", true, false},
 		{"data_9 data_10 log.~7~", "data_9", true, false},
+		{"rank0 rank1", "rank0", true, false},
 		{"data_100.h5", "data_200.h5", false, false},
 		{"plt150/a slice101/a", "plt150/a", false, false},
 		{"Level_0/Cell_D_00000", "Level_0/Cell_D_00004", true, true},
