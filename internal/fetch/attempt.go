@@ -31,8 +31,8 @@ type attempt struct {
 	isInOnBlock bool
 	onBlockTime time.Duration
 
-	startedAt, lastBlockAt, lastKeepaliveAt time.Time
-	expectedBytes, receivedBytes            int64
+	startedAt, lastBlockAt       time.Time
+	expectedBytes, receivedBytes int64
 	// replacedCount is the highest among its tasks. Each replacement must be twice as late as the last.
 	replacedCount                 int
 	isLate, isSilent, isCancelled bool
@@ -85,6 +85,7 @@ func (a *attempt) start(ctx context.Context, now time.Time) {
 
 // receiveBlock runs OnBlock without the job's mutex.
 func (a *attempt) receiveBlock(itemIndex int, offset int64, block []byte) error {
+	a.recordReply()
 	request := a.requests[itemIndex]
 	if !a.recordBlock(request.task, offset, block) || request.task.OnBlock == nil {
 		return nil

@@ -23,14 +23,15 @@ func (t *task) getCacheSources() wire.CacheSources {
 
 // loadFromCache runs without the job's mutex.
 func (a *attempt) loadFromCache(ctx context.Context, items []depotclient.LoadItem) ([]depotclient.LoadResult, error) {
-	load := depotclient.CachedLoad{Cache: a.source.Depot, OnKeepalive: a.recordKeepalive, OnSuspect: a.reportSuspect}
+	load := depotclient.CachedLoad{Cache: a.source.Depot, OnKeepalive: a.recordReply, OnSuspect: a.reportSuspect}
 	return a.job.config.CacheLoader.LoadThroughCache(ctx, load, items, a.receiveBlock)
 }
 
-func (a *attempt) recordKeepalive() {
-	a.job.mutex.Lock()
-	defer a.job.mutex.Unlock()
-	a.lastKeepaliveAt = time.Now()
+// recordReply notes a block or a keepalive.
+func (a *attempt) recordReply() {
+	if a.source.kind == kindSiteCache {
+		a.job.config.Cache.recordReply(a.source.Depot.ID)
+	}
 }
 
 func (a *attempt) reportSuspect(id exnode.AllocationID) {
@@ -46,7 +47,7 @@ func (a *attempt) reportSuspect(id exnode.AllocationID) {
 // assessSiteCacheDelay does not compare its requests with each other: the cache replaces its own slow sources, and a reader
 // that left it on a congested link would add load. It is late only if it has stopped, gets nothing, or is slower than the link.
 func (a *attempt) assessSiteCacheDelay() link.Delay {
-	if min(time.Since(a.lastKeepaliveAt), time.Since(a.lastBlockAt)) >= link.BaseStallTimeout {
+	if min(time.Since(a.startedAt), a.job.config.Cache.getSilence(a.source.Depot.ID)) >= a.job.health.ExtendTimeout(link.BaseStallTimeout) {
 		if !a.isSilent {
 			a.job.health.RequireProbe(a.source.Depot)
 		}

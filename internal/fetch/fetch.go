@@ -151,6 +151,6 @@ func (f *Fetcher) Fetch(ctx context.Context, ranges []*Range) {
 	if replicas := ranges[0].Extent.Replicas; len(replicas) > 0 {
 		f.flow.MeasurePath(replicas[0].Depot)
 	}
-	f.config.Cache.prepareFor(ranges, f.config.Site)
+	f.config.Cache.prepareFor(ctx, ranges, f.config.Site, f.health)
 	newJob(f, getOperation(ctx), ranges).run(ctx)
 }

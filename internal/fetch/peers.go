@@ -10,16 +10,14 @@ import (
 	"github.com/suvela/depotfs/internal/link"
 )
 
-// announceTimeout is short, since the replicas can serve an extent without any peer.
-const announceTimeout = link.BaseStallTimeout
-
 // AnnounceFunc is [depotclient.Client.Announce].
 type AnnounceFunc func(ctx context.Context, tracker exnode.Replica, cache exnode.Depot) (peers []exnode.Depot, err error)
 
 // announcement is a cache's one call to the tracker of an extent: the depot that has its usable replica with the least key.
 type announcement struct {
-	done  chan struct{}
-	peers atomic.Pointer[[]exnode.Depot]
+	startedAt time.Time
+	done      chan struct{}
+	peers     atomic.Pointer[[]exnode.Depot]
 }
 
 // getPeers accepts nil, and returns nothing until the tracker has answered.
@@ -31,6 +29,7 @@ func (a *announcement) getPeers() []exnode.Depot {
 }
 
 // announceTasks waits for the peers only if there are likely to be some, so a lone reader waits only once.
+// The wait is short, since the replicas can serve an extent without any peer. A later reply serves later requests.
 func (j *job) announceTasks(ctx context.Context) {
 	for _, t := range j.tasks {
 		if t.AnnouncedCache != (exnode.Depot{}) && len(t.Extent.Replicas) > 0 {
@@ -40,10 +39,7 @@ func (j *job) announceTasks(ctx context.Context) {
 	for _, t := range j.tasks {
 		// Only followers avoid sites, and all of them learn of an extent at the same time.
 		if t.announcement != nil && (len(t.AvoidedSites) > 0 || !j.isAlone.Load()) {
-			select {
-			case <-t.announcement.done:
-			case <-ctx.Done():
-			}
+			j.health.WaitForReply(ctx, t.announcement.done, t.announcement.startedAt, link.BaseStallTimeout)
 		}
 	}
 }
@@ -55,13 +51,13 @@ func (j *job) startAnnouncement(ctx context.Context, t *task) *announcement {
 		return nil
 	}
 	tracker := slices.MinFunc(trackers, func(a, b source) int { return compareReadKeys(a.Replica, b.Replica) }).Replica
-	started := &announcement{done: make(chan struct{})}
+	started := &announcement{startedAt: time.Now(), done: make(chan struct{})}
 	if earlier, exists, _ := j.announcements.PeekOrAdd(tracker.ReadKey, started); exists {
 		return earlier
 	}
 	go func() {
 		defer close(started.done)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), announceTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), j.config.Timeout)
 		defer cancel()
 		peers, _ := j.config.Announce(ctx, tracker, t.AnnouncedCache)
 		started.peers.Store(&peers)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/suvela/depotfs/exnode"
 	"github.com/suvela/depotfs/internal/base/units"
+	"github.com/suvela/depotfs/internal/link"
 )
 
 const (
@@ -29,22 +30,22 @@ type SiteCache struct {
 	listDepots func(context.Context) ([]exnode.Depot, error)
 	ctx        context.Context
 	cancel     context.CancelFunc
-	// firstList is closed when the first listing has ended, or is no longer waited for.
-	firstList      chan struct{}
-	endFirstList   func()
-	limitFirstWait func()
+	// firstList is closed when the first listing has ended.
+	firstList         chan struct{}
+	endFirstList      func()
+	getFirstWaitStart func() time.Time
 
-	mutex    sync.Mutex
-	depots   []exnode.Depot
-	listedAt time.Time
+	mutex     sync.Mutex
+	depots    []exnode.Depot
+	listedAt  time.Time
+	repliedAt map[exnode.DepotID]time.Time
 }
 
 // NewSiteCache returns a SiteCache, which the caller must close. listDepots returns the site's usable caches.
 func NewSiteCache(listDepots func(context.Context) ([]exnode.Depot, error)) *SiteCache {
-	c := &SiteCache{listDepots: listDepots, firstList: make(chan struct{})}
+	c := &SiteCache{listDepots: listDepots, firstList: make(chan struct{}), getFirstWaitStart: sync.OnceValue(time.Now), repliedAt: map[exnode.DepotID]time.Time{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.endFirstList = sync.OnceFunc(func() { close(c.firstList) })
-	c.limitFirstWait = sync.OnceFunc(func() { time.AfterFunc(maxCacheListWait, c.endFirstList) })
 	return c
 }
 
@@ -79,7 +80,7 @@ func (c *SiteCache) RefreshDepots() {
 }
 
 // prepareFor is called before a job. It does nothing if all its ranges have a replica at site.
-func (c *SiteCache) prepareFor(ranges []*Range, site exnode.Site) {
+func (c *SiteCache) prepareFor(ctx context.Context, ranges []*Range, site exnode.Site, health *link.Health) {
 	var remoteBytes int64
 	for _, requested := range ranges {
 		if !slices.ContainsFunc(requested.Extent.Replicas, func(replica exnode.Replica) bool { return replica.Depot.Site == site }) {
@@ -90,9 +91,21 @@ func (c *SiteCache) prepareFor(ranges []*Range, site exnode.Site) {
 		return
 	}
 	if c.RefreshDepots(); remoteBytes >= minWaitingBytes {
-		c.limitFirstWait()
-		<-c.firstList
+		health.WaitForReply(ctx, c.firstList, c.getFirstWaitStart(), maxCacheListWait)
 	}
+}
+
+func (c *SiteCache) recordReply(id exnode.DepotID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.repliedAt[id] = time.Now()
+}
+
+// getSilence returns the time since a depot replied to any request. One with busy cores serves its requests unevenly.
+func (c *SiteCache) getSilence(id exnode.DepotID) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Since(c.repliedAt[id])
 }
 
 // chooseDepot uses rendezvous hashing, so the loss of a depot moves only its own extents.

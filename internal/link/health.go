@@ -184,7 +184,7 @@ func (h *Health) ListSilentDepots() (ids []exnode.DepotID) {
 func (h *Health) GetStallTimeout() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.stallTimeout + stallRoundTrips*(h.paths.getTypicalRoundTrip()+h.paths.getQueueDelay())
+	return h.ExtendTimeout(h.stallTimeout) + stallRoundTrips*(h.paths.getTypicalRoundTrip()+h.paths.getQueueDelay())
 }
 
 // The methods below require h.mutex, except for probeDepot.

@@ -36,6 +36,9 @@ type path struct{ roundTrips []time.Duration }
 
 // pathTable separates the round trips to each site into distance and queueing. It is safe for concurrent use.
 type pathTable struct {
+	// scheduling measures the queue that all paths share.
+	scheduling schedulingMeter
+
 	mutex  sync.Mutex
 	bySite map[exnode.Site]*path
 	// remembered has the round trips without queues that earlier processes found.

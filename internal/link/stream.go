@@ -139,7 +139,13 @@ func (s *Stream) IsOnTime() bool {
 
 // getRoundTrip includes the queues.
 func (s *Stream) getRoundTrip() time.Duration {
-	return s.flow.paths.getRoundTrip(s.site) + s.flow.paths.getQueueDelay()
+	return s.flow.paths.getRoundTrip(s.site) + s.flow.paths.getQueueDelay() + s.flow.paths.scheduling.getDelay()
+}
+
+// estimateReplacementSeconds returns how long a new stream needs for the remaining bytes at rate, if each block waits for a core.
+func (s *Stream) estimateReplacementSeconds(startupTime time.Duration, rate float64) float64 {
+	secondsPerByte := max(1/rate, s.flow.paths.scheduling.getDelay().Seconds()/exnode.BlockSize)
+	return startupTime.Seconds() + float64(s.size-s.deliveredBytes)*secondsPerByte
 }
 
 // Delay says how a stream compares with the others.
@@ -168,7 +174,7 @@ func (s *Stream) AssessDelay() Delay {
 	if f.paths.getQueueDelay() > queueThreshold {
 		assumedRate = min(assumedRate, 1+peers.getStreamRate()) // on a full link, a new stream gets no more than the others
 	}
-	newSeconds := startupTime.Seconds() + remainingBytes/cmp.Or(peers.completedRate, assumedRate)
+	newSeconds := s.estimateReplacementSeconds(startupTime, cmp.Or(peers.completedRate, assumedRate))
 	factor := float64(busyLateFactor)
 	if len(f.streams) <= (f.limit.Get()+1)/2 {
 		factor = idleLateFactor
@@ -181,7 +187,7 @@ func (s *Stream) IsSlowerThanRemote() bool {
 	f := s.flow
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip())
+	remainingBytes, startupTime := float64(s.size-s.deliveredBytes), f.remote.getStartupTime(f.GetRoundTrip()+f.paths.scheduling.getDelay())
 	return time.Since(s.startedAt) > startupTime &&
-		remainingBytes/f.local.predictStreamRate() > idleLateFactor*(startupTime.Seconds()+remainingBytes/f.remote.getCurrentStreamRate())
+		remainingBytes/f.local.predictStreamRate() > idleLateFactor*s.estimateReplacementSeconds(startupTime, f.remote.getCurrentStreamRate())
 }
