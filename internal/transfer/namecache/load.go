@@ -59,7 +59,7 @@ func (c *Cache) runLoad(l *load) error {
 // listDirectories returns the complete listing of each directory in the load's scope that the caller may list.
 func (c *Cache) listDirectories(l *load) (map[string]*directory, error) {
 	listed, entryCount := map[string]*directory{}, 0
-	options := listing.Options{Recursive: l.scope.isTree, IncludeRoot: true, Prefetch: true, FailOnMove: true, IncludeMarkers: c.config.IncludeMarkers}
+	options := listing.Options{Recursive: l.scope.isTree, IncludeRoot: true, Prefetch: l.isStreamed, FailOnMove: true, IncludeMarkers: c.config.IncludeMarkers}
 	for entry, err := range c.reader.List(c.ctx, l.scope.path, options) {
 		if err != nil {
 			return nil, err

@@ -27,6 +27,8 @@ type missHistory struct {
 type loadPlan struct {
 	scope      scope
 	entryLimit int
+	// isStreamed is false for a scope that should fit in one reply, since a stream takes a second request.
+	isStreamed bool
 }
 
 // planLoad records a miss of a directory. It returns false if the directory is too large to load yet.
@@ -40,10 +42,10 @@ func (p *loadPlanner) planLoad(missedPath string, estimateTreeSize func(string) 
 		history.missCount++
 		if directory == missedPath {
 			allowance = min(allowance+entriesPerRoundTrip, p.maxEntries)
-			plan, ok = loadPlan{scope{path: directory}, allowance}, history.permitsRetry(false, allowance)
+			plan, ok = loadPlan{scope{path: directory}, allowance, allowance > entriesPerRoundTrip}, history.permitsRetry(false, allowance)
 		}
 		if size, isKnown := estimateTreeSize(directory); isKnown && size < allowance && history.permitsRetry(true, allowance) {
-			plan, ok = loadPlan{scope{directory, true}, min(2*allowance, p.maxEntries)}, true // the tree may have grown
+			plan, ok = loadPlan{scope{directory, true}, min(2*allowance, p.maxEntries), size >= entriesPerRoundTrip}, true // the tree may have grown
 		}
 		if directory == p.root || directory == "/" {
 			return plan, ok
